@@ -1,0 +1,51 @@
+// Package bulkmoverpb is the public gRPC API: its messages, its limits and its error model.
+package bulkmoverpb
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// NewRefusal returns the status error for a request that did not and will not take effect.
+// route may be nil.
+func NewRefusal(reason Refusal_Reason, route *Route, format string, arguments ...any) error {
+	code := codes.Unavailable
+	switch reason {
+	case Refusal_REASON_INVALID:
+		code = codes.InvalidArgument
+	case Refusal_REASON_NOT_FOUND:
+		code = codes.NotFound
+	case Refusal_REASON_OVERLOADED:
+		code = codes.ResourceExhausted
+	}
+	detailed, err := status.Newf(code, format, arguments...).WithDetails(&Refusal{Reason: reason, Route: route})
+	if err != nil {
+		return err
+	}
+	return detailed.Err()
+}
+
+// NewInvalid returns a final refusal with REASON_INVALID.
+func NewInvalid(format string, arguments ...any) error {
+	return NewRefusal(Refusal_REASON_INVALID, nil, format, arguments...)
+}
+
+// NewUnavailable returns a retryable refusal with REASON_UNAVAILABLE.
+func NewUnavailable(format string, arguments ...any) error {
+	return NewRefusal(Refusal_REASON_UNAVAILABLE, nil, format, arguments...)
+}
+
+// GetRefusal returns the Refusal detail of err, or nil if err is nil or its outcome is unknown.
+func GetRefusal(err error) *Refusal {
+	for _, detail := range status.Convert(err).Details() {
+		if refusal, ok := detail.(*Refusal); ok {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// IsRetryable reports whether the same request may succeed later or at another node.
+func (r *Refusal) IsRetryable() bool {
+	return r.GetReason() >= Refusal_REASON_NOT_LEADER
+}

@@ -1,0 +1,51 @@
+// Package clusterpb defines the stored formats and the node-to-node protocol.
+package clusterpb
+
+import (
+	"fmt"
+	"math/bits"
+)
+
+// FormatDigest returns the digest as 32 hexadecimal digits.
+func (s *Summary) FormatDigest() string {
+	return fmt.Sprintf("%016x%016x", s.GetDigestHigh(), s.GetDigestLow())
+}
+
+// HasSameRecords reports whether s and other agree in all but their version.
+func (s *Summary) HasSameRecords(other *Summary) bool {
+	return s.GetDigestHigh() == other.GetDigestHigh() && s.GetDigestLow() == other.GetDigestLow() &&
+		s.GetKeyCount() == other.GetKeyCount() && s.GetLogicalBytes() == other.GetLogicalBytes()
+}
+
+// Add adds the records of other, which must be disjoint from those of s.
+func (s *Summary) Add(other *Summary) {
+	var carry uint64
+	s.DigestLow, carry = bits.Add64(s.DigestLow, other.GetDigestLow(), 0)
+	s.DigestHigh += other.GetDigestHigh() + carry
+	s.KeyCount += other.GetKeyCount()
+	s.LogicalBytes += other.GetLogicalBytes()
+}
+
+// FormatChecksum returns the checksum as 32 hexadecimal digits.
+func (f *File) FormatChecksum() string {
+	return fmt.Sprintf("%016x%016x", f.GetChecksumHigh(), f.GetChecksumLow())
+}
+
+// NeedsStaging reports whether f is present and its content travels outside the message.
+func (f *File) NeedsStaging() bool {
+	return f != nil && len(f.InlineData) == 0
+}
+
+// ListStagedFiles returns the files that a receiver must stage before it applies t.
+func (t *Transfer) ListStagedFiles() []*File {
+	var files []*File
+	for _, chunk := range t.GetChunks() {
+		if chunk.File.NeedsStaging() {
+			files = append(files, chunk.File)
+		}
+	}
+	if file := t.GetChanges().GetFile(); file.NeedsStaging() {
+		files = append(files, file)
+	}
+	return files
+}
