@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+)
+
+// codec is gRPC's protobuf codec with two changes that do not affect the wire format: its buffers
+// come from bufferPool, and file frames bypass the generated FileFrame type.
+type codec struct{}
+
+func (codec) Name() string { return "proto" }
+
+func (codec) Marshal(value any) (mem.BufferSlice, error) {
+	switch value := value.(type) {
+	case *outgoingFrame:
+		return value.encode(), nil
+	case proto.Message:
+		buffer := buffers.Get(proto.Size(value))
+		encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], value)
+		if err != nil {
+			return nil, err
+		}
+		*buffer = encoded
+		return mem.BufferSlice{mem.NewBuffer(buffer, buffers)}, nil
+	}
+	return nil, fmt.Errorf("cannot encode %T: it is not a protobuf message", value)
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, value any) error {
+	switch value := value.(type) {
+	case *fileReader:
+		return value.decodeFrame(data)
+	case proto.Message:
+		buffer := data.MaterializeToBuffer(buffers)
+		defer buffer.Free()
+		return proto.Unmarshal(buffer.ReadOnlyData(), value)
+	}
+	return fmt.Errorf("cannot decode into %T: it is not a protobuf message", value)
+}
+
+// Pooled capacities are the powers of two from 2^minPoolExponent to 2^maxPoolExponent. gRPC never
+// returns a buffer of 1 KiB or less.
+const (
+	minPoolExponent = 11
+	maxPoolExponent = 22
+)
+
+// bufferPool is a mem.BufferPool that does not zero its buffers; every user overwrites the length
+// that it requests. gRPC's default pool zeroes 1 MiB for each message over 32 KiB.
+type bufferPool [maxPoolExponent + 1]sync.Pool
+
+var buffers = new(bufferPool)
+
+func (p *bufferPool) Get(length int) *[]byte {
+	exponent := bits.Len(uint(length - 1))
+	if exponent < minPoolExponent || exponent > maxPoolExponent {
+		return new(make([]byte, length))
+	}
+	if buffer, ok := p[exponent].Get().(*[]byte); ok {
+		*buffer = (*buffer)[:length]
+		return buffer
+	}
+	return new(make([]byte, length, 1<<exponent))
+}
+
+func (p *bufferPool) Put(buffer *[]byte) {
+	exponent := bits.Len(uint(cap(*buffer))) - 1
+	if exponent >= minPoolExponent && exponent <= maxPoolExponent {
+		p[exponent].Put(buffer)
+	}
+}

@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+const (
+	// hedgeDelay is how long an attempt may go unanswered before another address is tried as well.
+	hedgeDelay = 150 * time.Millisecond
+	// Once every address has been tried, retries back off between these delays.
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+)
+
+// GroupCaller makes unary calls to a group's leader. It follows REASON_NOT_LEADER routes, skips
+// nodes that are down or refuse with REASON_UNAVAILABLE, and remembers the node that answered.
+//
+// A slow call cannot be distinguished from a paused node, so an unanswered attempt is left running
+// while the other addresses are polled for a new leader. A request may therefore execute more than
+// once, also concurrently: use GroupCaller for idempotent calls only, and without call options that
+// write results, such as grpc.Header. It is safe for concurrent use.
+type GroupCaller struct {
+	pool *Pool
+
+	mutex      sync.Mutex
+	configured []string
+	// learned is the membership in the latest route. It supplements configured, since it may be stale.
+	learned []string
+	// leader is the address to try first; empty if unknown.
+	leader string
+}
+
+// NewGroupCaller returns a caller for the group that has members at addresses.
+func (p *Pool) NewGroupCaller(addresses []string) *GroupCaller {
+	return &GroupCaller{pool: p, configured: slices.Clone(addresses)}
+}
+
+// SetAddresses replaces the group's addresses, for calls in progress too.
+func (c *GroupCaller) SetAddresses(addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slices.Equal(c.configured, addresses) {
+		return
+	}
+	c.configured, c.learned = slices.Clone(addresses), nil
+	if !slices.Contains(addresses, c.leader) {
+		c.leader = ""
+	}
+}
+
+// NewStream fails: only unary calls can be retried.
+func (c *GroupCaller) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, status.Errorf(codes.Unimplemented, "GroupCaller does not support the streaming method %s", method)
+}
+
+type attemptResult struct {
+	address string
+	reply   proto.Message
+	err     error
+}
+
+// Invoke retries until a leader answers or ctx ends.
+func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	replyMessage := reply.(proto.Message)
+	ctx, cancel := context.WithCancel(ctx)
+	results := make(chan attemptResult)
+	// pending holds the addresses with an attempt in progress; tried, those attempted in this round.
+	pending, tried := map[string]bool{}, map[string]bool{}
+	defer func() {
+		cancel()
+		for range len(pending) {
+			<-results // An attempt reads request until it returns.
+		}
+	}()
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+	retryDelay, lastFailure := minRetryDelay, "no node answered"
+	for {
+		if address := c.selectAddress(pending, tried); address != "" {
+			pending[address], tried[address] = true, true
+			result := attemptResult{address: address, reply: replyMessage.ProtoReflect().New().Interface()}
+			go func() {
+				result.err = c.invokeAddress(ctx, address, method, request, result.reply, options)
+				results <- result
+			}()
+			timer.Reset(hedgeDelay)
+		} else {
+			clear(tried)
+			timer.Reset(retryDelay)
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		}
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		case result := <-results:
+			delete(pending, result.address)
+			if result.err != nil && ctx.Err() != nil {
+				break
+			}
+			if !c.recordResult(result) {
+				proto.Reset(replyMessage)
+				proto.Merge(replyMessage, result.reply)
+				return result.err
+			}
+			lastFailure = fmt.Sprintf("%s: %s", result.address, status.Convert(result.err).Message())
+		}
+		if err := ctx.Err(); err != nil {
+			return status.Errorf(status.FromContextError(err).Code(), "call %s on the group's leader: %v (%s)", method, err, lastFailure)
+		}
+	}
+}
+
+func (c *GroupCaller) invokeAddress(ctx context.Context, address, method string, request, reply any, options []grpc.CallOption) error {
+	connection, err := c.pool.Get(address, ClassControl)
+	if err != nil {
+		return err
+	}
+	return connection.Invoke(ctx, method, request, reply, options...)
+}
+
+// selectAddress returns the preferred address that is in neither set, or "" if there is none.
+func (c *GroupCaller) selectAddress(pending, tried map[string]bool) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, address := range slices.Concat([]string{c.leader}, c.learned, c.configured) {
+		if address != "" && !pending[address] && !tried[address] {
+			return address
+		}
+	}
+	return ""
+}
+
+// recordResult updates the route from an attempt's result, and reports whether to retry.
+func (c *GroupCaller) recordResult(result attemptResult) (shouldRetry bool) {
+	refusal := bulkmoverpb.GetRefusal(result.err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_LEADER:
+		if addresses := refusal.GetRoute().GetAddresses(); len(addresses) > 0 {
+			c.learned = addresses
+		}
+		if leader := refusal.GetRoute().GetLeaderAddress(); leader != "" {
+			c.leader = leader
+		}
+	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_UNAVAILABLE:
+	case refusal == nil && status.Code(result.err) == codes.Unavailable:
+	default:
+		c.leader = result.address
+		return false
+	}
+	if c.leader == result.address {
+		c.leader = ""
+	}
+	return true
+}

@@ -1,0 +1,124 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/keepalive"
+)
+
+// Class selects the connections that a call shares.
+type Class int
+
+const (
+	// ClassRaft carries Raft heartbeats, votes and responses.
+	ClassRaft Class = iota
+	// ClassControl carries unary peer calls.
+	ClassControl
+	// ClassBulk carries file contents.
+	ClassBulk
+	// classRaftAppend carries log entries and snapshots.
+	classRaftAppend
+)
+
+const (
+	bulkConnectionCount = 4
+	bulkReadBufferBytes = 256 << 10
+	// connectTimeout bounds the dial and the HTTP/2 handshake, during which calls wait.
+	connectTimeout = 3 * time.Second
+	// idleTimeout closes the socket of a connection without calls; the next call dials again.
+	idleTimeout = time.Minute
+)
+
+// reconnectBackoff reaches 200 ms at most, jitter included.
+var reconnectBackoff = backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 165 * time.Millisecond}
+
+// ErrClosed is returned after Pool.Close.
+var ErrClosed = errors.New("the connection pool is closed")
+
+// Pool caches connections by address and class. It is safe for concurrent use.
+type Pool struct {
+	config Config
+
+	mutex sync.Mutex
+	// connections is nil after Close.
+	connections map[connectionKey]*grpc.ClientConn
+	// nextBulkIndex is, by address, the index of the bulk connection that Get returns next.
+	nextBulkIndex map[string]int
+}
+
+type connectionKey struct {
+	address string
+	class   Class
+	index   int
+}
+
+// NewPool returns an empty pool.
+func NewPool(config Config) *Pool {
+	return &Pool{config: config, connections: map[connectionKey]*grpc.ClientConn{}, nextBulkIndex: map[string]int{}}
+}
+
+// Get returns a connection without dialing; the first call on it dials. While the peer is down,
+// calls fail at once with codes.Unavailable. ClassBulk rotates over several connections.
+func (p *Pool) Get(address string, class Class) (*grpc.ClientConn, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections == nil {
+		return nil, ErrClosed
+	}
+	key := connectionKey{address: address, class: class}
+	if class == ClassBulk {
+		key.index = p.nextBulkIndex[address]
+		p.nextBulkIndex[address] = (key.index + 1) % bulkConnectionCount
+	}
+	if connection := p.connections[key]; connection != nil {
+		return connection, nil
+	}
+	// The passthrough resolver leaves name resolution to each dial.
+	connection, err := grpc.NewClient("passthrough:///"+address, p.getDialOptions(class)...)
+	if err != nil {
+		return nil, fmt.Errorf("create a connection to %q: %w", address, err)
+	}
+	p.connections[key] = connection
+	return connection, nil
+}
+
+func (p *Pool) getDialOptions(class Class) []grpc.DialOption {
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(p.config.newCredentials()),
+		grpc.WithPerRPCCredentials(identityHeaders{protocolVersionHeader: protocolVersion, clusterIDHeader: p.config.ClusterID}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes), grpc.MaxCallSendMsgSize(maxMessageBytes)),
+		experimental.WithBufferPool(buffers),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: connectTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithIdleTimeout(idleTimeout),
+		grpc.WithNoProxy(),
+		grpc.WithWriteBufferSize(writeBufferBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+	}
+	if class == ClassBulk {
+		options = append(options, grpc.WithStaticStreamWindowSize(bulkWindowBytes), grpc.WithReadBufferSize(bulkReadBufferBytes))
+	} else {
+		options = append(options, grpc.WithStaticStreamWindowSize(streamWindowBytes))
+	}
+	if p.config.Dial != nil {
+		options = append(options, grpc.WithContextDialer(p.config.Dial))
+	}
+	return options
+}
+
+// Close closes every connection, which fails the calls in progress.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	connections := p.connections
+	p.connections = nil
+	p.mutex.Unlock()
+	for _, connection := range connections {
+		_ = connection.Close()
+	}
+}

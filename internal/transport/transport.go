@@ -1,0 +1,120 @@
+// Package transport carries node-to-node traffic over gRPC: Raft messages, peer calls and file
+// contents, each class on its own connections so that none queues behind another.
+//
+// A Pool owns its connections; callers never close one. Nothing here is durable. Raft messages may
+// be dropped, and are ordered only within one lane (see RaftSender) of one connection.
+package transport
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+const (
+	// protocolVersion changes when nodes of two releases can no longer interoperate.
+	protocolVersion       = "1"
+	protocolVersionHeader = "bulkmover-protocol"
+	// The -bin suffix makes gRPC encode the value, so a cluster ID need not be ASCII.
+	clusterIDHeader   = "bulkmover-cluster-bin"
+	peerServicePrefix = "/bulkmover.cluster.v1."
+
+	// maxMessageBytes admits the largest client message inside a log entry inside a RaftBatch.
+	maxMessageBytes = bulkmoverpb.MaxMessageBytes + 4<<20
+
+	// Windows are fixed: gRPC's dynamic sizing starts at 64 KiB and adds a ping per burst of data.
+	streamWindowBytes     = 16 << 20
+	connectionWindowBytes = 32 << 20
+	// bulkWindowBytes bounds how far a sender runs ahead of a paced receiver, per file.
+	bulkWindowBytes = 1 << 20
+	// writeBufferBytes is the largest socket write. Connections borrow the buffer only while writing.
+	writeBufferBytes = 256 << 10
+
+	// keepaliveInterval is the minimum that a gRPC client accepts.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 5 * time.Second
+)
+
+// Config identifies a node to its peers.
+type Config struct {
+	ClusterID string
+	// Dial opens a connection; nil selects TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// newCredentials returns the transport security of every dialed and accepted connection.
+func (Config) newCredentials() credentials.TransportCredentials {
+	return insecure.NewCredentials()
+}
+
+// NewServer returns a server for client and peer services. It refuses a call to a peer service from
+// another cluster or protocol version with codes.FailedPrecondition.
+func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(config.newCredentials()),
+		grpc.ForceServerCodecV2(codec{}),
+		experimental.BufferPool(buffers),
+		// Peers may send more than clients; the data API validates its own limits.
+		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.MaxSendMsgSize(maxMessageBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.WriteBufferSize(writeBufferBytes),
+		// A worker keeps its grown stack between calls. Handlers block on the log, so there are many
+		// per core; when all are busy gRPC starts a goroutine.
+		grpc.NumStreamWorkers(uint32(min(32*runtime.GOMAXPROCS(0), 256))),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := config.checkCaller(ctx, info.FullMethod); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if err := config.checkCaller(stream.Context(), info.FullMethod); err != nil {
+				return err
+			}
+			return handler(service, stream)
+		}),
+	}, options...)...)
+}
+
+func (c Config) checkCaller(ctx context.Context, method string) error {
+	if !strings.HasPrefix(method, peerServicePrefix) {
+		return nil
+	}
+	if version := getHeader(ctx, protocolVersionHeader); version != protocolVersion {
+		return status.Errorf(codes.FailedPrecondition, "the caller has protocol version %q; this node has %q", version, protocolVersion)
+	}
+	if clusterID := getHeader(ctx, clusterIDHeader); clusterID != c.ClusterID {
+		return status.Errorf(codes.FailedPrecondition, "the caller has cluster ID %q; this node has %q", clusterID, c.ClusterID)
+	}
+	return nil
+}
+
+func getHeader(ctx context.Context, key string) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, key), ",")
+}
+
+// identityHeaders is the metadata that checkCaller expects, as credentials.PerRPCCredentials.
+type identityHeaders map[string]string
+
+func (h identityHeaders) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return h, nil
+}
+
+func (identityHeaders) RequireTransportSecurity() bool { return false }
