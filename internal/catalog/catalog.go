@@ -1,0 +1,170 @@
+// Package catalog is the replicated state machine that decides what a group owns: its members, its
+// partitions and their lifecycle, and the outcome of its moves.
+//
+// It is pure and deterministic. It sees every log entry in order, and no verdict depends on the
+// content of a store, so a replica whose stores lag still reaches the same verdicts. A Catalog is
+// not safe for concurrent use; its getters return copies.
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+const formatVersion = 1
+
+// Catalog is one replica's instance of the state machine.
+type Catalog struct {
+	state *clusterpb.Catalog
+}
+
+// Effect tells the replica what an accepted command requires of its stores.
+type Effect struct {
+	// StoreID is the store that the command concerns; 0 if none.
+	StoreID uint64
+	// IsStoreCommand is true if that store must apply the command. Its last index is then the
+	// command's index.
+	IsStoreCommand bool
+	// RemovedStoreID is a store that no longer exists; 0 if none.
+	RemovedStoreID uint64
+}
+
+// New returns the catalog of a new group.
+func New(members []*clusterpb.Member) *Catalog {
+	return newFromState(proto.CloneOf(&clusterpb.Catalog{FormatVersion: formatVersion, Members: members}))
+}
+
+// Decode returns the catalog that Encode produced data from.
+func Decode(data []byte) (*Catalog, error) {
+	state := &clusterpb.Catalog{}
+	if err := proto.Unmarshal(data, state); err != nil {
+		return nil, fmt.Errorf("decode catalog: %w", err)
+	}
+	if state.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("catalog has format version %d; this binary reads version %d", state.FormatVersion, formatVersion)
+	}
+	return newFromState(state), nil
+}
+
+func newFromState(state *clusterpb.Catalog) *Catalog {
+	if state.Partitions == nil {
+		state.Partitions = map[string]*clusterpb.PartitionRecord{}
+	}
+	if state.Stores == nil {
+		state.Stores = map[uint64]*clusterpb.StoreRecord{}
+	}
+	if state.Moves == nil {
+		state.Moves = map[uint64]*clusterpb.OutgoingMove{}
+	}
+	return &Catalog{state: state}
+}
+
+// Encode returns the whole state. Equal catalogs have equal encodings.
+func (c *Catalog) Encode() ([]byte, error) {
+	return proto.MarshalOptions{Deterministic: true}.Marshal(c.state)
+}
+
+// Apply applies the command at index. An error is a refusal, and the catalog is then unchanged.
+func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error) {
+	effect, err := c.decide(index, command)
+	if err != nil {
+		return Effect{}, err
+	}
+	if effect.IsStoreCommand {
+		c.state.Stores[effect.StoreID].LastIndex = index
+	}
+	delete(c.state.Stores, effect.RemovedStoreID)
+	return effect, nil
+}
+
+func (c *Catalog) decide(index uint64, command *clusterpb.Command) (Effect, error) {
+	switch kind := command.GetKind().(type) {
+	case *clusterpb.Command_Write:
+		owned, err := c.ResolveWrite(kind.Write.GetPartition())
+		return Effect{StoreID: owned.StoreID, IsStoreCommand: true}, err
+	case *clusterpb.Command_VerifyPartition:
+		owned, err := c.ResolveRead(kind.VerifyPartition.GetPartition())
+		return Effect{StoreID: owned.StoreID, IsStoreCommand: true}, err
+	case *clusterpb.Command_CreatePartition:
+		return c.createPartition(kind.CreatePartition)
+	case *clusterpb.Command_DropPartition:
+		return c.dropPartition(kind.DropPartition)
+	case *clusterpb.Command_PutMove:
+		return c.putMove(kind.PutMove)
+	case *clusterpb.Command_Freeze:
+		return c.freeze(index, kind.Freeze)
+	case *clusterpb.Command_Unfreeze:
+		return Effect{}, c.unfreeze(kind.Unfreeze)
+	case *clusterpb.Command_CommitMove:
+		return Effect{}, c.commitMove(kind.CommitMove)
+	case *clusterpb.Command_AbortMove:
+		return Effect{}, c.abortMove(kind.AbortMove)
+	case *clusterpb.Command_MarkDelivered:
+		return Effect{}, c.markDelivered(kind.MarkDelivered)
+	case *clusterpb.Command_ReleaseSource:
+		return c.releaseSource(kind.ReleaseSource)
+	case *clusterpb.Command_BeginIncoming:
+		return c.beginIncoming(kind.BeginIncoming)
+	case *clusterpb.Command_Ingest:
+		return c.ingest(kind.Ingest)
+	case *clusterpb.Command_Activate:
+		return c.activate(kind.Activate)
+	case *clusterpb.Command_DiscardIncoming:
+		return c.discardIncoming(kind.DiscardIncoming)
+	case *clusterpb.Command_ExpectMember:
+		return Effect{}, c.expectMember(kind.ExpectMember)
+	case *clusterpb.Command_ChangeMember:
+		return Effect{}, c.changeMember(kind.ChangeMember)
+	default:
+		return Effect{}, bulkmoverpb.NewInvalid("the command has no known kind")
+	}
+}
+
+// GetPartition returns the record for name, or nil.
+func (c *Catalog) GetPartition(name string) *clusterpb.PartitionRecord {
+	return proto.CloneOf(c.state.Partitions[name])
+}
+
+// GetStore returns the record of store id, or nil.
+func (c *Catalog) GetStore(id uint64) *clusterpb.StoreRecord {
+	return proto.CloneOf(c.state.Stores[id])
+}
+
+// GetMove returns outgoing move id, or nil.
+func (c *Catalog) GetMove(id uint64) *clusterpb.OutgoingMove {
+	return proto.CloneOf(c.state.Moves[id])
+}
+
+// GetLastIndexes returns the last index of each store, by store ID.
+func (c *Catalog) GetLastIndexes() map[uint64]uint64 {
+	lastIndexes := make(map[uint64]uint64, len(c.state.Stores))
+	for id, store := range c.state.Stores {
+		lastIndexes[id] = store.LastIndex
+	}
+	return lastIndexes
+}
+
+// ListUnfinishedMoves returns, in order, the IDs of the outgoing moves that need a mover.
+func (c *Catalog) ListUnfinishedMoves() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.state.Moves)), func(id uint64) bool {
+		return c.state.Moves[id].Finished
+	})
+}
+
+// ListPartitions returns, in order, the names of the partitions that are in one of the states.
+func (c *Catalog) ListPartitions(states ...clusterpb.PartitionRecord_State) []string {
+	var names []string
+	for name, record := range c.state.Partitions {
+		if slices.Contains(states, record.State) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

@@ -1,0 +1,96 @@
+package catalog
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// getIncoming returns the record of name if move id is bringing it here, and otherwise nil.
+func (c *Catalog) getIncoming(name string, id uint64) *clusterpb.PartitionRecord {
+	if record := c.state.Partitions[name]; record.GetState() == Incoming && record.Incoming.Id == id {
+		return record
+	}
+	return nil
+}
+
+// newIncomingEndedRefusal explains why move id is not bringing name here.
+func (c *Catalog) newIncomingEndedRefusal(name string, id uint64) error {
+	if incoming := c.state.Partitions[name].GetIncoming(); incoming.GetId() == id && incoming.GetFailure() != "" {
+		return bulkmoverpb.NewInvalid("the destination gave move %d up: %s", id, incoming.Failure)
+	}
+	return newEndedRefusal(id)
+}
+
+func (c *Catalog) beginIncoming(command *clusterpb.BeginIncoming) (Effect, error) {
+	name, id := command.GetPartition(), command.GetMoveId()
+	if record := c.getIncoming(name, id); record != nil {
+		record.Incoming.Source = proto.CloneOf(command.Source)
+		return Effect{StoreID: record.StoreId}, nil
+	}
+	if id <= c.state.Partitions[name].GetHighestId() {
+		return Effect{}, c.newIncomingEndedRefusal(name, id)
+	}
+	if err := c.checkVacant(name, id); err != nil {
+		return Effect{}, err
+	}
+	storeID := id
+	if command.ReversesMoveId != 0 {
+		reversed := c.state.Moves[command.ReversesMoveId]
+		if !isRetainingSource(reversed) || reversed.Spec.Partition != name {
+			return Effect{}, bulkmoverpb.NewInvalid("the source of move %d no longer holds its copy; start an ordinary move", command.ReversesMoveId)
+		}
+		storeID, reversed.Finished = reversed.StoreId, true
+	}
+	return c.installStore(name, &clusterpb.PartitionRecord{
+		State:     Incoming,
+		StoreId:   storeID,
+		Epoch:     command.Epoch,
+		HighestId: id,
+		Incoming:  &clusterpb.IncomingMove{Id: id, Source: proto.CloneOf(command.Source), ReservedBytes: command.ReservedBytes},
+	}), nil
+}
+
+func (c *Catalog) ingest(command *clusterpb.Ingest) (Effect, error) {
+	record := c.getIncoming(command.GetPartition(), command.GetMoveId())
+	if record == nil {
+		return Effect{}, c.newIncomingEndedRefusal(command.GetPartition(), command.GetMoveId())
+	}
+	record.Incoming.PreparedAttempt = max(record.Incoming.PreparedAttempt, command.PrepareAttempt)
+	return Effect{StoreID: record.StoreId, IsStoreCommand: true}, nil
+}
+
+func (c *Catalog) activate(command *clusterpb.Activate) (Effect, error) {
+	name, id := command.GetPartition(), command.GetMoveId()
+	record := c.getIncoming(name, id)
+	switch {
+	case record == nil && id <= c.state.Partitions[name].GetHighestId():
+		// A committed move is never discarded, so an earlier Activate ended it.
+		return Effect{}, nil
+	case record.GetIncoming().GetPreparedAttempt() == 0:
+		return Effect{}, bulkmoverpb.NewInvalid("move %d is not prepared at the destination", id)
+	}
+	record.State = Serving
+	record.Incoming.ReservedBytes = 0
+	record.Incoming.ActivatedIndex = c.state.Stores[record.StoreId].LastIndex
+	record.Incoming.RetainChangesUntilUnixMs = command.RetainChangesUntilUnixMs
+	return Effect{StoreID: record.StoreId}, nil
+}
+
+func (c *Catalog) discardIncoming(command *clusterpb.DiscardIncoming) (Effect, error) {
+	name, id := command.GetPartition(), command.GetMoveId()
+	record := c.getIncoming(name, id)
+	if record == nil {
+		c.raiseHighestID(name, id)
+		return Effect{}, nil
+	}
+	if command.Failure != "" && record.Incoming.PreparedAttempt != 0 {
+		return Effect{}, bulkmoverpb.NewInvalid("move %d is prepared, so only its source can end it", id)
+	}
+	c.state.Partitions[name] = &clusterpb.PartitionRecord{
+		HighestId: record.HighestId,
+		Incoming:  &clusterpb.IncomingMove{Id: id, Failure: command.Failure},
+	}
+	return Effect{RemovedStoreID: record.StoreId}, nil
+}

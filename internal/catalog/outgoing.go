@@ -1,0 +1,160 @@
+package catalog
+
+import (
+	"maps"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// Short names for the decisions of an outgoing move. A decision never changes once it is made.
+const (
+	Undecided = clusterpb.OutgoingMove_DECISION_NONE
+	Committed = clusterpb.OutgoingMove_DECISION_COMMITTED
+	Aborted   = clusterpb.OutgoingMove_DECISION_ABORTED
+)
+
+func (c *Catalog) putMove(spec *clusterpb.MoveSpec) (Effect, error) {
+	if move := c.state.Moves[spec.GetId()]; move != nil {
+		if spec.Revision > move.Spec.Revision {
+			move.Spec = proto.CloneOf(spec)
+		}
+		return Effect{StoreID: move.StoreId}, nil
+	}
+	record := c.state.Partitions[spec.GetPartition()]
+	switch {
+	case spec.GetId() <= record.GetHighestId():
+		return Effect{}, newEndedRefusal(spec.GetId())
+	case record.GetOutgoingMoveId() != 0:
+		return Effect{}, bulkmoverpb.NewInvalid("partition %q is being moved by move %d", spec.Partition, record.OutgoingMoveId)
+	case record.GetState() != Serving:
+		return Effect{}, bulkmoverpb.NewInvalid("the source group does not own partition %q", spec.Partition)
+	case spec.ReversesMoveId != 0 && spec.ReversesMoveId != record.Incoming.GetId():
+		return Effect{}, bulkmoverpb.NewInvalid("move %d is not the latest move of partition %q", spec.ReversesMoveId, spec.Partition)
+	}
+	move := &clusterpb.OutgoingMove{
+		Spec:       proto.CloneOf(spec),
+		StoreId:    record.StoreId,
+		Epoch:      record.Epoch + 1,
+		StartIndex: c.state.Stores[record.StoreId].LastIndex,
+	}
+	if spec.ReversesMoveId != 0 {
+		move.StartIndex = record.Incoming.ActivatedIndex
+	}
+	record.OutgoingMoveId = spec.Id
+	c.addMove(move)
+	return Effect{StoreID: move.StoreId}, nil
+}
+
+// addMove records move in place of the finished moves of its partition.
+func (c *Catalog) addMove(move *clusterpb.OutgoingMove) {
+	maps.DeleteFunc(c.state.Moves, func(_ uint64, other *clusterpb.OutgoingMove) bool {
+		return other.Finished && other.Spec.Partition == move.Spec.Partition
+	})
+	c.state.Moves[move.Spec.Id] = move
+	c.raiseHighestID(move.Spec.Partition, move.Spec.Id)
+}
+
+func newEndedRefusal(moveID uint64) error {
+	return bulkmoverpb.NewInvalid("move %d has ended", moveID)
+}
+
+// getUndecidedMove returns move id and its partition if the move's attempt in force is attempt.
+func (c *Catalog) getUndecidedMove(id, attempt uint64) (*clusterpb.OutgoingMove, *clusterpb.PartitionRecord, error) {
+	move := c.state.Moves[id]
+	if move == nil || move.Decision != Undecided {
+		return nil, nil, newEndedRefusal(id)
+	}
+	if move.Attempt != attempt {
+		return nil, nil, bulkmoverpb.NewInvalid("move %d is at cutover attempt %d, not %d", id, move.Attempt, attempt)
+	}
+	return move, c.state.Partitions[move.Spec.Partition], nil
+}
+
+func (c *Catalog) freeze(index uint64, command *clusterpb.Freeze) (Effect, error) {
+	move, record, err := c.getUndecidedMove(command.GetMoveId(), 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	if options := move.Spec.Options; options.GetPaused() || options.GetHoldCutover() {
+		return Effect{}, bulkmoverpb.NewInvalid("move %d is paused or holds its cutover", command.MoveId)
+	}
+	move.Attempt, move.FrozenUnixMs = index, command.UnixMs
+	record.State = Frozen
+	return Effect{StoreID: move.StoreId}, nil
+}
+
+func (c *Catalog) unfreeze(command *clusterpb.Unfreeze) error {
+	move, record, err := c.getUndecidedMove(command.GetMoveId(), command.GetAttempt())
+	if err != nil {
+		return err
+	}
+	move.Attempt = 0
+	record.State = Serving
+	return nil
+}
+
+func (c *Catalog) commitMove(command *clusterpb.CommitMove) error {
+	move, record, err := c.getUndecidedMove(command.GetMoveId(), command.GetAttempt())
+	if err != nil {
+		return err
+	}
+	if record.State != Frozen {
+		return bulkmoverpb.NewInvalid("move %d is not in a cutover", command.MoveId)
+	}
+	move.Decision, move.Summary = Committed, proto.CloneOf(command.Summary)
+	c.state.Partitions[move.Spec.Partition] = &clusterpb.PartitionRecord{
+		Epoch:     move.Epoch,
+		HighestId: record.HighestId,
+		Redirect:  proto.CloneOf(move.Spec.Destination),
+	}
+	return nil
+}
+
+func (c *Catalog) abortMove(command *clusterpb.AbortMove) error {
+	spec := command.GetSpec()
+	move := c.state.Moves[spec.GetId()]
+	switch {
+	case move == nil && spec.GetId() <= c.state.Partitions[spec.GetPartition()].GetHighestId():
+		return newEndedRefusal(spec.GetId())
+	case move == nil:
+		c.addMove(&clusterpb.OutgoingMove{
+			Spec: proto.CloneOf(spec), Decision: Aborted, AbortReason: command.Reason, Delivered: true, Finished: true,
+		})
+	case move.Decision == Committed:
+		return bulkmoverpb.NewInvalid("move %d has committed", spec.Id)
+	case move.Decision == Undecided:
+		move.Decision, move.AbortReason, move.Attempt = Aborted, command.Reason, 0
+		record := c.state.Partitions[move.Spec.Partition]
+		record.State, record.OutgoingMoveId = Serving, 0
+	}
+	return nil
+}
+
+func (c *Catalog) markDelivered(command *clusterpb.MarkDelivered) error {
+	move := c.state.Moves[command.GetMoveId()]
+	if move.GetDecision() == Undecided {
+		return bulkmoverpb.NewInvalid("move %d has no decision to deliver", command.GetMoveId())
+	}
+	if !move.Delivered {
+		move.Delivered, move.CutoverMs = true, command.CutoverMs
+		move.Finished = move.Decision == Aborted
+	}
+	return nil
+}
+
+func (c *Catalog) releaseSource(command *clusterpb.ReleaseSource) (Effect, error) {
+	move := c.state.Moves[command.GetMoveId()]
+	if !isRetainingSource(move) {
+		return Effect{}, bulkmoverpb.NewInvalid("move %d has no source copy to release", command.GetMoveId())
+	}
+	move.Finished = true
+	return Effect{RemovedStoreID: move.StoreId}, nil
+}
+
+// isRetainingSource reports whether move has completed and its store still exists here.
+func isRetainingSource(move *clusterpb.OutgoingMove) bool {
+	return move.GetDecision() == Committed && move.Delivered && !move.Finished
+}

@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// Short names for the lifecycle states of a partition.
+const (
+	Absent   = clusterpb.PartitionRecord_STATE_ABSENT
+	Incoming = clusterpb.PartitionRecord_STATE_INCOMING
+	Serving  = clusterpb.PartitionRecord_STATE_SERVING
+	Frozen   = clusterpb.PartitionRecord_STATE_FROZEN
+)
+
+// Ownership locates the data of a partition that the group owns.
+type Ownership struct {
+	StoreID uint64
+	Epoch   uint64
+	// LastIndex is the applied index that a copy of the store needs to be current.
+	LastIndex uint64
+}
+
+// ResolveRead returns the ownership of partition name, or the refusal for a read of it.
+func (c *Catalog) ResolveRead(name string) (Ownership, error) {
+	record := c.state.Partitions[name]
+	switch state := record.GetState(); {
+	case state == Serving || state == Frozen:
+		return Ownership{StoreID: record.StoreId, Epoch: record.Epoch, LastIndex: c.state.Stores[record.StoreId].LastIndex}, nil
+	case state == Incoming && record.Incoming.PreparedAttempt != 0:
+		return Ownership{}, newCutoverRefusal(name)
+	case state == Absent && record.GetRedirect() != nil:
+		route := record.Redirect.NewRoute()
+		route.Epoch = record.Epoch
+		return Ownership{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, route, "partition %q moved to group %d", name, route.Group)
+	default:
+		return Ownership{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil, "this group does not own partition %q", name)
+	}
+}
+
+// ResolveWrite returns the ownership of partition name, or the refusal for a write to it.
+func (c *Catalog) ResolveWrite(name string) (Ownership, error) {
+	if c.state.Partitions[name].GetState() == Frozen {
+		return Ownership{}, newCutoverRefusal(name)
+	}
+	return c.ResolveRead(name)
+}
+
+func newCutoverRefusal(name string) error {
+	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_CUTOVER, nil, "partition %q is in a cutover", name)
+}
+
+// checkVacant returns a refusal unless creation or move id may give the group a store for name.
+// An older incoming move does not prevent it: a newer ID exists only after that move was aborted.
+func (c *Catalog) checkVacant(name string, id uint64) error {
+	record := c.state.Partitions[name]
+	if id <= record.GetHighestId() {
+		return bulkmoverpb.NewInvalid("operation %d on partition %q has ended; the latest is %d", id, name, record.GetHighestId())
+	}
+	if state := record.GetState(); state == Serving || state == Frozen {
+		return bulkmoverpb.NewInvalid("this group already owns partition %q", name)
+	}
+	return nil
+}
+
+// installStore makes record the state of name, and replaces the store of an older incoming move.
+func (c *Catalog) installStore(name string, record *clusterpb.PartitionRecord) Effect {
+	effect := Effect{StoreID: record.StoreId, IsStoreCommand: true, RemovedStoreID: c.state.Partitions[name].GetStoreId()}
+	c.state.Partitions[name] = record
+	c.state.Stores[record.StoreId] = &clusterpb.StoreRecord{Partition: name}
+	return effect
+}
+
+// raiseHighestID makes the catalog reject a later start of any operation up to id on name.
+func (c *Catalog) raiseHighestID(name string, id uint64) {
+	if c.state.Partitions[name] == nil {
+		c.state.Partitions[name] = &clusterpb.PartitionRecord{}
+	}
+	record := c.state.Partitions[name]
+	record.HighestId = max(record.HighestId, id)
+}
+
+func (c *Catalog) createPartition(command *clusterpb.CreatePartition) (Effect, error) {
+	name, id := command.GetPartition(), command.GetId()
+	if store := c.state.Stores[id]; store != nil {
+		if store.Partition != name {
+			return Effect{}, bulkmoverpb.NewInvalid("store %d holds partition %q, not %q", id, store.Partition, name)
+		}
+		return Effect{StoreID: id}, nil
+	}
+	if err := c.checkVacant(name, id); err != nil {
+		return Effect{}, err
+	}
+	return c.installStore(name, &clusterpb.PartitionRecord{State: Serving, StoreId: id, Epoch: 1, HighestId: id}), nil
+}
+
+func (c *Catalog) dropPartition(command *clusterpb.DropPartition) (Effect, error) {
+	name, id := command.GetPartition(), command.GetId()
+	record := c.state.Partitions[name]
+	if id <= record.GetHighestId() {
+		return Effect{}, nil
+	}
+	if moveID := record.GetOutgoingMoveId(); moveID != 0 {
+		return Effect{}, bulkmoverpb.NewInvalid("partition %q is being moved by move %d", name, moveID)
+	}
+	c.state.Partitions[name] = &clusterpb.PartitionRecord{HighestId: id}
+	return Effect{RemovedStoreID: record.GetStoreId()}, nil
+}
