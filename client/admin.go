@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+const movePollInterval = 100 * time.Millisecond
+
+// Admin returns the administration API, routed to the control group's leader. Calls are repeated
+// after an unknown outcome, except CreatePartition and DropPartition. StartMove gets a random
+// request_id if it has none, which makes that safe.
+func (c *Client) Admin() bulkmoverpb.AdminClient {
+	return bulkmoverpb.NewAdminClient(c)
+}
+
+// WaitForMove polls the move until it has ended, and returns it. An aborted move is not an error:
+// check its progress.state. onProgress, unless nil, receives every poll's result, the last included.
+func (c *Client) WaitForMove(ctx context.Context, id uint64, onProgress func(*bulkmoverpb.Move)) (*bulkmoverpb.Move, error) {
+	for {
+		move, err := c.Admin().GetMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
+		if err != nil {
+			return nil, err
+		}
+		if onProgress != nil {
+			onProgress(move)
+		}
+		if HasEnded(move) {
+			return move, nil
+		}
+		if !waitFor(ctx, nil, movePollInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// HasEnded reports whether move is completed or aborted.
+func HasEnded(move *bulkmoverpb.Move) bool {
+	state := move.GetProgress().GetState()
+	return state == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED || state == bulkmoverpb.MoveState_MOVE_STATE_ABORTED
+}

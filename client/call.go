@@ -1,0 +1,282 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+const (
+	// The backoff adds directly to the write gap of a cutover or an election, so it stays short.
+	minBackoff = 2 * time.Millisecond
+	maxBackoff = 20 * time.Millisecond
+	// After outageDuration, which no cutover or election reaches, the limit is maxOutageBackoff.
+	outageDuration   = 3 * time.Second
+	maxOutageBackoff = 100 * time.Millisecond
+
+	// refreshInterval is how often a call that keeps failing looks its partition up again.
+	refreshInterval = time.Second
+	// movedLookupInterval spaces the lookups of a partition whose cached owner disowns it.
+	movedLookupInterval = 20 * time.Millisecond
+	// movedLookupTimeout is how long a call waits for such a lookup before it retries that owner.
+	movedLookupTimeout = 25 * time.Millisecond
+)
+
+// callKind tells what a call may do after an attempt whose outcome is unknown.
+type callKind int
+
+const (
+	kindRead            callKind = iota // repeat it; it has no effect
+	kindIdempotentWrite                 // repeat it, and remember that it may have taken effect
+	kindWrite                           // fail
+)
+
+// call is one request and its attempts. The attempts come in rounds: a round follows redirects
+// without delay until it would visit a node twice, and a backoff separates rounds.
+type call struct {
+	client            *Client
+	method            string
+	kind              callKind
+	partition         string // empty for a call to the control group
+	request, response any
+	options           []grpc.CallOption
+
+	disableRetries     bool
+	retryTimeout       time.Duration
+	unreachableTimeout time.Duration
+
+	startedAt      time.Time
+	entry          *partitionEntry // of partition, as of the current attempt
+	route          *partitionRoute // likewise
+	next           *node           // where the last refusal pointed; nil selects the group's preferred node
+	visited        []*node         // in this round
+	backoff        time.Duration
+	last           outcome
+	isAnswered     bool // by any node, in any attempt
+	mayHaveApplied bool
+}
+
+func (c *call) run(ctx context.Context) error {
+	c.startedAt = time.Now()
+	for {
+		if c.client.ctx.Err() != nil {
+			if !c.mayHaveApplied {
+				c.last.err = bulkmoverpb.NewInvalid("%v", errClosed)
+			}
+			return c.fail(nil)
+		}
+		owner := c.resolveGroup(ctx)
+		var target *node
+		if owner != nil {
+			if target = c.next; target == nil {
+				target = owner.selectNode()
+			}
+		}
+		if target == nil || slices.Contains(c.visited, target) {
+			if !c.isRetryable() || c.disableRetries {
+				return c.fail(ctx.Err())
+			}
+			if cause := c.waitForNextRound(ctx); cause != nil {
+				return c.fail(cause)
+			}
+			continue
+		}
+		result := c.attempt(ctx, owner, target)
+		if result.err == nil {
+			return nil
+		}
+		c.record(ctx, result)
+		c.visited = append(c.visited, target)
+		c.updateRouting(ctx, owner, target, result)
+		if !c.isRetryable() || ctx.Err() != nil {
+			return c.fail(ctx.Err())
+		}
+	}
+}
+
+// record notes a failed attempt or lookup.
+func (c *call) record(ctx context.Context, result outcome) {
+	c.isAnswered = c.isAnswered || result.isAnswered
+	if result.refusal == nil && c.kind != kindRead {
+		c.mayHaveApplied = true
+	}
+	// An attempt that only met the end of ctx says less than the refusal before it.
+	if c.last.err == nil || result.isAnswered || ctx.Err() == nil || c.mayHaveApplied {
+		c.last = result
+	}
+}
+
+func (c *call) isRetryable() bool {
+	if c.last.refusal != nil {
+		return c.last.refusal.IsRetryable()
+	}
+	switch status.Code(c.last.err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Aborted:
+		return c.kind != kindWrite
+	}
+	return false
+}
+
+func (c *call) fail(cause error) error {
+	if cause == nil && !c.isAnswered && c.last.refusal != nil && c.client.ctx.Err() == nil {
+		cause = c.newUnreachableError()
+	}
+	if cause == nil && status.Code(c.last.err) == codes.DeadlineExceeded {
+		cause = context.DeadlineExceeded // the server can notice the deadline first
+	}
+	return newCallError(c.last.err, c.mayHaveApplied, cause)
+}
+
+func (c *call) newUnreachableError() error {
+	return fmt.Errorf("cannot reach the cluster through endpoints %s", strings.Join(c.client.endpoints, ","))
+}
+
+// resolveGroup returns the group to call. It returns nil, with the reason in c.last, if the
+// partition's owner is unknown.
+func (c *call) resolveGroup(ctx context.Context) *group {
+	if c.partition == "" {
+		return c.client.control
+	}
+	c.entry = c.client.getPartitionEntry(c.partition)
+	route := c.entry.route.Load()
+	if route == nil {
+		running := c.client.startLookup(c.entry, nil, 0)
+		select {
+		case <-running.done:
+			if route = c.entry.route.Load(); route == nil {
+				c.record(ctx, running.result)
+				return nil
+			}
+		case <-ctx.Done():
+			c.record(ctx, newUnsentOutcome("the lookup of partition %q through endpoints %s did not finish",
+				c.partition, strings.Join(c.client.endpoints, ",")))
+			return nil
+		}
+	}
+	if c.route != nil && c.route.group != route.group {
+		c.next = nil
+	}
+	c.route = route
+	return route.group
+}
+
+// attempt sends the request to target once.
+func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome {
+	connection, isReady, err := target.selectConnection()
+	if err != nil {
+		return newUnsentOutcome("%v", err)
+	}
+	if !isReady && !waitForHandshake(ctx, connection, stallTimeout) {
+		if ctx.Err() == nil {
+			target.markSuspect()
+			c.client.probeGroup(owner, c.entry)
+		}
+		return newUnsentOutcome("no connection to %s: the handshake has not completed", target.address)
+	}
+	watcher := stallWatcher{
+		client: c.client, entry: c.entry, group: owner, node: target,
+		startedAt: time.Now(), answerCount: target.answerCount.Load(),
+	}
+	if c.kind == kindWrite {
+		watcher.minAge = minAbandonedWriteAge
+	}
+	attemptContext, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	timer := time.AfterFunc(stallTimeout, func() { watcher.watch(attemptContext, abandon) })
+	defer timer.Stop()
+
+	result := target.send(attemptContext, connection, c.method, c.request, c.response, c.options)
+	if result.err != nil && result.refusal == nil && errors.Is(context.Cause(attemptContext), errSuperseded) {
+		result.err = status.Errorf(codes.Unavailable, "%s did not answer within %v, and %v",
+			target.address, time.Since(watcher.startedAt).Round(time.Millisecond), errSuperseded)
+	}
+	return result
+}
+
+// updateRouting applies what a failed attempt at target revealed to the caches, and sets c.next.
+func (c *call) updateRouting(ctx context.Context, owner *group, target *node, result outcome) {
+	c.next = nil
+	route := result.refusal.GetRoute()
+	switch result.refusal.GetReason() {
+	case bulkmoverpb.Refusal_REASON_NOT_LEADER:
+		if c.entry != nil && isDataRoute(route) && route.Group != owner.id {
+			owner = c.client.updateGroup(route)
+			c.entry.offerRoute(&partitionRoute{group: owner, epoch: route.Epoch}, c.route)
+		} else if len(route.GetAddresses()) > 0 {
+			c.client.updateGroup(route)
+		}
+		c.next = c.client.followRedirect(owner, target, route)
+	case bulkmoverpb.Refusal_REASON_MOVED:
+		if c.entry == nil {
+			c.next = owner.demote(target)
+		} else if isDataRoute(route) {
+			c.client.followMove(c.entry, route)
+		} else {
+			c.waitForNewRoute(ctx, owner, target)
+		}
+	case bulkmoverpb.Refusal_REASON_UNAVAILABLE, bulkmoverpb.Refusal_REASON_UNSPECIFIED:
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			c.next = owner.demote(target)
+		}
+	}
+}
+
+// waitForNewRoute handles a REASON_MOVED refusal without a route. The cached route stays in use
+// meanwhile: target may only lag behind its group, and the control group may be down.
+func (c *call) waitForNewRoute(ctx context.Context, owner *group, target *node) {
+	if c.entry.route.Load().group != owner {
+		return
+	}
+	c.next = owner.demote(target)
+	interval, timeout := movedLookupInterval, movedLookupTimeout
+	if c.disableRetries {
+		interval, timeout = 0, probeTimeout
+	}
+	waitFor(ctx, c.client.startLookup(c.entry, c.route, interval).done, timeout)
+}
+
+// waitForNextRound sleeps for the backoff. It returns the reason if the call must end instead.
+func (c *call) waitForNextRound(ctx context.Context) error {
+	elapsed := time.Since(c.startedAt)
+	if !c.isAnswered && (c.unreachableTimeout > 0 && elapsed >= c.unreachableTimeout || c.retryTimeout > 0 && elapsed >= c.retryTimeout) {
+		return c.newUnreachableError()
+	}
+	if c.retryTimeout > 0 && elapsed >= c.retryTimeout {
+		return fmt.Errorf("still unavailable after %v of retries through endpoints %s", c.retryTimeout, strings.Join(c.client.endpoints, ","))
+	}
+	if c.route != nil && (elapsed >= refreshInterval || c.route.group.id == unknownGroupID) {
+		// Every cached replica may have been replaced, or a redirect may be out of date.
+		switch c.last.refusal.GetReason() {
+		case bulkmoverpb.Refusal_REASON_MOVED:
+			c.client.startLookup(c.entry, c.route, refreshInterval)
+		case bulkmoverpb.Refusal_REASON_CUTOVER, bulkmoverpb.Refusal_REASON_OVERLOADED:
+		default:
+			c.client.startLookup(c.entry, nil, refreshInterval)
+		}
+	}
+	c.backoff = computeBackoff(c.backoff, elapsed)
+	c.visited, c.next = c.visited[:0], nil
+	if !waitFor(ctx, nil, c.backoff-rand.N(c.backoff/4)) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// computeBackoff returns the delay after previous, for a call that started elapsed ago.
+func computeBackoff(previous, elapsed time.Duration) time.Duration {
+	limit := maxBackoff
+	if elapsed >= outageDuration {
+		limit = maxOutageBackoff
+	}
+	return min(max(previous*3/2, minBackoff), limit)
+}

@@ -1,0 +1,155 @@
+// Package client is the Go client of a bulkmover cluster.
+//
+// A Client is safe for concurrent use. It caches the group of each partition and the leader of each
+// group, follows redirects, and needs the control group only for partitions that it has not seen.
+//
+// Every call is linearizable, and a write that returns nil is durable on a majority of its group.
+// A failed write matches exactly one of [ErrRetryable], [ErrInvalid] and [ErrOutcomeUnknown]. The
+// client retries refusals until the call's context ends, and never resends a write whose outcome
+// is unknown.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+// DirectHeader is the metadata key that marks this client's calls. A node redirects a call that
+// carries it, and proxies any other.
+const DirectHeader = "bulkmover-direct"
+
+const defaultConnectionCount = 4
+
+// Client is a connection to one cluster.
+type Client struct {
+	endpoints []string
+	settings  settings
+	// ctx ends on Close. Lookups and probes, which several calls share, run under it.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	control    *group
+	partitions sync.Map // partition name -> *partitionEntry
+
+	mutex  sync.Mutex // guards nodes and groups
+	nodes  map[string]*node
+	groups map[uint64]*group // data groups only
+}
+
+type settings struct {
+	disableRetries     bool
+	connectionCount    int
+	retryTimeout       time.Duration
+	unreachableTimeout time.Duration
+	dialOptions        []grpc.DialOption
+}
+
+// Option configures a Client.
+type Option func(*settings)
+
+// WithoutRetries makes a call return a retryable refusal instead of waiting and repeating. The call
+// still follows redirects, and skips replicas that it cannot connect to.
+func WithoutRetries() Option {
+	return func(s *settings) { s.disableRetries = true }
+}
+
+// WithDialOptions adds options, such as transport credentials, to every connection.
+func WithDialOptions(options ...grpc.DialOption) Option {
+	return func(s *settings) { s.dialOptions = append(s.dialOptions, options...) }
+}
+
+// WithConnections sets the number of connections to each node. The default is 4.
+func WithConnections(perNode int) Option {
+	return func(s *settings) { s.connectionCount = perNode }
+}
+
+// WithRetryTimeout stops the retries of a call once timeout has passed since its start. Unlike a
+// context deadline, it never interrupts an attempt. The default, 0, is no limit.
+func WithRetryTimeout(timeout time.Duration) Option {
+	return func(s *settings) { s.retryTimeout = timeout }
+}
+
+// WithUnreachableTimeout stops the retries of a call if no node has answered it within timeout.
+// The default, 0, is no limit.
+func WithUnreachableTimeout(timeout time.Duration) Option {
+	return func(s *settings) { s.unreachableTimeout = timeout }
+}
+
+// New returns a client of the cluster that endpoints (HOST:PORT, any of its nodes) belong to.
+// It connects on first use.
+func New(endpoints []string, options ...Option) (*Client, error) {
+	if len(endpoints) == 0 {
+		return nil, errors.New("no endpoints given; at least one HOST:PORT is required")
+	}
+	for _, endpoint := range endpoints {
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" {
+			return nil, fmt.Errorf("endpoint %q is not of the form HOST:PORT", endpoint)
+		}
+	}
+	c := &Client{
+		endpoints: slices.Clone(endpoints),
+		settings:  settings{connectionCount: defaultConnectionCount},
+		nodes:     make(map[string]*node),
+		groups:    make(map[uint64]*group),
+	}
+	for _, option := range options {
+		option(&c.settings)
+	}
+	if c.settings.connectionCount < 1 {
+		return nil, fmt.Errorf("connection count per node is %d; it must be at least 1", c.settings.connectionCount)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.control = newGroup(controlGroupID, c.getNodes(endpoints))
+	if _, err := c.control.preferred.Load().getConnections(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close closes every connection. Calls in progress fail, and later calls return ErrInvalid.
+func (c *Client) Close() {
+	c.cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range c.nodes {
+		node.close()
+	}
+}
+
+// getNodes returns the one node of each distinct address, in order.
+func (c *Client) getNodes(addresses []string) []*node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	nodes := make([]*node, 0, len(addresses))
+	for _, address := range addresses {
+		if c.nodes[address] == nil {
+			c.nodes[address] = newNode(c.ctx, address, &c.settings)
+		}
+		if !slices.Contains(nodes, c.nodes[address]) {
+			nodes = append(nodes, c.nodes[address])
+		}
+	}
+	return nodes
+}
+
+// waitFor waits until done is closed or timeout passes, and reports false if ctx ended first.
+// done may be nil.
+func waitFor(ctx context.Context, done <-chan struct{}, timeout time.Duration) bool {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-done:
+	case <-timer.C:
+	}
+	return true
+}

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+const (
+	controlGroupID = 0
+	// unknownGroupID marks a group that is known only by one node that served a request.
+	unknownGroupID = ^uint64(0)
+)
+
+// group caches the replicas and the presumed leader of one Raft group.
+type group struct {
+	id uint64
+	// nodes is never empty. The control group's members are followed by the client's endpoints,
+	// which name the members again if all of them are replaced.
+	nodes atomic.Pointer[[]*node]
+	// preferred receives the next call: the leader, or a replica that can name it.
+	preferred atomic.Pointer[node]
+	// confirmation is the latest probe that a leader answered.
+	confirmation atomic.Pointer[confirmation]
+}
+
+type confirmation struct {
+	leader *node
+	sentAt time.Time
+}
+
+func newGroup(id uint64, nodes []*node) *group {
+	g := &group{id: id}
+	g.nodes.Store(&nodes)
+	g.preferred.Store(nodes[0])
+	return g
+}
+
+// selectNode returns the preferred node, or its successor while it is suspect.
+func (g *group) selectNode() *node {
+	preferred := g.preferred.Load()
+	if preferred.isSuspect() {
+		return g.getSuccessor(preferred)
+	}
+	return preferred
+}
+
+// getSuccessor returns the next node after current, skipping suspect nodes unless all are suspect.
+func (g *group) getSuccessor(current *node) *node {
+	nodes := *g.nodes.Load()
+	start := slices.Index(nodes, current) + 1
+	for offset := range nodes {
+		if candidate := nodes[(start+offset)%len(nodes)]; !candidate.isSuspect() {
+			return candidate
+		}
+	}
+	return nodes[start%len(nodes)]
+}
+
+// demote stops preferring failed, and returns the node to try after it.
+func (g *group) demote(failed *node) *node {
+	successor := g.getSuccessor(failed)
+	g.preferred.CompareAndSwap(failed, successor)
+	return successor
+}
+
+// updateGroup records the members in route, which has at least one address, and returns their group.
+// It does not change the preferred node of a group that is already cached.
+func (c *Client) updateGroup(route *bulkmoverpb.Route) *group {
+	if route.Group == controlGroupID {
+		nodes := c.getNodes(slices.Concat(route.Addresses, c.endpoints))
+		c.control.nodes.Store(&nodes)
+		return c.control
+	}
+	nodes := c.getNodes(route.Addresses)
+	leader := c.getLeader(route)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cached := c.groups[route.Group]; cached != nil {
+		cached.nodes.Store(&nodes)
+		return cached
+	}
+	created := newGroup(route.Group, nodes)
+	if leader != nil {
+		created.preferred.Store(leader)
+	}
+	c.groups[route.Group] = created
+	return created
+}
+
+// getLeader returns the leader that route names, or nil if it names none or a suspect node.
+func (c *Client) getLeader(route *bulkmoverpb.Route) *node {
+	if route.GetLeaderAddress() == "" {
+		return nil
+	}
+	if leader := c.getNodes([]string{route.LeaderAddress})[0]; !leader.isSuspect() {
+		return leader
+	}
+	return nil
+}
+
+// followRedirect handles a REASON_NOT_LEADER refusal by refuser, and returns the node to try next.
+func (c *Client) followRedirect(g *group, refuser *node, route *bulkmoverpb.Route) *node {
+	next := c.getLeader(route)
+	if addresses := route.GetAddresses(); next == nil && len(addresses) > 0 && !slices.Contains(addresses, refuser.address) {
+		next = c.getLeader(&bulkmoverpb.Route{LeaderAddress: addresses[rand.IntN(len(addresses))]})
+	}
+	if next == nil || next == refuser {
+		return g.demote(refuser)
+	}
+	g.preferred.Store(next)
+	return next
+}

@@ -1,0 +1,195 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// suspicionDuration is how long calls avoid a node that has stalled, unless it answers sooner.
+// It outlasts an election.
+const suspicionDuration = time.Second
+
+var errClosed = errors.New("the client is closed")
+
+// node holds the connections to one address, and what the client knows of its health.
+type node struct {
+	address  string
+	settings *settings
+	// clientContext ends before close is called, so that no connection is created afterwards.
+	clientContext context.Context
+
+	mutex       sync.Mutex // serializes the creation and the closing of connections
+	connections atomic.Pointer[[]*grpc.ClientConn]
+
+	answerCount  atomic.Uint64 // responses and refusals received
+	suspectUntil atomic.Pointer[time.Time]
+	isProbing    atomic.Bool
+}
+
+func newNode(clientContext context.Context, address string, settings *settings) *node {
+	return &node{address: address, settings: settings, clientContext: clientContext}
+}
+
+func buildDialOptions(settings *settings) []grpc.DialOption {
+	return append([]grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(),
+		// Leaves only gRPC's transparent retry, of a request that the server did not process.
+		grpc.WithDisableRetry(),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 200 * time.Millisecond},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
+		grpc.WithStaticStreamWindowSize(8 << 20),
+		grpc.WithStaticConnWindowSize(32 << 20),
+		grpc.WithWriteBufferSize(256 << 10),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(bulkmoverpb.MaxMessageBytes)),
+	}, settings.dialOptions...)
+}
+
+func (n *node) getConnections() ([]*grpc.ClientConn, error) {
+	if connections := n.connections.Load(); connections != nil {
+		return *connections, nil
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if connections := n.connections.Load(); connections != nil {
+		return *connections, nil
+	}
+	if n.clientContext.Err() != nil {
+		return nil, errClosed
+	}
+	connections := make([]*grpc.ClientConn, n.settings.connectionCount)
+	for index := range connections {
+		connection, err := grpc.NewClient("passthrough:///"+n.address, buildDialOptions(n.settings)...)
+		if err != nil {
+			return nil, fmt.Errorf("create a connection to %s: %w", n.address, err)
+		}
+		connections[index] = connection
+	}
+	n.connections.Store(&connections)
+	return connections, nil
+}
+
+func (n *node) close() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if connections := n.connections.Load(); connections != nil {
+		for _, connection := range *connections {
+			_ = connection.Close()
+		}
+	}
+}
+
+// selectConnection returns a ready connection if there is one, and starts connecting those that it skips.
+func (n *node) selectConnection() (connection *grpc.ClientConn, isReady bool, err error) {
+	connections, err := n.getConnections()
+	if err != nil {
+		return nil, false, err
+	}
+	offset := rand.IntN(len(connections))
+	for index := range connections {
+		connection = connections[(offset+index)%len(connections)]
+		switch connection.GetState() {
+		case connectivity.Ready:
+			return connection, true, nil
+		case connectivity.Idle:
+			connection.Connect()
+		}
+	}
+	return connection, false, nil
+}
+
+// waitForHandshake reports whether connection became ready or failed within timeout. A paused
+// process accepts a TCP connection but never completes the handshake.
+func waitForHandshake(ctx context.Context, connection *grpc.ClientConn, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		state := connection.GetState()
+		if state != connectivity.Idle && state != connectivity.Connecting {
+			return true
+		}
+		connection.Connect()
+		if !connection.WaitForStateChange(ctx, state) {
+			return false
+		}
+	}
+}
+
+// outcome is the result of sending one request to one node.
+type outcome struct {
+	err error
+	// refusal is set if the request did not and will not take effect.
+	refusal *bulkmoverpb.Refusal
+	// isAnswered tells whether the node sent a response or a refusal.
+	isAnswered bool
+}
+
+// isFromLeader reports whether only the node that serves its group gives this outcome.
+func (o outcome) isFromLeader() bool {
+	reason := o.refusal.GetReason()
+	return o.err == nil || reason == bulkmoverpb.Refusal_REASON_NOT_FOUND || reason == bulkmoverpb.Refusal_REASON_CUTOVER
+}
+
+func (o outcome) getMessage() string { return status.Convert(o.err).Message() }
+
+// newUnsentOutcome returns the retryable refusal of a request that never left this process.
+func newUnsentOutcome(format string, arguments ...any) outcome {
+	err := bulkmoverpb.NewUnavailable(format, arguments...)
+	return outcome{err: err, refusal: bulkmoverpb.GetRefusal(err)}
+}
+
+// unsentMarker stays in a grpc.Peer option unless the call created a stream: gRPC fills in the
+// option before Invoke returns if, and only if, it did (clientStream.finish).
+var unsentMarker net.Addr = &net.TCPAddr{}
+
+// send makes one call on connection.
+func (n *node) send(ctx context.Context, connection *grpc.ClientConn, method string, request, response any, options []grpc.CallOption) outcome {
+	remote := peer.Peer{Addr: unsentMarker}
+	options = append(options[:len(options):len(options)], grpc.Peer(&remote))
+	err := connection.Invoke(metadata.AppendToOutgoingContext(ctx, DirectHeader, "1"), method, request, response, options...)
+	result := outcome{err: err}
+	if err != nil {
+		if result.refusal = bulkmoverpb.GetRefusal(err); result.refusal == nil {
+			if remote.Addr == unsentMarker {
+				return newUnsentOutcome("no connection to %s: %s", n.address, status.Convert(err).Message())
+			}
+			return result
+		}
+	}
+	result.isAnswered = true
+	n.answerCount.Add(1)
+	if n.suspectUntil.Load() != nil {
+		n.suspectUntil.Store(nil)
+	}
+	return result
+}
+
+func (n *node) markSuspect() {
+	until := time.Now().Add(suspicionDuration)
+	n.suspectUntil.Store(&until)
+}
+
+func (n *node) isSuspect() bool {
+	until := n.suspectUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
