@@ -1,0 +1,31 @@
+package staging
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// enableDirectWrites reports whether it set O_DIRECT on file. It also sets the file's final size,
+// because ext4 and XFS serialize direct writes that extend a file.
+func enableDirectWrites(file vfs.File, sizeBytes uint64) bool {
+	return file.Fd() != vfs.InvalidFd &&
+		unix.Ftruncate(int(file.Fd()), int64(sizeBytes)) == nil &&
+		setDirectFlag(file, unix.O_DIRECT) == nil
+}
+
+func disableDirectWrites(file vfs.File) error {
+	return setDirectFlag(file, 0)
+}
+
+func setDirectFlag(file vfs.File, flag int) error {
+	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+	if err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags&^unix.O_DIRECT|flag)
+	}
+	if err != nil {
+		return fmt.Errorf("set O_DIRECT to %t: %w", flag != 0, err)
+	}
+	return nil
+}

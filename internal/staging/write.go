@@ -1,0 +1,147 @@
+package staging
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/internal/pacing"
+)
+
+const (
+	writeBytes = 256 << 10
+	// maxConcurrentWrites is per download, which holds one more buffer for the network read.
+	maxConcurrentWrites = 4
+	// directAlignment applies to the address, offset and length of a direct write.
+	directAlignment = 4096
+)
+
+type writeBuffer [writeBytes]byte
+
+var bufferPool = sync.Pool{New: func() any {
+	memory := make([]byte, writeBytes+directAlignment)
+	padding := -uintptr(unsafe.Pointer(&memory[0])) % directAlignment
+	return (*writeBuffer)(memory[padding:])
+}}
+
+// writeContent downloads the file id into output, verifies and syncs it, and returns its
+// modification time.
+func (a *Area) writeContent(
+	ctx context.Context, output vfs.File, id fileID, open func() (io.ReadCloser, error), pacer pacing.Pacer,
+) (time.Time, error) {
+	// Preallocation is optional, but it detects a full disk before any byte is transferred.
+	if err := output.Preallocate(0, int64(id.size)); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return time.Time{}, fmt.Errorf("preallocate %d bytes: %w", id.size, err)
+	}
+	input, err := open()
+	if err != nil {
+		return time.Time{}, err
+	}
+	writer := blockWriter{file: output, isDirect: !a.usesBufferedWrites && enableDirectWrites(output, id.size)}
+	err = writer.copyContent(ctx, input, id, pacer)
+	_ = input.Close() // the checksum decides whether the content is complete
+	if err != nil {
+		return time.Time{}, err
+	}
+	if err := output.Sync(); err != nil {
+		return time.Time{}, fmt.Errorf("sync: %w", err)
+	}
+	info, err := output.Stat()
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
+}
+
+type blockWriter struct {
+	file vfs.File
+	// isDirect is whether the file started with direct I/O.
+	isDirect bool
+}
+
+// copyContent reads, hashes and paces on the calling goroutine, while earlier buffers are written.
+func (w blockWriter) copyContent(ctx context.Context, input io.Reader, id fileID, pacer pacing.Pacer) error {
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(maxConcurrentWrites)
+	hasher := xxh3.New()
+	for offset := uint64(0); offset < id.size; offset += writeBytes {
+		buffer := bufferPool.Get().(*writeBuffer)
+		data := buffer[:min(writeBytes, id.size-offset)]
+		err := readBlock(ctx, input, data, pacer)
+		if err != nil {
+			bufferPool.Put(buffer)
+			if writeErr := writes.Wait(); writeErr != nil {
+				return writeErr
+			}
+			return fmt.Errorf("read at offset %d of %d bytes: %w", offset, id.size, err)
+		}
+		_, _ = hasher.Write(data) // never fails
+		if w.isDirect && len(data)%directAlignment != 0 {
+			// Only the last buffer can be unaligned. Earlier writes finish before direct I/O is disabled.
+			defer bufferPool.Put(buffer)
+			if err := writes.Wait(); err != nil {
+				return err
+			}
+			if err := w.writeUnalignedBlock(data, offset); err != nil {
+				return err
+			}
+			break
+		}
+		writes.Go(func() error {
+			defer bufferPool.Put(buffer)
+			return w.writeBlock(data, offset)
+		})
+	}
+	if err := writes.Wait(); err != nil {
+		return err
+	}
+	if excessBytes, _ := io.ReadFull(input, make([]byte, 1)); excessBytes > 0 {
+		return fmt.Errorf("%w: source has more than %d bytes", ErrDamaged, id.size)
+	}
+	return id.checkChecksum(hasher)
+}
+
+// readBlock fills data and waits until pacer admits its write.
+func readBlock(ctx context.Context, input io.Reader, data []byte, pacer pacing.Pacer) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(input, data); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %w", ErrDamaged, io.ErrUnexpectedEOF)
+	} else if err != nil {
+		return err
+	}
+	return pacer.Wait(ctx, len(data))
+}
+
+func (w blockWriter) writeUnalignedBlock(data []byte, offset uint64) error {
+	alignedBytes := len(data) - len(data)%directAlignment
+	if err := w.writeBlock(data[:alignedBytes], offset); err != nil {
+		return err
+	}
+	if err := disableDirectWrites(w.file); err != nil {
+		return err
+	}
+	return w.writeBlock(data[alignedBytes:], offset+uint64(alignedBytes))
+}
+
+func (w blockWriter) writeBlock(data []byte, offset uint64) error {
+	_, err := w.file.WriteAt(data, int64(offset))
+	// Some file systems accept O_DIRECT and then refuse the write, or need a larger alignment.
+	if w.isDirect && errors.Is(err, syscall.EINVAL) && disableDirectWrites(w.file) == nil {
+		_, err = w.file.WriteAt(data, int64(offset))
+	}
+	if err != nil {
+		return fmt.Errorf("write %d bytes at offset %d: %w", len(data), offset, err)
+	}
+	return nil
+}
