@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"fmt"
+	"io"
+	"sync"
+)
+
+const bufferBlockBytes = 256 << 10
+
+type bufferBlock [bufferBlockBytes]byte
+
+var bufferBlockPool = sync.Pool{New: func() any { return new(bufferBlock) }}
+
+// Buffer is an immutable in-memory file. ReadAt is safe for concurrent use, but not with Release.
+type Buffer struct {
+	// Every block but the last is full.
+	blocks []*bufferBlock
+	size   int64
+}
+
+// Size returns the length of the file in bytes.
+func (b *Buffer) Size() int64 { return b.size }
+
+// ReadAt implements io.ReaderAt.
+func (b *Buffer) ReadAt(output []byte, offset int64) (int, error) {
+	if offset < 0 {
+		return 0, fmt.Errorf("buffer offset %d is negative", offset)
+	}
+	if b.blocks == nil && b.size > 0 {
+		return 0, fmt.Errorf("buffer of %d bytes was released", b.size)
+	}
+	readBytes := 0
+	for readBytes < len(output) && offset < b.size {
+		block := b.blocks[offset/bufferBlockBytes][offset%bufferBlockBytes:]
+		copied := copy(output[readBytes:], block[:min(int64(len(block)), b.size-offset)])
+		readBytes += copied
+		offset += int64(copied)
+	}
+	if readBytes < len(output) {
+		return readBytes, io.EOF
+	}
+	return readBytes, nil
+}
+
+// Release returns the memory to the pool. It does nothing on a nil or released buffer.
+func (b *Buffer) Release() {
+	if b == nil {
+		return
+	}
+	for _, block := range b.blocks {
+		bufferBlockPool.Put(block)
+	}
+	b.blocks = nil
+}
+
+func (b *Buffer) appendBytes(data []byte) {
+	for len(data) > 0 {
+		if b.size%bufferBlockBytes == 0 {
+			b.blocks = append(b.blocks, bufferBlockPool.Get().(*bufferBlock))
+		}
+		copied := copy(b.blocks[len(b.blocks)-1][b.size%bufferBlockBytes:], data)
+		data = data[copied:]
+		b.size += int64(copied)
+	}
+}

@@ -1,0 +1,140 @@
+package partition
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// compactionLimiter bounds the concurrent compactions of all stores, and grants free slots to the
+// waiting stores in round-robin order. Its mutex is ordered after the mutex of a database.
+type compactionLimiter struct {
+	limit  int
+	wakeup chan struct{}
+
+	mutex        sync.Mutex
+	runningCount int
+	// waiting holds each scheduler that was refused a slot at most once.
+	waiting []*compactionScheduler
+}
+
+func newCompactionLimiter(limit int) *compactionLimiter {
+	return &compactionLimiter{limit: limit, wakeup: make(chan struct{}, 1)}
+}
+
+func (l *compactionLimiter) wakeDispatcher() {
+	select {
+	case l.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (l *compactionLimiter) runDispatcher(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wakeup:
+		}
+		for scheduler := l.reserveNextSlot(); scheduler != nil; scheduler = l.reserveNextSlot() {
+			scheduler.offerSlot()
+		}
+	}
+}
+
+// reserveNextSlot reserves a slot for the first waiting scheduler that may use one, if any.
+func (l *compactionLimiter) reserveNextSlot() *compactionScheduler {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index, scheduler := range l.waiting {
+		if scheduler.tryReserveLocked() {
+			l.waiting = slices.Delete(l.waiting, index, index+1)
+			scheduler.offers.Add(1)
+			return scheduler
+		}
+	}
+	return nil
+}
+
+// compactionScheduler connects one database to the limiter. It implements
+// pebble.CompactionScheduler, and pebble.CompactionGrantHandle for each of its slots.
+type compactionScheduler struct {
+	limiter *compactionLimiter
+	// offers counts the dispatcher's calls into database that are in progress.
+	offers sync.WaitGroup
+
+	// The limiter's mutex guards these fields.
+	database       pebble.DBForCompaction
+	runningCount   int
+	isUnregistered bool
+}
+
+func (s *compactionScheduler) tryReserveLocked() bool {
+	if s.isUnregistered || s.limiter.runningCount >= s.limiter.limit ||
+		s.runningCount >= s.database.GetAllowedWithoutPermission() {
+		return false
+	}
+	s.runningCount++
+	s.limiter.runningCount++
+	return true
+}
+
+func (s *compactionScheduler) enqueueLocked() {
+	if !s.isUnregistered && !slices.Contains(s.limiter.waiting, s) {
+		s.limiter.waiting = append(s.limiter.waiting, s)
+	}
+}
+
+// offerSlot passes a reserved slot to the database, or frees it.
+func (s *compactionScheduler) offerSlot() {
+	defer s.offers.Done()
+	if isWaiting, _ := s.database.GetWaitingCompaction(); !isWaiting || !s.database.Schedule(s) {
+		s.Done()
+		return
+	}
+	// The database does not call TrySchedule again until it has declined a slot.
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.enqueueLocked()
+}
+
+func (s *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.database = database
+}
+
+func (s *compactionScheduler) Unregister() {
+	s.limiter.mutex.Lock()
+	s.isUnregistered = true
+	s.limiter.waiting = slices.DeleteFunc(s.limiter.waiting, func(other *compactionScheduler) bool { return other == s })
+	s.limiter.mutex.Unlock()
+	s.offers.Wait()
+}
+
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	if len(s.limiter.waiting) == 0 && s.tryReserveLocked() {
+		return true, s
+	}
+	s.enqueueLocked()
+	s.limiter.wakeDispatcher()
+	return false, nil
+}
+
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { s.limiter.wakeDispatcher() }
+
+func (s *compactionScheduler) Done() {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.runningCount--
+	s.limiter.runningCount--
+	s.limiter.wakeDispatcher()
+}
+
+func (*compactionScheduler) Started()                                          {}
+func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -1,0 +1,135 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	defaultCacheBytes    = 256 << 20
+	defaultMemtableBytes = 512 << 20
+	maxOpenTables        = 8192
+)
+
+// EngineConfig configures an Engine. A zero field selects its default.
+type EngineConfig struct {
+	FS vfs.FS
+	// CacheBytes sizes the block cache, which also uses the unused part of MemtableBytes.
+	CacheBytes int64
+	// MemtableBytes is the target for the memtables of all stores; see reclaimMemtables.
+	MemtableBytes int64
+	Logger        *slog.Logger
+}
+
+// Engine holds the caches and limits that the stores of one node share.
+type Engine struct {
+	fs                 vfs.FS
+	logger             *slog.Logger
+	memtableLimitBytes int64
+	blockCache         *pebble.Cache
+	fileCache          *pebble.FileCache
+	compactions        *compactionLimiter
+	baseOptions        *pebble.Options
+	writerOptions      sstable.WriterOptions
+	readerOptions      sstable.ReaderOptions
+
+	stopWorkers context.CancelFunc
+	workers     sync.WaitGroup
+	// opening counts the Open calls in progress.
+	opening sync.WaitGroup
+
+	mutex    sync.Mutex
+	stores   map[*Store]struct{}
+	isClosed bool
+}
+
+// NewEngine returns an engine with no open store.
+func NewEngine(config EngineConfig) *Engine {
+	coreCount := runtime.GOMAXPROCS(0)
+	e := &Engine{
+		fs:                 cmp.Or(config.FS, vfs.Default),
+		logger:             cmp.Or(config.Logger, slog.Default()),
+		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
+		fileCache:          pebble.NewFileCache(min(coreCount, 8), maxOpenTables),
+		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8)),
+		stores:             make(map[*Store]struct{}),
+	}
+	// Pebble subtracts every memtable from the capacity of the block cache.
+	e.blockCache = pebble.NewCache(cmp.Or(config.CacheBytes, defaultCacheBytes) + e.memtableLimitBytes)
+	e.baseOptions = e.newBaseOptions()
+	e.writerOptions = e.baseOptions.MakeWriterOptions(bottomLevel, pebbleFormat.MaxTableFormat())
+	// WritingToLowestLevel would mark the deletions of a change batch as obsolete.
+	e.writerOptions.WritingToLowestLevel = false
+	e.readerOptions = e.baseOptions.MakeReaderOptions()
+
+	ctx, cancel := context.WithCancel(context.Background())
+	e.stopWorkers = cancel
+	e.workers.Go(func() { e.compactions.runDispatcher(ctx) })
+	e.workers.Go(func() { e.runMemtableReclaimer(ctx) })
+	return e
+}
+
+// Open opens the store in directory, or creates one with applied index 0 and no coverage. The error
+// matches ErrDamaged if the store's files are corrupt or missing.
+func (e *Engine) Open(directory string) (*Store, error) {
+	e.mutex.Lock()
+	if e.isClosed {
+		e.mutex.Unlock()
+		return nil, fmt.Errorf("open store %s: %w", directory, ErrClosed)
+	}
+	e.opening.Add(1)
+	e.mutex.Unlock()
+	defer e.opening.Done()
+
+	store, err := openStore(e, directory)
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.stores[store] = struct{}{}
+	return store, nil
+}
+
+// Close closes the stores that are still open and releases the caches.
+func (e *Engine) Close() {
+	e.mutex.Lock()
+	wasClosed := e.isClosed
+	e.isClosed = true
+	e.mutex.Unlock()
+	if wasClosed {
+		return
+	}
+	e.opening.Wait()
+	for _, store := range e.listStores() {
+		if err := store.Close(); err != nil {
+			store.logger.Error("closing the store failed", "error", err)
+		}
+	}
+	e.stopWorkers()
+	e.workers.Wait()
+	e.fileCache.Unref()
+	e.blockCache.Unref()
+}
+
+func (e *Engine) listStores() []*Store {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Collect(maps.Keys(e.stores))
+}
+
+func (e *Engine) unregisterStore(store *Store) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.stores, store)
+}

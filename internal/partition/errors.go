@@ -1,0 +1,38 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+var (
+	// ErrClosed is returned by every call on a closed store or view.
+	ErrClosed = errors.New("store is closed")
+	// ErrDamaged marks an error that was caused by corrupt or missing files of the store.
+	ErrDamaged = errors.New("store is damaged")
+	// ErrNotCovered means that the store does not hold the whole of a key range.
+	ErrNotCovered = errors.New("key range is outside the store's coverage")
+	// ErrBelowFloor means that the change index does not reach back to the requested index.
+	ErrBelowFloor = errors.New("index is below the change index floor")
+	// ErrUnderRepair means that the store matches no log index, so it cannot apply or export.
+	ErrUnderRepair = errors.New("store is under repair")
+	// ErrNotConverged means that a repair needs more chunks or changes to match the peer's state.
+	ErrNotConverged = errors.New("repair has not converged")
+	// ErrDigestMismatch means that a converged repair holds other records than the peer.
+	ErrDigestMismatch = errors.New("record digest differs from the peer's")
+)
+
+// FileError reports a transfer file that is missing or damaged. The store is unchanged.
+type FileError struct {
+	File *clusterpb.File
+	Err  error
+}
+
+func (e *FileError) Error() string {
+	return fmt.Sprintf("transfer file %s (%d bytes): %v", e.File.FormatChecksum(), e.File.GetSize(), e.Err)
+}
+
+// Unwrap returns the cause.
+func (e *FileError) Unwrap() error { return e.Err }

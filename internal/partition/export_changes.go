@@ -1,0 +1,147 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/pacing"
+)
+
+const (
+	maxChangeBatchKeys = 32 << 10
+	maxInlineBytes     = 256 << 10
+)
+
+// errValuesGrew means that the current values of a batch's keys exceed its size limit.
+var errValuesGrew = errors.New("change batch exceeds its size limit")
+
+// changedKeys is the set of keys written in a range of log indexes.
+type changedKeys struct {
+	// recordBytes maps a key to the size of the last record that was written to it in the range.
+	recordBytes map[string]int
+	// totalBytes is the sum of recordBytes.
+	totalBytes int
+}
+
+func (c *changedKeys) addKey(key []byte, valueBytes int) {
+	recordBytes := len(key) + valueBytes + recordOverheadBytes
+	if previousBytes := c.recordBytes[string(key)]; previousBytes != recordBytes {
+		c.totalBytes += recordBytes - previousBytes
+		c.recordBytes[string(key)] = recordBytes
+	}
+}
+
+func (c *changedKeys) removeKey(key []byte, _ int) {
+	c.totalBytes -= c.recordBytes[string(key)]
+	delete(c.recordBytes, string(key))
+}
+
+// ExportChanges builds the change batch that starts after from. It ends at the snapshot, or at
+// maxThrough unless that is 0, or with the log entry that reaches maxBytes or maxChangeBatchKeys.
+// Values that have grown since that entry can add up to maxBytes more. The buffer is nil if the
+// file is absent or inline; otherwise the caller must release it.
+func (v *View) ExportChanges(
+	ctx context.Context, from, maxThrough uint64, maxBytes int, pacer pacing.Pacer,
+) (*clusterpb.ChangeBatch, *Buffer, error) {
+	state := v.state
+	batch := &clusterpb.ChangeBatch{From: from, Through: state.AppliedIndex, SnapshotIndex: state.AppliedIndex, ExporterSummary: state.Summary}
+	if maxThrough != 0 {
+		batch.Through = min(maxThrough, state.AppliedIndex)
+	}
+	switch {
+	case state.Repair != nil:
+		return nil, nil, fmt.Errorf("export changes: %w", ErrUnderRepair)
+	case from < state.ChangeIndexFloor:
+		return nil, nil, fmt.Errorf("export changes after index %d with floor %d: %w", from, state.ChangeIndexFloor, ErrBelowFloor)
+	case from > batch.Through:
+		return nil, nil, fmt.Errorf("export changes: from %d is above max_through %d or the applied index %d", from, maxThrough, state.AppliedIndex)
+	}
+	meter := &pacingMeter{ctx: ctx, pacer: pacer}
+	keys := &changedKeys{recordBytes: make(map[string]int)}
+	err := v.scanChangeRecords(from, batch.Through, meter, func(record changeRecord) (bool, error) {
+		if keys.totalBytes > 0 && (keys.totalBytes >= maxBytes || len(keys.recordBytes) >= maxChangeBatchKeys) {
+			batch.Through = record.index - 1
+			return false, nil
+		}
+		return true, record.visitKeys(keys.addKey)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var buffer *Buffer
+	batch.File, buffer, err = v.buildChangeFile(keys, maxBytes, meter)
+	if errors.Is(err, errValuesGrew) {
+		// A key that is written again after through belongs to a later batch, so this one may omit
+		// it. The remaining keys have exactly the sizes that the change index lists.
+		err = v.scanChangeRecords(batch.Through, state.AppliedIndex, meter, func(record changeRecord) (bool, error) {
+			return true, record.visitKeys(keys.removeKey)
+		})
+		if err == nil {
+			batch.File, buffer, err = v.buildChangeFile(keys, maxBytes, meter)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return batch, buffer, nil
+}
+
+// scanChangeRecords visits the change records in (from, through] until visit returns false.
+func (v *View) scanChangeRecords(from, through uint64, meter *pacingMeter, visit func(changeRecord) (bool, error)) error {
+	return v.scanBounds(newChangeBounds(from, through), func(key, value []byte) (bool, error) {
+		record, err := decodeChangeRecord(key, value)
+		if err == nil {
+			err = meter.addBytes(len(key) + len(value))
+		}
+		if err != nil {
+			return false, err
+		}
+		return visit(record)
+	})
+}
+
+// buildChangeFile writes the current value or a deletion for each key. It returns errValuesGrew if
+// they exceed the listed sizes by more than maxGrowthBytes.
+func (v *View) buildChangeFile(keys *changedKeys, maxGrowthBytes int, meter *pacingMeter) (*clusterpb.File, *Buffer, error) {
+	if len(keys.recordBytes) == 0 {
+		return nil, nil, meter.chargeRemainder()
+	}
+	builder := v.store.engine.newTableBuilder()
+	defer builder.discard()
+	growthBytes := -keys.totalBytes
+	for _, key := range slices.Sorted(maps.Keys(keys.recordBytes)) {
+		value, found, err := v.seekRecord([]byte(key))
+		if err != nil {
+			return nil, nil, err
+		}
+		if growthBytes += len(key) + len(value) + recordOverheadBytes; growthBytes > max(maxGrowthBytes, 0) {
+			return nil, nil, errValuesGrew
+		}
+		if err := meter.addBytes(len(key) + len(value)); err != nil {
+			return nil, nil, err
+		}
+		if found {
+			err = builder.writer.Set(v.dataKey, value)
+		} else {
+			err = builder.writer.Delete(v.dataKey)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	if err := meter.chargeRemainder(); err != nil {
+		return nil, nil, err
+	}
+	file, buffer, err := builder.finish()
+	if err != nil || file.Size > maxInlineBytes {
+		return file, buffer, err
+	}
+	defer buffer.Release()
+	file.InlineData = make([]byte, file.Size)
+	_, err = buffer.ReadAt(file.InlineData, 0)
+	return file, nil, err
+}

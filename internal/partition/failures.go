@@ -1,0 +1,122 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// retryDelay separates the attempts of a failing flush, compaction or manifest write.
+const retryDelay = 100 * time.Millisecond
+
+// IsDamaged reports whether a read or a compaction has found corrupt or missing data.
+func (s *Store) IsDamaged() bool { return s.isDamaged.Load() }
+
+func (s *Store) markDamaged(cause error) {
+	if !s.isDamaged.Swap(true) {
+		s.logger.Error("store is damaged", "error", cause)
+	}
+}
+
+// classifyError makes a corruption error match ErrDamaged, and records it. A *FileError
+// concerns a transfer file, not the store.
+func (s *Store) classifyError(err error) error {
+	if _, isFileError := errors.AsType[*FileError](err); err == nil || isFileError {
+		return err
+	}
+	if !errors.Is(err, ErrDamaged) {
+		if !pebble.IsCorruptionError(err) {
+			return err
+		}
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	s.markDamaged(err)
+	return err
+}
+
+func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
+	return &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { s.markDamaged(info.Details) },
+		BackgroundError: func(err error) {
+			if errors.Is(err, pebble.ErrCancelledCompaction) {
+				return
+			}
+			fs.hasFailed.Store(true)
+			s.logger.Warn("background work failed and will be retried", "error", s.classifyError(err))
+		},
+		FlushEnd: func(info pebble.FlushInfo) {
+			if info.Err != nil {
+				select {
+				case s.flushErrors <- info.Err:
+				default:
+				}
+			}
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			s.logger.Warn("writes are stalled", "reason", info.Reason)
+		},
+	}
+}
+
+// retryFS adapts Pebble to a full disk. Pebble keeps the memtables of a failed flush, but retries
+// without a delay, and it treats a failed manifest write as fatal.
+type retryFS struct {
+	vfs.FS
+	// hasFailed is set by a background error and delays the next file creation.
+	hasFailed atomic.Bool
+	// isOpen is false during pebble.Open, which must fail instead of waiting for disk space.
+	isOpen atomic.Bool
+}
+
+func (fs *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.hasFailed.Swap(false) {
+		time.Sleep(retryDelay)
+	}
+	base := fs.PathBase(name)
+	if !strings.HasPrefix(base, "MANIFEST-") && !strings.HasPrefix(base, "marker.manifest.") {
+		return fs.FS.Create(name, category)
+	}
+	for {
+		file, err := fs.FS.Create(name, category)
+		if err == nil {
+			return manifestFile{File: file, fs: fs}, nil
+		}
+		if !fs.waitForSpace(err) {
+			return nil, err
+		}
+	}
+}
+
+func (fs *retryFS) Unwrap() vfs.FS { return fs.FS }
+
+// waitForSpace reports whether the operation that returned err should be retried, after a delay.
+func (fs *retryFS) waitForSpace(err error) bool {
+	if !errors.Is(err, syscall.ENOSPC) || !fs.isOpen.Load() {
+		return false
+	}
+	time.Sleep(retryDelay)
+	return true
+}
+
+// manifestFile retries writes until the disk has space. A failed sync is never retried.
+type manifestFile struct {
+	vfs.File
+	fs *retryFS
+}
+
+func (f manifestFile) Write(data []byte) (int, error) {
+	writtenBytes := 0
+	for {
+		byteCount, err := f.File.Write(data[writtenBytes:])
+		writtenBytes += byteCount
+		if !f.fs.waitForSpace(err) {
+			return writtenBytes, err
+		}
+	}
+}

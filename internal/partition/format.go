@@ -1,0 +1,108 @@
+package partition
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// formatVersion identifies the key layout, the change record encoding and the table format.
+const formatVersion = 1
+
+// Key layout, in key order. The state key directly follows the newest change record, so a flushed
+// table that holds both overlaps neither older change records nor data.
+const (
+	changePrefix = 'c' // followed by a big-endian log index
+	statePrefix  = 'm'
+	dataPrefix   = 'r' // followed by the record's key
+)
+
+var (
+	stateKey       = []byte{statePrefix}
+	dataLowerBound = []byte{dataPrefix}
+	dataUpperBound = []byte{dataPrefix + 1}
+)
+
+func appendDataKey(buffer, key []byte) []byte {
+	return append(append(buffer, dataPrefix), key...)
+}
+
+func encodeDataKey(key []byte) []byte {
+	return appendDataKey(make([]byte, 0, 1+len(key)), key)
+}
+
+// decodeDataKey returns a subslice of dataKey.
+func decodeDataKey(dataKey []byte) []byte { return dataKey[1:] }
+
+// newDataBounds returns the iterator options for the records in [start, end). An empty end is no
+// bound.
+func newDataBounds(start, end []byte) *pebble.IterOptions {
+	if len(end) == 0 {
+		return &pebble.IterOptions{LowerBound: encodeDataKey(start), UpperBound: dataUpperBound}
+	}
+	return &pebble.IterOptions{LowerBound: encodeDataKey(start), UpperBound: encodeDataKey(end)}
+}
+
+func isWithinBounds(storedKey []byte, bounds *pebble.IterOptions) bool {
+	return bytes.Compare(bounds.LowerBound, storedKey) <= 0 && bytes.Compare(storedKey, bounds.UpperBound) < 0
+}
+
+func encodeChangeKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), changePrefix), index)
+}
+
+func newEmptyState() *clusterpb.StoreState {
+	return &clusterpb.StoreState{FormatVersion: formatVersion, Summary: &clusterpb.Summary{}}
+}
+
+// copyState returns a state whose scalar fields and summary may be modified. Its coverage and
+// checkpoints are shared with state, so they may only be replaced.
+func copyState(state *clusterpb.StoreState) *clusterpb.StoreState {
+	summary := &clusterpb.Summary{Version: state.Summary.Version}
+	summary.Add(state.Summary)
+	return &clusterpb.StoreState{
+		FormatVersion:           state.FormatVersion,
+		AppliedIndex:            state.AppliedIndex,
+		Summary:                 summary,
+		Coverage:                state.Coverage,
+		Move:                    state.Move,
+		Repair:                  state.Repair,
+		ChangeIndexFloor:        state.ChangeIndexFloor,
+		ChangeIndexAddedBytes:   state.ChangeIndexAddedBytes,
+		ChangeIndexTrimmedBytes: state.ChangeIndexTrimmedBytes,
+	}
+}
+
+// readState returns the state at the iterator's snapshot.
+func readState(iterator *pebble.Iterator) (*clusterpb.StoreState, error) {
+	encoded, found, err := seekValue(iterator, stateKey)
+	if err != nil || !found {
+		return newEmptyState(), err
+	}
+	state := &clusterpb.StoreState{}
+	if err := proto.Unmarshal(encoded, state); err != nil {
+		return nil, fmt.Errorf("%w: decode state: %w", ErrDamaged, err)
+	}
+	if state.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("store has format version %d; this build reads version %d", state.FormatVersion, formatVersion)
+	}
+	if state.Summary == nil {
+		return nil, fmt.Errorf("%w: state at applied index %d has no summary", ErrDamaged, state.AppliedIndex)
+	}
+	return state, nil
+}
+
+// seekValue returns the value of storedKey, which is valid until the iterator moves.
+func seekValue(iterator *pebble.Iterator, storedKey []byte) (value []byte, found bool, err error) {
+	// The comparer's prefix is the whole key, so this is an exact match that uses bloom filters.
+	if !iterator.SeekPrefixGE(storedKey) {
+		return nil, false, iterator.Error()
+	}
+	value, err = iterator.ValueAndErr()
+	return value, err == nil, err
+}

@@ -1,0 +1,90 @@
+package partition
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// The measurements behind these values are in journal/partition-store.md.
+const (
+	// pebbleFormat is pinned: transfer files of one node must be readable by every other.
+	pebbleFormat = pebble.FormatValueSeparation
+	bottomLevel  = 6
+
+	tableBlockBytes  = 16 << 10
+	maxMemtableBytes = 32 << 20
+	// maxStoreCompactions bounds the concurrent compactions of one store.
+	maxStoreCompactions = 4
+)
+
+// newBaseOptions returns the options that are equal for every store of the engine.
+func (e *Engine) newBaseOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                 e.fs,
+		Cache:              e.blockCache,
+		FileCache:          e.fileCache,
+		FormatMajorVersion: pebbleFormat,
+		DisableWAL:         true,
+
+		MemTableSize:                uint64(min(max(e.memtableLimitBytes/8, 1<<20), maxMemtableBytes)),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		// A write stall blocks the Raft loop, and with it every partition of the group.
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              256 << 20,
+		MaxManifestFileSize:        16 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, maxStoreCompactions },
+	}
+	for level := range options.Levels {
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize:      tableBlockBytes,
+			IndexBlockSize: 256 << 10,
+			Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+			FilterPolicy:   bloom.FilterPolicy(10),
+		}
+		// Half of a chunk, so that SplitRange finds a table boundary near its target.
+		options.TargetFileSizes[level] = 16 << 20
+	}
+	options.Levels[bottomLevel].FilterPolicy = pebble.NoFilterPolicy
+	// An ingest that is queued as a flushable is durable only through the write-ahead log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.IngestSplit = func() bool { return true }
+	options.Experimental.EnableValueBlocks = func() bool { return false }
+	options.Experimental.L0CompactionConcurrency = 4
+	// Exports read every key once, which must not trigger compactions.
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.SpanPolicyFunc = splitTablesAtData
+	options.EnsureDefaults()
+	return options
+}
+
+// splitTablesAtData ends each output table before the first data key. Every flush and ingest writes
+// the state key; in a shared table it would pull data into each of its compactions.
+func splitTablesAtData(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	if len(startKey) == 0 || startKey[0] < dataPrefix {
+		endKey = dataLowerBound
+	}
+	return policy, endKey, nil
+}
+
+// pebbleLogger adapts slog to pebble.Logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf panics. Pebble calls it after a violated invariant or a failed manifest update; if it
+// returned, Pebble would delete tables that the manifest may list.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.Errorf(format, arguments...)
+	panic(fmt.Sprintf(format, arguments...))
+}

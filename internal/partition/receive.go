@@ -1,0 +1,227 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+// ingestFilePrefix begins the names of the temporary inputs of an ingest in the store's directory.
+const ingestFilePrefix = "ingest-"
+
+// PathFunc returns the path of a staged file. The store hard-links the file and leaves it in place.
+type PathFunc func(*clusterpb.File) string
+
+// ListNeededFiles returns the staged files that applying transfer now would open.
+func (s *Store) ListNeededFiles(transfer *clusterpb.Transfer) []*clusterpb.File {
+	accepted, _ := planTransfer(s.GetState(), transfer)
+	return accepted.ListStagedFiles()
+}
+
+// ApplyTransfer applies the log entry at index: the chunks and the change batch of transfer that
+// the move's checkpoint accepts. Rejected parts are no-ops.
+//
+// A missing or damaged file gives a *FileError and changes nothing. A change batch is verified in
+// full. Of a chunk only the size, the table structure and the key bounds are checked, because
+// staging has just computed its checksum; call VerifyFile first for a file that is not fresh.
+func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
+	return s.runMutation(func(state *clusterpb.StoreState) error {
+		if err := checkNextIndex(state, index); err != nil {
+			return err
+		}
+		return s.applyTransfer(state, index, transfer, path)
+	})
+}
+
+// ApplyRepair is ApplyTransfer for the repair's checkpoint. The applied index does not change.
+func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
+	return s.runMutation(func(state *clusterpb.StoreState) error {
+		if state.Repair == nil {
+			return errNoRepair
+		}
+		return s.applyTransfer(state, state.AppliedIndex, transfer, path)
+	})
+}
+
+// applyTransfer takes up to two atomic steps, the ingest and the change batch. Only the last sets
+// the applied index. A replay after the first alone rejects the chunks as covered, and applies the
+// change batch.
+func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
+	accepted, state := planTransfer(state, transfer)
+	mutations, err := s.readChanges(accepted.Changes.GetFile(), state.Coverage, path)
+	if err != nil {
+		return err
+	}
+	if accepted.Changes == nil {
+		state.AppliedIndex = index
+	}
+	isIngested, err := s.ingestChunks(accepted.Chunks, state, path)
+	if err != nil {
+		return err
+	}
+	if accepted.Changes != nil {
+		return s.applyChanges(copyState(state), index, accepted.Changes, mutations)
+	}
+	if isIngested {
+		return nil
+	}
+	return s.commitState(state)
+}
+
+func (s *Store) applyChanges(state *clusterpb.StoreState, index uint64, changes *clusterpb.ChangeBatch, mutations []*bulkmoverpb.Mutation) error {
+	writer, err := s.newRecordWriter(state, []IndexedWrite{{Write: &clusterpb.Write{Mutations: mutations}}})
+	if err != nil {
+		return err
+	}
+	defer writer.close()
+	state.AppliedIndex = index
+	state.Summary.Version = changes.ExporterSummary.GetVersion()
+	setCheckpoint(state, AdvanceByChanges(getCheckpoint(state), changes))
+	if err := writer.applyMutations(mutations); err != nil {
+		return err
+	}
+	return s.commitBatch(writer.batch, state)
+}
+
+// readChanges verifies a change batch file, which may be nil, and returns its mutations in coverage.
+func (s *Store) readChanges(file *clusterpb.File, coverage keyrange.Set, path PathFunc) ([]*bulkmoverpb.Mutation, error) {
+	if file == nil {
+		return nil, nil
+	}
+	content, err := readVerifiedFile(s.engine.fs, file, path)
+	if err != nil {
+		return nil, &FileError{File: file, Err: err}
+	}
+	var mutations []*bulkmoverpb.Mutation
+	err = s.engine.scanTable(bytes.NewReader(content), int64(len(content)), func(key, value []byte, isDeleted bool) {
+		if keyrange.ContainsKey(coverage, key) {
+			mutations = append(mutations, &bulkmoverpb.Mutation{Key: bytes.Clone(key), Value: bytes.Clone(value), Delete: isDeleted})
+		}
+	})
+	if err != nil {
+		return nil, &FileError{File: file, Err: err}
+	}
+	return mutations, nil
+}
+
+func readVerifiedFile(fs vfs.FS, file *clusterpb.File, path PathFunc) ([]byte, error) {
+	if !file.NeedsStaging() {
+		return file.InlineData, compareChecksum(xxh3.Hash128(file.InlineData), file)
+	}
+	content := bytes.NewBuffer(make([]byte, 0, min(file.Size, bulkmoverpb.MaxBatchBytes)))
+	err := copyVerifiedFile(content, fs, path(file), file)
+	return content.Bytes(), err
+}
+
+// ingestChunks ingests the files of chunks together with state. If no chunk has a file, it does
+// nothing and returns false.
+func (s *Store) ingestChunks(chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc) (isIngested bool, err error) {
+	fs := s.engine.fs
+	var inputs []string
+	// Pebble removes the inputs of a successful ingest.
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, s.removeIngestFiles())
+		}
+	}()
+	for _, chunk := range chunks {
+		if chunk.File == nil {
+			continue
+		}
+		stagedPath, input := path(chunk.File), s.getIngestPath(len(inputs))
+		if err := s.checkChunkFile(stagedPath, chunk); err != nil {
+			return false, &FileError{File: chunk.File, Err: err}
+		}
+		if err := ignoreNotExist(fs.Remove(input)); err != nil {
+			return false, err
+		}
+		if err := vfs.LinkOrCopy(fs, stagedPath, input); err != nil {
+			if ignoreNotExist(err) == nil {
+				return false, &FileError{File: chunk.File, Err: err}
+			}
+			return false, err
+		}
+		inputs = append(inputs, input)
+	}
+	if len(inputs) == 0 {
+		return false, nil
+	}
+	statePath := s.getIngestPath(len(inputs))
+	if err := s.writeStateTable(statePath, state); err != nil {
+		return false, err
+	}
+	// The state key overlaps every memtable, so the ingest would wait for this flush in any case,
+	// but without reporting its errors.
+	if err := s.flushDatabase(); err != nil {
+		return false, err
+	}
+	err = s.publishState(state, func() error { return s.database.Ingest(context.Background(), append(inputs, statePath)) })
+	if err != nil {
+		return false, fmt.Errorf("ingest %d chunks into store %s: %w", len(inputs), s.directory, err)
+	}
+	s.markCurrentStateDurable()
+	return true, nil
+}
+
+// checkChunkFile checks the size of the table at path and that its keys are in the chunk's range.
+func (s *Store) checkChunkFile(path string, chunk *clusterpb.Chunk) error {
+	input, err := openSizedFile(s.engine.fs, path, chunk.File)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	bounds := newDataBounds(chunk.Range.GetStart(), chunk.Range.GetEnd())
+	return s.engine.inspectTable(input, int64(chunk.File.Size), func(iterator sstable.Iterator) error {
+		if first := iterator.First(); first != nil && isWithinBounds(first.K.UserKey, bounds) {
+			if last := iterator.Last(); last != nil && isWithinBounds(last.K.UserKey, bounds) {
+				return nil
+			}
+		}
+		if err := iterator.Error(); err != nil {
+			return err
+		}
+		return fmt.Errorf("table is empty or has keys outside [%q, %q)", chunk.Range.GetStart(), chunk.Range.GetEnd())
+	})
+}
+
+func (s *Store) writeStateTable(path string, state *clusterpb.StoreState) error {
+	encoded, err := proto.Marshal(state)
+	if err != nil {
+		return err
+	}
+	// Create replaces an existing file; it does not truncate the target of a hard link.
+	file, err := s.engine.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.engine.writerOptions)
+	return errors.Join(writer.Set(stateKey, encoded), writer.Close())
+}
+
+func (s *Store) getIngestPath(inputIndex int) string {
+	return s.engine.fs.PathJoin(s.directory, fmt.Sprintf("%s%d", ingestFilePrefix, inputIndex))
+}
+
+// removeIngestFiles removes the inputs that a failed or interrupted ingest left behind.
+func (s *Store) removeIngestFiles() error {
+	fs := s.engine.fs
+	names, err := fs.List(s.directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, ingestFilePrefix) {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(s.directory, name)))
+		}
+	}
+	return err
+}

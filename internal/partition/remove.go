@@ -1,0 +1,73 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/porchester-graph/bulkmover/internal/pacing"
+)
+
+// RemovedSuffix ends the name of a store directory whose removal has begun.
+const RemovedSuffix = ".removed"
+
+// Remove deletes the closed store in directory. It first renames the directory durably, so a power
+// loss leaves the whole store or a directory that ends in RemovedSuffix. Calling Remove with either
+// name finishes the removal. An absent directory is no error.
+func (e *Engine) Remove(ctx context.Context, directory string, pacer pacing.Pacer) error {
+	removed := strings.TrimSuffix(directory, RemovedSuffix) + RemovedSuffix
+	err := e.removeDirectory(ctx, removed, pacer)
+	if err == nil && directory != removed {
+		if err = ignoreNotExist(e.fs.Rename(directory, removed)); err == nil {
+			err = e.removeDirectory(ctx, removed, pacer)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("remove store %s: %w", directory, err)
+	}
+	return nil
+}
+
+func (e *Engine) removeDirectory(ctx context.Context, directory string, pacer pacing.Pacer) error {
+	names, err := e.fs.List(directory)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	// The rename must be durable before the first deletion.
+	if err := e.syncDirectory(e.fs.PathDir(directory)); err != nil {
+		return err
+	}
+	meter := pacingMeter{ctx: ctx, pacer: pacer}
+	for _, name := range names {
+		path := e.fs.PathJoin(directory, name)
+		if info, err := e.fs.Stat(path); err == nil {
+			if err := meter.addBytes(int(info.Size())); err != nil {
+				return err
+			}
+		}
+		if err := ignoreNotExist(e.fs.Remove(path)); err != nil {
+			return err
+		}
+	}
+	if err := meter.chargeRemainder(); err != nil {
+		return err
+	}
+	return e.fs.RemoveAll(directory)
+}
+
+func (e *Engine) syncDirectory(path string) error {
+	directory, err := e.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,285 @@
+package partition
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// Store is one replica of one partition.
+type Store struct {
+	engine    *Engine
+	directory string
+	logger    *slog.Logger
+
+	// state is immutable, and equals the stored state while sequence is even.
+	state atomic.Pointer[clusterpb.StoreState]
+	// sequence is incremented before and after each atomic update of the database.
+	sequence       atomic.Uint64
+	durableIndex   atomic.Uint64
+	retainsChanges atomic.Bool
+	isDamaged      atomic.Bool
+	isClosed       atomic.Bool
+	memtables      memtableUsage
+
+	// flushErrors holds the error of a background flush until flushDatabase reads it.
+	flushErrors chan error
+	flushMutex  sync.Mutex
+	// flushedSequence is a value of sequence whose completed updates are durable.
+	flushedSequence uint64
+	// pendingFlush is closed when the last requested flush has succeeded.
+	pendingFlush <-chan struct{}
+
+	mutex      sync.Mutex
+	isReleased *sync.Cond
+	// database changes only while referenceCount is 0. It is nil after Close or a failed reopen.
+	database       *pebble.DB
+	referenceCount int
+}
+
+func openStore(engine *Engine, directory string) (*Store, error) {
+	s := &Store{
+		engine:      engine,
+		directory:   directory,
+		logger:      engine.logger.With("store", directory),
+		flushErrors: make(chan error, 1),
+	}
+	s.isReleased = sync.NewCond(&s.mutex)
+	if err := s.openDatabase(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.loadState(), s.removeIngestFiles()); err != nil {
+		return nil, errors.Join(s.classifyError(err), s.database.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) openDatabase() error {
+	fileSystem := &retryFS{FS: s.engine.fs}
+	scheduler := &compactionScheduler{limiter: s.engine.compactions}
+	options := s.engine.baseOptions.Clone()
+	options.FS = fileSystem
+	options.Logger = pebbleLogger{s.logger}
+	options.EventListener = s.newEventListener(fileSystem)
+	options.Experimental.CompactionScheduler = scheduler
+	database, err := pebble.Open(s.directory, options)
+	if err != nil {
+		scheduler.Unregister()
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		return s.classifyError(err)
+	}
+	fileSystem.isOpen.Store(true)
+	s.database = database
+	return nil
+}
+
+func (s *Store) loadState() error {
+	iterator, err := s.database.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	state, err := readState(iterator)
+	if err != nil {
+		return err
+	}
+	s.state.Store(state)
+	s.durableIndex.Store(state.AppliedIndex)
+	return nil
+}
+
+// acquire keeps s.database open until the matching release.
+func (s *Store) acquire() error {
+	// Close holds the mutex while it waits for compactions; callers must not wait with it.
+	if s.isClosed.Load() {
+		return ErrClosed
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed.Load() {
+		return ErrClosed
+	}
+	if s.database == nil {
+		if err := s.openDatabase(); err != nil {
+			return fmt.Errorf("reopen store %s: %w", s.directory, err)
+		}
+	}
+	s.referenceCount++
+	return nil
+}
+
+func (s *Store) release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.referenceCount--; s.referenceCount == 0 && s.isClosed.Load() {
+		s.isReleased.Broadcast()
+	}
+}
+
+// Close waits for open views and running calls, and closes the store without flushing it.
+func (s *Store) Close() error {
+	defer s.engine.unregisterStore(s)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed.Store(true)
+	for s.referenceCount > 0 {
+		s.isReleased.Wait()
+	}
+	database := s.database
+	if database == nil {
+		return nil
+	}
+	s.database = nil
+	return database.Close()
+}
+
+// GetState returns the current state, which the caller must not modify.
+func (s *Store) GetState() *clusterpb.StoreState { return s.state.Load() }
+
+// GetDurableIndex returns an applied index that survives a power loss. It has no meaning while the
+// store is under repair.
+func (s *Store) GetDurableIndex() uint64 { return s.durableIndex.Load() }
+
+// GetStoredBytes returns the size of the store's live tables, or 0 if it is closed.
+func (s *Store) GetStoredBytes() uint64 {
+	if s.acquire() != nil {
+		return 0
+	}
+	defer s.release()
+	return s.database.Metrics().Table.Local.LiveSize
+}
+
+// Get returns a copy of the current value of key.
+func (s *Store) Get(key []byte) (value []byte, found bool, err error) {
+	if err := s.acquire(); err != nil {
+		return nil, false, err
+	}
+	defer s.release()
+	value, closer, err := s.database.Get(encodeDataKey(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, s.classifyError(err)
+	}
+	defer closer.Close()
+	return bytes.Clone(value), true, nil
+}
+
+// Flush makes every mutation that has returned durable. If it fails, the store keeps the data in
+// memory and retries in the background.
+func (s *Store) Flush() error {
+	if err := s.acquire(); err != nil {
+		return err
+	}
+	defer s.release()
+	return s.flushDatabase()
+}
+
+func (s *Store) flushDatabase() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	// The state is read first, so sequence accounts for the update that published it.
+	state := s.GetState()
+	sequence := s.sequence.Load()
+	if sequence != s.flushedSequence {
+		// Each request adds a memtable, so none is made while an earlier one keeps failing.
+		s.discardFlushError()
+		err := s.waitForFlush()
+		if err == nil {
+			s.discardFlushError()
+			s.pendingFlush, err = s.database.AsyncFlush()
+		}
+		if err == nil {
+			err = s.waitForFlush()
+		}
+		if err != nil {
+			return fmt.Errorf("flush store %s: %w", s.directory, err)
+		}
+		s.flushedSequence = sequence &^ 1
+	}
+	s.durableIndex.Store(state.AppliedIndex)
+	return nil
+}
+
+// markCurrentStateDurable records that the memtables are empty. Only the mutator may call it.
+func (s *Store) markCurrentStateDurable() {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	s.flushedSequence = s.sequence.Load()
+	s.durableIndex.Store(s.GetState().AppliedIndex)
+}
+
+// waitForFlush returns when pendingFlush has succeeded, or after its next failed attempt.
+func (s *Store) waitForFlush() error {
+	if s.pendingFlush == nil {
+		return nil
+	}
+	select {
+	case <-s.pendingFlush:
+		s.pendingFlush = nil
+		return nil
+	case err := <-s.flushErrors:
+		return err
+	}
+}
+
+// discardFlushError drops the error of an attempt that ended before this call.
+func (s *Store) discardFlushError() {
+	select {
+	case <-s.flushErrors:
+	default:
+	}
+}
+
+// publishState runs update, which must write state to the database atomically with its data.
+func (s *Store) publishState(state *clusterpb.StoreState, update func() error) error {
+	s.sequence.Add(1)
+	defer s.sequence.Add(1)
+	if err := update(); err != nil {
+		return err
+	}
+	s.state.Store(state)
+	return nil
+}
+
+// commitBatch commits batch together with state, which must not be modified afterwards.
+func (s *Store) commitBatch(batch *pebble.Batch, state *clusterpb.StoreState) error {
+	if err := s.trimChangeIndex(batch, state); err != nil {
+		return err
+	}
+	encoded, err := proto.Marshal(state)
+	if err != nil {
+		return err
+	}
+	if err := batch.Set(stateKey, encoded, nil); err != nil {
+		return err
+	}
+	return s.publishState(state, func() error { return batch.Commit(pebble.NoSync) })
+}
+
+func (s *Store) commitState(state *clusterpb.StoreState) error {
+	batch := s.database.NewBatch()
+	defer batch.Close()
+	return s.commitBatch(batch, state)
+}
+
+// runMutation calls mutate with a copy of the state, while the database is held open.
+func (s *Store) runMutation(mutate func(state *clusterpb.StoreState) error) error {
+	if err := s.acquire(); err != nil {
+		return err
+	}
+	defer s.release()
+	return s.classifyError(mutate(copyState(s.GetState())))
+}

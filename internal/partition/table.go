@@ -1,0 +1,165 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// tableBuilder writes an SSTable into a Buffer. Its owner must call discard, also after finish.
+type tableBuilder struct {
+	// writer is nil once it has been closed.
+	writer *sstable.Writer
+	output tableOutput
+}
+
+// tableOutput is the objstorage.Writable of a tableBuilder.
+type tableOutput struct {
+	buffer *Buffer
+	hasher *xxh3.Hasher
+}
+
+func (o tableOutput) Write(data []byte) error {
+	o.buffer.appendBytes(data)
+	_, err := o.hasher.Write(data)
+	return err
+}
+
+func (tableOutput) Finish() error { return nil }
+func (tableOutput) Abort()        {}
+
+func (e *Engine) newTableBuilder() *tableBuilder {
+	output := tableOutput{buffer: &Buffer{}, hasher: xxh3.New()}
+	return &tableBuilder{writer: sstable.NewWriter(output, e.writerOptions), output: output}
+}
+
+// finish completes the table and passes the ownership of its buffer to the caller.
+func (b *tableBuilder) finish() (*clusterpb.File, *Buffer, error) {
+	writer, buffer := b.writer, b.output.buffer
+	b.writer = nil
+	if err := writer.Close(); err != nil {
+		buffer.Release()
+		return nil, nil, fmt.Errorf("finish table: %w", err)
+	}
+	checksum := b.output.hasher.Sum128()
+	return &clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(buffer.Size())}, buffer, nil
+}
+
+// discard releases an unfinished table.
+func (b *tableBuilder) discard() {
+	if b.writer != nil {
+		_, buffer, _ := b.finish()
+		buffer.Release()
+	}
+}
+
+// tableInput is an objstorage.Readable that does not own its source.
+type tableInput struct {
+	source io.ReaderAt
+	size   int64
+}
+
+func (t tableInput) ReadAt(_ context.Context, output []byte, offset int64) error {
+	if readBytes, err := t.source.ReadAt(output, offset); readBytes < len(output) {
+		return fmt.Errorf("read %d bytes at offset %d: %w", len(output), offset, err)
+	}
+	return nil
+}
+
+func (t tableInput) Close() error { return nil }
+func (t tableInput) Size() int64  { return t.size }
+
+func (t tableInput) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
+	handle := objstorage.MakeNoopReadHandle(t)
+	return &handle
+}
+
+// inspectTable calls inspect with an iterator over the table. It bypasses the block cache.
+func (e *Engine) inspectTable(source io.ReaderAt, size int64, inspect func(sstable.Iterator) error) error {
+	reader, err := sstable.NewReader(context.Background(), tableInput{source, size}, e.readerOptions)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	return errors.Join(inspect(iterator), iterator.Close())
+}
+
+// scanTable visits the sets and deletions of a transfer table in key order. The key and value are
+// valid only during the call.
+func (e *Engine) scanTable(source io.ReaderAt, size int64, visit func(key, value []byte, isDeleted bool)) error {
+	return e.inspectTable(source, size, func(iterator sstable.Iterator) error {
+		for entry := iterator.First(); entry != nil; entry = iterator.Next() {
+			value, _, err := entry.Value(nil)
+			if err != nil {
+				return err
+			}
+			key, isDeleted := entry.K.UserKey, entry.Kind() == pebble.InternalKeyKindDelete
+			if len(key) == 0 || key[0] != dataPrefix || !isDeleted && entry.Kind() != pebble.InternalKeyKindSet {
+				return fmt.Errorf("table entry %q of kind %s is not a record or a deletion", key, entry.Kind())
+			}
+			visit(decodeDataKey(key), value, isDeleted)
+		}
+		return iterator.Error()
+	})
+}
+
+// VerifyFile reads the whole file at path. It returns a *FileError unless the size and checksum
+// match file.
+func VerifyFile(fs vfs.FS, path string, file *clusterpb.File) error {
+	if err := copyVerifiedFile(io.Discard, fs, path, file); err != nil {
+		return &FileError{File: file, Err: err}
+	}
+	return nil
+}
+
+// openSizedFile opens path and checks that it has the size of file.
+func openSizedFile(fs vfs.FS, path string, file *clusterpb.File) (vfs.File, error) {
+	input, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := input.Stat()
+	if err == nil && uint64(info.Size()) != file.Size {
+		err = fmt.Errorf("%s has %d bytes, expected %d", path, info.Size(), file.Size)
+	}
+	if err != nil {
+		return nil, errors.Join(err, input.Close())
+	}
+	return input, nil
+}
+
+// copyVerifiedFile copies path to output, and fails if its size or checksum differs from file.
+func copyVerifiedFile(output io.Writer, fs vfs.FS, path string, file *clusterpb.File) error {
+	input, err := openSizedFile(fs, path, file)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	block := bufferBlockPool.Get().(*bufferBlock)
+	defer bufferBlockPool.Put(block)
+	hasher := xxh3.New()
+	if _, err := io.CopyBuffer(io.MultiWriter(hasher, output), io.LimitReader(input, int64(file.Size)), block[:]); err != nil {
+		return err
+	}
+	return compareChecksum(hasher.Sum128(), file)
+}
+
+func compareChecksum(actual xxh3.Uint128, file *clusterpb.File) error {
+	if actual.Hi != file.ChecksumHigh || actual.Lo != file.ChecksumLow {
+		return fmt.Errorf("content has checksum %016x%016x, expected %s", actual.Hi, actual.Lo, file.FormatChecksum())
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/pacing"
+)
+
+// View is a consistent snapshot of a store. One goroutine at a time may use it. It pins memtables
+// and tables, and delays Store.Close, until it is closed.
+type View struct {
+	store *Store
+	state *clusterpb.StoreState
+	// iterator pins the snapshot and serves point reads; scans use clones. It is nil after Close.
+	iterator *pebble.Iterator
+	dataKey  []byte
+}
+
+// NewView returns a view of the current state.
+func (s *Store) NewView() (*View, error) {
+	if err := s.acquire(); err != nil {
+		return nil, err
+	}
+	sequence := s.sequence.Load()
+	state := s.GetState()
+	iterator, err := s.database.NewIter(nil)
+	if err != nil {
+		s.release()
+		return nil, err
+	}
+	view := &View{store: s, state: state, iterator: iterator}
+	if sequence%2 == 1 || s.sequence.Load() != sequence {
+		// An update ran concurrently, so the snapshot may be before or after it.
+		if view.state, err = readState(iterator); err != nil {
+			view.Close()
+			return nil, s.classifyError(err)
+		}
+	}
+	return view, nil
+}
+
+// Close releases the snapshot. It may be called more than once.
+func (v *View) Close() {
+	if v.iterator != nil {
+		_ = v.iterator.Close() // Repeats the error of the last read, which that read has returned.
+		v.iterator = nil
+		v.store.release()
+	}
+}
+
+// GetState returns the state at the snapshot, which the caller must not modify.
+func (v *View) GetState() *clusterpb.StoreState { return v.state }
+
+// Get returns a copy of the value of key.
+func (v *View) Get(key []byte) (value []byte, found bool, err error) {
+	value, found, err = v.seekRecord(key)
+	return bytes.Clone(value), found, err
+}
+
+// seekRecord returns the value of key and sets v.dataKey. Both are valid until the next call.
+func (v *View) seekRecord(key []byte) (value []byte, found bool, err error) {
+	if v.iterator == nil {
+		return nil, false, ErrClosed
+	}
+	v.dataKey = appendDataKey(v.dataKey[:0], key)
+	value, found, err = seekValue(v.iterator, v.dataKey)
+	return value, found, v.store.classifyError(err)
+}
+
+// Scan visits the records in [start, end) in key order until visit returns false. An empty end is
+// no bound. The key and value are valid only during the call.
+func (v *View) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return v.scanBounds(newDataBounds(start, end), func(dataKey, value []byte) (bool, error) {
+		return visit(decodeDataKey(dataKey), value), nil
+	})
+}
+
+// scanBounds visits the stored keys within bounds until visit returns false or an error.
+func (v *View) scanBounds(bounds *pebble.IterOptions, visit func(storedKey, value []byte) (bool, error)) error {
+	if v.iterator == nil {
+		return ErrClosed
+	}
+	if bytes.Compare(bounds.LowerBound, bounds.UpperBound) >= 0 {
+		return nil
+	}
+	iterator, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: bounds})
+	if err != nil {
+		return err
+	}
+	for hasMore := iterator.First(); hasMore; hasMore = hasMore && err == nil && iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			hasMore, err = visit(iterator.Key(), value)
+		}
+	}
+	// Close returns the error that ended the iteration, if any.
+	if closeErr := iterator.Close(); closeErr != nil {
+		err = errors.Join(err, closeErr)
+	}
+	return v.store.classifyError(err)
+}
+
+// ComputeSummary computes the summary by reading every record. The version is the state's.
+func (v *View) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
+	summary := &clusterpb.Summary{Version: v.state.Summary.Version}
+	meter := pacingMeter{ctx: ctx, pacer: pacer}
+	var hasher recordHasher
+	err := v.scanBounds(newDataBounds(nil, nil), func(dataKey, value []byte) (bool, error) {
+		hasher.computeDigest(decodeDataKey(dataKey), value).addTo(summary)
+		return true, meter.addBytes(len(dataKey) + len(value))
+	})
+	if err == nil {
+		err = meter.chargeRemainder()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return summary, nil
+}
