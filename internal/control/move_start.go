@@ -1,0 +1,193 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+const (
+	maxRequestIDBytes = 512
+	// reservationReportDelay is the time allowed for a destination's reservation to reach its
+	// leader's report of each node's available disk space.
+	reservationReportDelay = time.Second
+)
+
+// StartMove returns once the move is durable in the control group: running if the limits admit it,
+// and otherwise queued.
+func (s *Service) StartMove(ctx context.Context, request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.Move, error) {
+	current, err := s.beginAction(ctx, "StartMove", request)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.RequestId) > maxRequestIDBytes {
+		return nil, bulkmoverpb.NewInvalid("request_id is %d bytes; the limit is %d", len(request.RequestId), maxRequestIDBytes)
+	}
+	current.mutex.RLock()
+	move, err := current.planMove(request)
+	current.mutex.RUnlock()
+	if err != nil {
+		return nil, err
+	}
+	if move.Id == 0 {
+		if move, err = current.createMove(ctx, request, move); err != nil {
+			return nil, err
+		}
+	}
+	if move.Id == 0 {
+		return move, nil
+	}
+	return current.getMove(ctx, move.Id)
+}
+
+// createMove measures the planned move, repeats its checks and, unless it is a dry run, persists it.
+func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMoveRequest, plan *bulkmoverpb.Move) (*bulkmoverpb.Move, error) {
+	partition, err := s.describePartition(ctx, plan.Partition)
+	if err != nil {
+		return nil, err
+	}
+	destination, err := s.getGroup(plan.DestinationGroup)
+	if err != nil {
+		return nil, err
+	}
+	poll := s.refreshGroup(ctx, destination, time.Now().Add(-maxPollAge))
+	var move *bulkmoverpb.Move
+	err = s.runTransaction(func(changes *changeSet) error {
+		if move, err = s.planMove(request); err != nil || move.Id != 0 {
+			return err
+		}
+		move.Progress.TotalBytes = partition.LogicalBytes
+		move.RequiredDiskBytes = partition.StoredBytes + partition.StoredBytes/10
+		if reversed := s.moves[move.ReversesMoveId]; reversed != nil {
+			// The destination still holds the copy that the reversed move measured.
+			move.RequiredDiskBytes -= min(move.RequiredDiskBytes, reversed.Move.RequiredDiskBytes)
+		}
+		if err := s.checkDiskSpace(move, poll); err != nil || request.DryRun {
+			return err
+		}
+		move.Id, move.CreatedUnixMs = changes.allocateID(), time.Now().UnixMilli()
+		changes.moves[move.Id] = &clusterpb.MoveRecord{Move: move, Revision: 1, RequestId: request.RequestId}
+		return nil
+	})
+	return move, err
+}
+
+// planMove makes the checks that need only the records. It returns a queued move with ID 0, or the
+// move that an earlier request with the same request_id created. It requires mutex.
+func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.Move, error) {
+	if id, isRepeated := s.moveIDByRequestID[request.RequestId]; isRepeated {
+		move := s.moves[id].Move
+		if move.ReversesMoveId != request.ReversesMoveId || request.ReversesMoveId == 0 &&
+			(move.Partition != request.Partition || move.DestinationGroup != request.DestinationGroup) {
+			return nil, bulkmoverpb.NewInvalid("request_id %q already started move %d of partition %q to group %d",
+				request.RequestId, id, move.Partition, move.DestinationGroup)
+		}
+		return move, nil
+	}
+	move := &bulkmoverpb.Move{
+		Partition:        request.Partition,
+		DestinationGroup: request.DestinationGroup,
+		ReversesMoveId:   request.ReversesMoveId,
+		Options:          cmp.Or(proto.CloneOf(request.Options), &bulkmoverpb.MoveOptions{}),
+		Progress:         &bulkmoverpb.MoveProgress{State: bulkmoverpb.MoveState_MOVE_STATE_QUEUED},
+	}
+	if request.ReversesMoveId != 0 {
+		reversed, err := s.findReversibleMove(request.ReversesMoveId)
+		if err != nil {
+			return nil, err
+		}
+		move.Partition, move.DestinationGroup = reversed.Partition, reversed.SourceGroup
+	}
+	if err := bulkmoverpb.ValidatePartitionName(move.Partition); err != nil {
+		return nil, err
+	}
+	entry, err := s.findEntry(move.Partition)
+	if err != nil {
+		return nil, err
+	}
+	move.SourceGroup = entry.Group
+	if err := s.checkDataGroup(move.DestinationGroup); err != nil {
+		return nil, err
+	}
+	if open := s.moves[s.openMoveIDByPartition[entry.Name]]; open != nil {
+		activity := "moving"
+		if isQueued(open) {
+			activity = "queued to move"
+		}
+		return nil, bulkmoverpb.NewInvalid("partition %q is already %s to group %d in move %d", entry.Name, activity, open.Move.DestinationGroup, open.Move.Id)
+	}
+	if entry.State == clusterpb.DirectoryEntry_STATE_DROPPING {
+		return nil, bulkmoverpb.NewInvalid("partition %q is being dropped", entry.Name)
+	}
+	if entry.Group == move.DestinationGroup {
+		return nil, bulkmoverpb.NewInvalid("group %d already owns partition %q", entry.Group, entry.Name)
+	}
+	if queuedCount := s.countQueuedMoves(); queuedCount >= s.MaxQueuedMoves {
+		return nil, newOverloaded("%d moves are queued, which is the limit", queuedCount)
+	}
+	return move, nil
+}
+
+// countQueuedMoves requires mutex.
+func (s *session) countQueuedMoves() (count int) {
+	for _, id := range s.openMoveIDs {
+		if isQueued(s.moves[id]) {
+			count++
+		}
+	}
+	return count
+}
+
+// findReversibleMove requires mutex.
+func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
+	record, err := s.findMove(id)
+	if err != nil {
+		return nil, err
+	}
+	move := record.Move
+	switch {
+	case !isCompleted(record):
+		return nil, bulkmoverpb.NewInvalid("move %d has not completed, so it cannot be reversed", id)
+	case s.entries[move.Partition].GetCompletedMoveId() != id:
+		return nil, bulkmoverpb.NewInvalid("move %d is not the latest completed move of partition %q", id, move.Partition)
+	case !isSourceRetained(record) || move.Options.KeepSourceMs == 0:
+		return nil, bulkmoverpb.NewInvalid("group %d does not retain the source copy of move %d; start a new move to group %d",
+			move.SourceGroup, id, move.SourceGroup)
+	}
+	return move, nil
+}
+
+// checkDiskSpace sets move.AvailableDiskBytes from poll, a poll of the destination, and refuses a move
+// that needs more. It requires mutex.
+func (s *session) checkDiskSpace(move *bulkmoverpb.Move, poll groupPoll) error {
+	var fullest *bulkmoverpb.NodeStatus
+	for _, node := range poll.status.GetNodes() {
+		// A node that has not yet reported to its leader has neither figure.
+		hasReported := node.AppliedIndex > 0 || node.FreeDiskBytes > 0
+		if node.Live && hasReported && (fullest == nil || node.AvailableDiskBytes < fullest.AvailableDiskBytes) {
+			fullest = node
+		}
+	}
+	if !poll.isAnswered || fullest == nil {
+		return bulkmoverpb.NewUnavailable("group %d is unavailable: no leader reported its disk space", move.DestinationGroup)
+	}
+	var pendingBytes uint64
+	for _, id := range s.openMoveIDs {
+		if other := s.moves[id].Move; other.DestinationGroup == move.DestinationGroup && !s.trackers[id].isReservationIn(poll) {
+			pendingBytes += other.RequiredDiskBytes
+		}
+	}
+	move.AvailableDiskBytes = fullest.AvailableDiskBytes - min(fullest.AvailableDiskBytes, pendingBytes)
+	if move.RequiredDiskBytes > move.AvailableDiskBytes {
+		return bulkmoverpb.NewInvalid("partition %q does not fit in group %d: it needs %s of disk space on each node, and node %d has %s available after %s for queued and starting moves",
+			move.Partition, move.DestinationGroup, humanize.Bytes(move.RequiredDiskBytes), fullest.Id,
+			humanize.Bytes(move.AvailableDiskBytes), humanize.Bytes(pendingBytes))
+	}
+	return nil
+}

@@ -1,0 +1,228 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+const (
+	cancelReason = "cancelled by the operator"
+	// firstProgressTimeout bounds, from the load, the wait for the progress of moves that were running.
+	firstProgressTimeout = 500 * time.Millisecond
+	// stateChangeTimeout bounds UpdateMove's wait for the mover to report a pause or a resumption. A
+	// move can stay paused for another cause, such as a full disk.
+	stateChangeTimeout = 2 * time.Second
+)
+
+// GetMove returns a move with its latest polled progress.
+func (s *Service) GetMove(ctx context.Context, request *bulkmoverpb.MoveRequest) (*bulkmoverpb.Move, error) {
+	current, err := s.getConfirmedSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return current.getMove(ctx, request.Id)
+}
+
+// ListMoves returns the open moves and the history.
+func (s *Service) ListMoves(ctx context.Context, _ *bulkmoverpb.ListMovesRequest) (*bulkmoverpb.ListMovesResponse, error) {
+	current, err := s.getConfirmedSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &bulkmoverpb.ListMovesResponse{Moves: current.listMoves(ctx, true)}, nil
+}
+
+func (s *session) getMove(ctx context.Context, id uint64) (*bulkmoverpb.Move, error) {
+	s.waitForFirstProgress(ctx)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	record, err := s.findMove(id)
+	if err != nil {
+		return nil, err
+	}
+	return s.buildMove(record), nil
+}
+
+func (s *session) listMoves(ctx context.Context, includeEnded bool) []*bulkmoverpb.Move {
+	s.waitForFirstProgress(ctx)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	ids := s.openMoveIDs
+	if includeEnded {
+		ids = slices.Concat(s.endedMoveIDs, s.openMoveIDs)
+		slices.Sort(ids)
+	}
+	moves := make([]*bulkmoverpb.Move, len(ids))
+	for index, id := range ids {
+		moves[index] = s.buildMove(s.moves[id])
+	}
+	return moves
+}
+
+// waitForFirstProgress keeps a new leader from reporting running moves at 0 bytes.
+func (s *session) waitForFirstProgress(ctx context.Context) {
+	if timeout := firstProgressTimeout - time.Since(s.loadTime); timeout > 0 {
+		s.waitUntil(ctx, timeout, func() bool {
+			for id, tracker := range s.trackers {
+				if isRunning(s.moves[id]) && tracker.progress == nil {
+					return false
+				}
+			}
+			return true
+		})
+	}
+}
+
+// findMove requires mutex.
+func (s *session) findMove(id uint64) (*clusterpb.MoveRecord, error) {
+	if record := s.moves[id]; record != nil {
+		return record, nil
+	}
+	return nil, newNotFound("move %d does not exist", id)
+}
+
+// buildMove returns an immutable view of record with its polled progress. It requires mutex.
+func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
+	if hasEnded(record) {
+		return record.Move
+	}
+	move := proto.CloneOf(record.Move)
+	if tracker := s.trackers[move.Id]; tracker != nil && tracker.progress != nil {
+		move.Progress = tracker.progress
+	} else if move.Options.Paused {
+		move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
+	}
+	return move
+}
+
+// UpdateMove returns once the source has the new options, or at once for a queued move.
+func (s *Service) UpdateMove(ctx context.Context, request *bulkmoverpb.UpdateMoveRequest) (*bulkmoverpb.Move, error) {
+	current, err := s.beginAction(ctx, "UpdateMove", request)
+	if err != nil {
+		return nil, err
+	}
+	var revision uint64
+	err = current.runTransaction(func(changes *changeSet) error {
+		record, err := current.findMove(request.Id)
+		if err != nil {
+			return err
+		}
+		if err := checkUpdate(record, request); err != nil {
+			return err
+		}
+		options := mergeOptions(record.Move.Options, request)
+		if !proto.Equal(options, record.Move.Options) {
+			record = changes.editMove(record)
+			record.Move.Options = options
+			record.Revision++
+		}
+		revision = record.Revision
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return current.waitForUpdate(ctx, request, revision)
+}
+
+func checkUpdate(record *clusterpb.MoveRecord, request *bulkmoverpb.UpdateMoveRequest) error {
+	switch {
+	case !hasEnded(record):
+		return nil
+	case !isCompleted(record):
+		return bulkmoverpb.NewInvalid("move %d was aborted: %s", request.Id, record.Move.Progress.AbortReason)
+	case request.Paused != nil || request.MaxRate != nil || request.HoldCutover != nil:
+		return bulkmoverpb.NewInvalid("move %d has completed; only the retention of its source copy can change", request.Id)
+	case request.GetKeepSourceMs() > 0 && !isSourceRetained(record):
+		return newSourceReleasedError(record.Move)
+	}
+	return nil
+}
+
+func newSourceReleasedError(move *bulkmoverpb.Move) error {
+	return bulkmoverpb.NewInvalid("group %d has already released the source copy of move %d", move.SourceGroup, move.Id)
+}
+
+func mergeOptions(options *bulkmoverpb.MoveOptions, request *bulkmoverpb.UpdateMoveRequest) *bulkmoverpb.MoveOptions {
+	options = proto.CloneOf(options)
+	if request.Paused != nil {
+		options.Paused = *request.Paused
+	}
+	if request.MaxRate != nil {
+		options.MaxRate = *request.MaxRate
+	}
+	if request.HoldCutover != nil {
+		options.HoldCutover = *request.HoldCutover
+	}
+	if request.KeepSourceMs != nil {
+		options.KeepSourceMs = *request.KeepSourceMs
+	}
+	return options
+}
+
+func (s *session) waitForUpdate(ctx context.Context, request *bulkmoverpb.UpdateMoveRequest, revision uint64) (*bulkmoverpb.Move, error) {
+	id := request.Id
+	isDelivered := s.waitUntil(ctx, callTimeout, func() bool {
+		tracker := s.trackers[id]
+		return tracker == nil || tracker.sourceRevision >= revision || hasEnded(s.moves[id]) && request.KeepSourceMs == nil
+	})
+	if !isDelivered {
+		return nil, newOutcomeUnknown("the update of move %d is recorded but not confirmed; it applies when the source group and the control group are available", id)
+	}
+	if request.Paused != nil {
+		s.waitUntil(ctx, stateChangeTimeout, func() bool {
+			record := s.moves[id]
+			return !isRunning(record) || record.Move.Options.Paused ==
+				(s.buildMove(record).Progress.State == bulkmoverpb.MoveState_MOVE_STATE_PAUSED)
+		})
+	}
+	move, err := s.getMove(ctx, id)
+	if err == nil && request.GetKeepSourceMs() > 0 &&
+		move.Progress.State == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED && !move.Progress.SourceRetained {
+		return nil, newSourceReleasedError(move)
+	}
+	return move, err
+}
+
+// CancelMove returns the aborted move. It fails if the source commits the cutover first.
+func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveRequest) (*bulkmoverpb.Move, error) {
+	current, err := s.beginAction(ctx, "CancelMove", request)
+	if err != nil {
+		return nil, err
+	}
+	id := request.Id
+	err = current.runTransaction(func(changes *changeSet) error {
+		record, err := current.findMove(id)
+		if isQueued(record) {
+			markAborted(changes.editMove(record), cancelReason)
+		} else if isRunning(record) && record.AbortReason == "" {
+			changes.editMove(record).AbortReason = cancelReason
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !current.waitUntil(ctx, callTimeout, func() bool { return hasEnded(current.moves[id]) || current.trackers[id].isCommitted }) {
+		return nil, newOutcomeUnknown("the cancellation of move %d is recorded but not confirmed; the source group will abort the move unless it has committed the cutover", id)
+	}
+	move, err := current.getMove(ctx, id)
+	if err == nil && move.Progress.State != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
+		return nil, bulkmoverpb.NewInvalid("move %d has committed its cutover and cannot be cancelled; to return partition %q to group %d, use `move reverse %d` if the source copy is retained, or start a new move",
+			id, move.Partition, move.SourceGroup, id)
+	}
+	return move, err
+}
+
+func markAborted(record *clusterpb.MoveRecord, reason string) {
+	record.Move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_ABORTED
+	record.Move.Progress.AbortReason = reason
+	record.Move.Progress.SourceRetained = false
+	record.Move.EndedUnixMs = time.Now().UnixMilli()
+}

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// selectAdmissibleMoves returns the queued moves that may start now. moves is in order of ID.
+//
+// A move takes its outgoing, incoming and cluster slots together and holds none while it waits, so
+// moves cannot deadlock, and a move that must wait delays no other.
+func selectAdmissibleMoves(moves []*clusterpb.MoveRecord, limits Config) []*clusterpb.MoveRecord {
+	runningCount, outgoingCounts, incomingCounts := 0, map[uint64]int{}, map[uint64]int{}
+	takeSlots := func(move *bulkmoverpb.Move) {
+		runningCount++
+		outgoingCounts[move.SourceGroup]++
+		incomingCounts[move.DestinationGroup]++
+	}
+	for _, record := range moves {
+		if isRunning(record) {
+			takeSlots(record.Move)
+		}
+	}
+	var admitted []*clusterpb.MoveRecord
+	for _, record := range moves {
+		move := record.Move
+		if isQueued(record) && !move.Options.Paused && runningCount < limits.MaxRunningMoves &&
+			outgoingCounts[move.SourceGroup] < limits.MaxOutgoingMoves &&
+			incomingCounts[move.DestinationGroup] < limits.MaxIncomingMoves {
+			takeSlots(move)
+			admitted = append(admitted, record)
+		}
+	}
+	return admitted
+}
+
+// admitMoves adds to changes the start of each move that is admissible after them. It requires mutex.
+func (s *session) admitMoves(changes *changeSet) {
+	moves := make([]*clusterpb.MoveRecord, 0, len(s.openMoveIDs)+1)
+	for _, id := range s.openMoveIDs {
+		if edited := changes.moves[id]; edited != nil {
+			moves = append(moves, edited)
+		} else {
+			moves = append(moves, s.moves[id])
+		}
+	}
+	for id := s.lastID + 1; id <= changes.lastID; id++ {
+		if added := changes.moves[id]; added != nil {
+			moves = append(moves, added)
+		}
+	}
+	for _, record := range selectAdmissibleMoves(moves, s.Config) {
+		move := changes.editMove(record).Move
+		move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_COPYING
+		move.StartedUnixMs = time.Now().UnixMilli()
+	}
+}
+
+// evictEndedMoves adds to changes the deletion of the oldest moves over MaxEndedMoves. It requires mutex.
+func (s *session) evictEndedMoves(changes *changeSet) {
+	excessCount := len(s.endedMoveIDs) - s.MaxEndedMoves
+	for id, record := range changes.moves {
+		if hasEnded(record) && !hasEnded(s.moves[id]) {
+			excessCount++
+		}
+	}
+	for _, id := range s.endedMoveIDs {
+		if excessCount <= 0 {
+			return
+		}
+		if changes.moves[id] == nil && !isSourceRetained(s.moves[id]) {
+			changes.moves[id] = nil
+			excessCount--
+		}
+	}
+}
