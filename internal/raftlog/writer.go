@@ -45,6 +45,8 @@ type writer struct {
 	zeroFillRequests chan struct{}
 	stopRequested    chan struct{}
 	zeroFiller       sync.WaitGroup
+	// isZeroFillFailing is whether the last attempt to prepare a segment failed.
+	isZeroFillFailing atomic.Bool
 }
 
 // startWriter returns a writer that appends at offset, before which the stream must be durable.
@@ -176,7 +178,6 @@ func (w *writer) syncAll() error {
 // runZeroFiller prepares segments until stop. Its failure, usually a full disk, does not fail the
 // log, which continues in its spare and recycled segments.
 func (w *writer) runZeroFiller() {
-	isFailing := false
 	for {
 		select {
 		case <-w.stopRequested:
@@ -187,10 +188,10 @@ func (w *writer) runZeroFiller() {
 		for err == nil && w.segments.needsSpareSegment(w.writtenOffset.Load()) {
 			err = w.segments.addZeroFilledSegment(w.writtenOffset.Load())
 		}
-		if err != nil && !isFailing && w.segments.getFailure() == nil {
+		if wasFailing := w.isZeroFillFailing.Swap(err != nil); err != nil && !wasFailing && w.segments.getFailure() == nil {
 			slog.Warn("cannot prepare a raft log segment", "directory", w.segments.directory, "error", err)
 		}
-		if isFailing = err != nil; isFailing {
+		if err != nil {
 			select {
 			case <-w.stopRequested:
 			case <-time.After(zeroFillRetryInterval):

@@ -59,8 +59,10 @@ func (a *Area) stageFile(
 			case <-otherOperationDone:
 			case <-ctx.Done():
 			}
-		case a.verifyFile(ctx, storeID, id):
-			return nil
+		default:
+			if isHeld, err := a.verifyFile(ctx, storeID, id); isHeld || err != nil {
+				return err
+			}
 		}
 	}
 	if s.ctx.Err() != nil {
@@ -133,17 +135,19 @@ func (a *Area) downloadFile(
 	})
 }
 
+// createStoreDirectory makes the store's directory durable, again if it was deleted externally.
 func (a *Area) createStoreDirectory(s *store) error {
 	s.directoryMutex.RLock()
-	hasDirectory := s.hasDirectory
+	_, statErr := a.fs.Stat(s.directory)
+	hasDirectory := s.hasDirectory && statErr == nil
 	s.directoryMutex.RUnlock()
 	if hasDirectory {
 		return nil
 	}
 	s.directoryMutex.Lock()
 	defer s.directoryMutex.Unlock()
-	if s.hasDirectory || s.ctx.Err() != nil {
-		return nil
+	if s.ctx.Err() != nil {
+		return ErrStoreRemoved
 	}
 	err := durablefs.CreateDirectory(a.fs, s.directory)
 	s.hasDirectory = err == nil

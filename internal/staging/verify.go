@@ -2,10 +2,12 @@ package staging
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +20,11 @@ import (
 // file once after a restart and whenever its size or modification time has changed, and removes it
 // if it is damaged.
 func (a *Area) Has(storeID uint64, file *clusterpb.File) bool {
-	return a.verifyFile(context.Background(), storeID, getFileID(file))
+	isHeld, err := a.verifyFile(context.Background(), storeID, getFileID(file))
+	if err != nil {
+		slog.Warn("cannot verify a staged file", "store", storeID, "file", file.FormatChecksum(), "error", err)
+	}
+	return isHeld
 }
 
 // GetPath verifies file as Has does and returns its path, which does not exist if it is not held.
@@ -36,20 +42,23 @@ func (a *Area) OpenFile(storeID uint64, file *clusterpb.File) (vfs.File, error) 
 	return a.fs.Open(a.GetPath(storeID, file))
 }
 
-// verifyFile reports whether the file is held. It returns false if ctx ends while it waits.
-func (a *Area) verifyFile(ctx context.Context, storeID uint64, id fileID) bool {
+// verifyFile reports whether the file is held. It returns false if ctx ends while it waits. An error
+// that does not indicate damage, such as EMFILE, is returned and leaves the file in place.
+func (a *Area) verifyFile(ctx context.Context, storeID uint64, id fileID) (bool, error) {
 	f := a.acquireFile(ctx, storeID, id, operationVerify)
 	if f == nil {
-		return false
+		return false, nil
 	}
 	modTime, err := a.checkContent(f)
-	if err != nil {
-		slog.Warn("discarding a staged file", "path", a.getFilePath(f), "error", err)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		if f.store.ctx.Err() == nil {
+			slog.Warn("discarding a staged file", "path", a.getFilePath(f), "error", err)
+		}
 		_ = a.removeFile(f) // the next download replaces a file that cannot be removed
-		return false
+		return false, nil
 	}
 	a.endOperation(f, true, modTime)
-	return f.store.ctx.Err() == nil
+	return err == nil && f.store.ctx.Err() == nil, err
 }
 
 // acquireFile waits for any verification of the file, then begins an operation of the given kind.
