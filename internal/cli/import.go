@@ -1,0 +1,193 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+func init() { registerCommand(newImportCommand) }
+
+// maxImportWrites is the number of batches in flight.
+const maxImportWrites = 16
+
+type importView struct {
+	Partition    string  `json:"partition"`
+	RecordCount  uint64  `json:"record_count"`
+	LogicalBytes uint64  `json:"logical_bytes"`
+	DurationMs   float64 `json:"duration_ms"`
+}
+
+func newImportCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:   "import PARTITION FILE",
+		Short: "Write the records of a JSON Lines file to a partition",
+		Long: `Write the records of a JSON Lines file, or of standard input if FILE is -, to a partition.
+
+Each line has "key" or "key_base64", and "value" or "value_base64". The last of duplicate keys wins.
+An import is not atomic: it stops at the first invalid line, with every record before it imported.`,
+		Example: `  bulkmover import users users.jsonl
+  echo '{"key": "alice", "value": "30"}' | bulkmover import users -`,
+		Args: requireArguments("PARTITION", "FILE"),
+	}, runImport)
+}
+
+func runImport(in *invocation) error {
+	partition := in.arguments[0]
+	input, err := in.openInput(in.arguments[1])
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	// Reports an unknown partition before the input is read, and even if the input is empty.
+	if _, err := in.client.Scan(in.ctx, &bulkmoverpb.ScanRequest{Partition: partition, Limit: 1}); err != nil {
+		return err
+	}
+	startedAt := time.Now()
+	progress := newProgressPrinter(in.stderr)
+	pipeline := &importer{
+		writeBatch: func(ctx context.Context, mutations []*bulkmoverpb.Mutation) error {
+			return in.client.Batch(ctx, partition, mutations)
+		},
+		onProgress: func(recordCount, logicalBytes uint64) {
+			progress.update("", "Imported "+describeThroughput(recordCount, logicalBytes, time.Since(startedAt)))
+		},
+	}
+	err = pipeline.run(in.ctx, input)
+	progress.clear()
+	if err != nil {
+		return err
+	}
+	duration := time.Since(startedAt)
+	view := importView{Partition: partition, RecordCount: pipeline.recordCount, LogicalBytes: pipeline.logicalBytes, DurationMs: duration.Seconds() * 1000}
+	return in.printResult(view, func(table *textTable) {
+		table.addLine("Imported %s.", describeThroughput(view.RecordCount, view.LogicalBytes, duration))
+	})
+}
+
+func describeThroughput(recordCount, logicalBytes uint64, duration time.Duration) string {
+	return fmt.Sprintf("%s (%s at %s)", formatRecordCount(recordCount), formatByteCount(logicalBytes), formatByteRate(float64(logicalBytes)/duration.Seconds()))
+}
+
+func formatRecordCount(count uint64) string {
+	if count == 1 {
+		return "1 record"
+	}
+	return fmt.Sprintf("%d records", count)
+}
+
+// importer writes batches concurrently, with the same result as writing them one after another:
+// no two batches in flight share a key.
+type importer struct {
+	writeBatch func(context.Context, []*bulkmoverpb.Mutation) error
+	onProgress func(recordCount, logicalBytes uint64)
+
+	budget *semaphore.Weighted
+	writes []*importWrite // in flight, in input order
+	// pendingKeys maps the hash of each key in flight to its write. A collision only costs a wait.
+	pendingKeys map[uint64]*importWrite
+
+	// The totals of the longest prefix of the input that has been acknowledged.
+	lineCount                 int
+	recordCount, logicalBytes uint64
+}
+
+type importWrite struct {
+	batch *importBatch
+	done  chan struct{}
+	err   error // valid once done is closed
+}
+
+func (m *importer) run(ctx context.Context, input io.Reader) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m.budget = semaphore.NewWeighted(importBudgetBytes)
+	m.pendingKeys = make(map[uint64]*importWrite)
+	inputError, writeError := m.writeBatches(ctx, readBatches(ctx, input, m.budget))
+	for len(m.writes) > 0 && writeError == nil {
+		writeError = m.finishOldestWrite()
+	}
+	if writeError != nil {
+		return fmt.Errorf("import stopped at line %d: %w; %s imported before it, and some later records may have been; repeat the import to finish it",
+			m.lineCount+1, writeError, formatRecordCount(m.recordCount))
+	}
+	if inputError != nil {
+		return fmt.Errorf("line %d: %w; %s imported before it", m.lineCount+1, inputError, formatRecordCount(m.recordCount))
+	}
+	return nil
+}
+
+// writeBatches starts a write for each batch, until the input ends or fails, or a write fails.
+func (m *importer) writeBatches(ctx context.Context, batches <-chan *importBatch) (inputError, writeError error) {
+	for {
+		var oldestDone <-chan struct{}
+		if len(m.writes) > 0 {
+			oldestDone = m.writes[0].done
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-oldestDone:
+			if err := m.finishOldestWrite(); err != nil {
+				return nil, err
+			}
+		case batch, ok := <-batches:
+			if !ok {
+				return nil, context.Cause(ctx)
+			}
+			<-batch.decoded
+			if err := m.startWrite(ctx, batch); err != nil || batch.inputError != nil {
+				return batch.inputError, err
+			}
+		}
+	}
+}
+
+// startWrite waits for a free slot and for the writes that share a key with batch, then sends it.
+func (m *importer) startWrite(ctx context.Context, batch *importBatch) error {
+	for len(m.writes) >= maxImportWrites {
+		if err := m.finishOldestWrite(); err != nil {
+			return err
+		}
+	}
+	write := &importWrite{batch: batch, done: make(chan struct{})}
+	for _, hash := range batch.keyHashes {
+		for holder := m.pendingKeys[hash]; holder != nil && holder != write; holder = m.pendingKeys[hash] {
+			if err := m.finishOldestWrite(); err != nil {
+				return err
+			}
+		}
+		m.pendingKeys[hash] = write
+	}
+	m.writes = append(m.writes, write)
+	go func() {
+		defer close(write.done)
+		if len(batch.mutations) > 0 {
+			write.err = m.writeBatch(ctx, batch.mutations)
+		}
+	}()
+	return nil
+}
+
+func (m *importer) finishOldestWrite() error {
+	write := m.writes[0]
+	if <-write.done; write.err != nil {
+		return write.err
+	}
+	m.writes[0], m.writes = nil, m.writes[1:]
+	for _, hash := range write.batch.keyHashes {
+		delete(m.pendingKeys, hash)
+	}
+	m.budget.Release(write.batch.budgetBytes)
+	m.lineCount += write.batch.lineCount
+	m.recordCount += uint64(len(write.batch.mutations))
+	m.logicalBytes += write.batch.logicalBytes
+	m.onProgress(m.recordCount, m.logicalBytes)
+	return nil
+}

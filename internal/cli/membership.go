@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"net"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+func init() {
+	registerCommand(newGroupCommand)
+	registerCommand(newLeaderCommand)
+}
+
+// newNodeSubcommands returns the subcommands of "node" that change a group's membership.
+func newNodeSubcommands() []*cobra.Command {
+	return []*cobra.Command{newNodeReplaceCommand(), newNodeRemoveCommand()}
+}
+
+func newNodeReplaceCommand() *cobra.Command {
+	var replacement string
+	cmd := newClientCommand(&cobra.Command{
+		Use:     "replace NODE --with ID=HOST:PORT",
+		Short:   "Replace a node by a new one in the same group",
+		Long:    "Replace a node. The new node joins as a learner and becomes a voter once it is current.",
+		Example: "  bulkmover node replace 5 --with 13=10.0.0.13:7001",
+		Args:    requireArguments("NODE"),
+	}, func(in *invocation) error {
+		id, err := parseID("node", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		address, err := parseNodeAddress("--with", replacement)
+		if err != nil {
+			return err
+		}
+		return in.printGroup(in.client.Admin().ReplaceNode(in.ctx, &bulkmoverpb.ReplaceNodeRequest{OldNodeId: id, NewNode: address}))
+	})
+	cmd.Flags().StringVar(&replacement, "with", "", "the new node, as `ID=HOST:PORT`")
+	requireFlags(cmd, "with")
+	return cmd
+}
+
+func newNodeRemoveCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:     "remove NODE",
+		Short:   "Remove a node from its group",
+		Example: "  bulkmover node remove 5",
+		Args:    requireArguments("NODE"),
+	}, func(in *invocation) error {
+		id, err := parseID("node", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		return in.printGroup(in.client.Admin().RemoveNode(in.ctx, &bulkmoverpb.RemoveNodeRequest{NodeId: id}))
+	})
+}
+
+func newGroupCommand() *cobra.Command {
+	var peers []string
+	add := newClientCommand(&cobra.Command{
+		Use:     "add GROUP --peers ID=HOST:PORT,...",
+		Short:   "Register a data group whose nodes are running",
+		Example: "  bulkmover group add 3 --peers 10=10.0.0.10:7001,11=10.0.0.11:7001,12=10.0.0.12:7001",
+		Args:    requireArguments("GROUP"),
+	}, func(in *invocation) error {
+		id, err := parseID("group", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		request := &bulkmoverpb.AddGroupRequest{Id: id}
+		for _, peer := range peers {
+			address, err := parseNodeAddress("--peers", peer)
+			if err != nil {
+				return err
+			}
+			request.Nodes = append(request.Nodes, address)
+		}
+		return in.printGroup(in.client.Admin().AddGroup(in.ctx, request))
+	})
+	add.Flags().StringSliceVar(&peers, "peers", nil, "the group's nodes, as `ID=HOST:PORT,...`")
+	requireFlags(add, "peers")
+	cmd := &cobra.Command{Use: "group", Short: "Manage Raft groups"}
+	cmd.AddCommand(add)
+	return cmd
+}
+
+func newLeaderCommand() *cobra.Command {
+	var nodeID uint64
+	transfer := newClientCommand(&cobra.Command{
+		Use:     "transfer GROUP [--to NODE]",
+		Short:   "Transfer a group's leadership to another replica",
+		Example: "  bulkmover leader transfer 1\n  bulkmover leader transfer 1 --to 6",
+		Args:    requireArguments("GROUP"),
+	}, func(in *invocation) error {
+		group, err := parseID("group", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		return in.printGroup(in.client.Admin().TransferLeader(in.ctx, &bulkmoverpb.TransferLeaderRequest{Group: group, NodeId: nodeID}))
+	})
+	transfer.Flags().Uint64Var(&nodeID, "to", 0, "the `NODE` ID of the new leader (default any current voter)")
+	cmd := &cobra.Command{Use: "leader", Short: "Manage group leaders"}
+	cmd.AddCommand(transfer)
+	return cmd
+}
+
+// printGroup prints the result of a membership call, or returns its error.
+func (in *invocation) printGroup(group *bulkmoverpb.GroupStatus, err error) error {
+	if err != nil {
+		return err
+	}
+	view := newGroupView(group)
+	return in.printResult(view, func(table *textTable) { writeNodeTable(table, view) })
+}
+
+func parseNodeAddress(flagName, text string) (*bulkmoverpb.NodeAddress, error) {
+	idText, address, _ := strings.Cut(strings.TrimSpace(text), "=")
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return nil, newUsageError("%s value %q is not of the form ID=HOST:PORT", flagName, text)
+	}
+	id, err := parseID("node", idText)
+	return &bulkmoverpb.NodeAddress{Id: id, Address: address}, err
+}

@@ -1,0 +1,212 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
+)
+
+func init() { registerCommand(newMoveCommand) }
+
+// pauseTimeout is how long "move pause" and "move resume" wait for the mover to report the change.
+const pauseTimeout = 5 * time.Second
+
+func newMoveCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "move", Short: "Move partitions between groups, and control the moves"}
+	cmd.AddCommand(
+		newMoveStartCommand(), newMoveReverseCommand(), newMoveWaitCommand(), newMoveCancelCommand(), newMoveCutoverCommand(),
+		newMovePauseCommand("pause", "Pause a move; it keeps its progress", true),
+		newMovePauseCommand("resume", "Resume a paused move", false),
+		newMoveIDCommand(&cobra.Command{
+			Use:     "status ID",
+			Short:   "Show a move's progress, lag, replicas and what limits its rate",
+			Example: "  bulkmover move status 7",
+		}, func(in *invocation, id uint64) error {
+			return in.printMove(in.client.Admin().GetMove(in.ctx, &bulkmoverpb.MoveRequest{Id: id}))
+		}),
+		newClientCommand(&cobra.Command{
+			Use:     "list",
+			Short:   "List the running and ended moves",
+			Example: "  bulkmover move list",
+			Args:    requireArguments(),
+		}, runMoveList),
+		newMoveIDCommand(&cobra.Command{
+			Use:     "set-rate ID RATE",
+			Short:   "Change a move's rate limit; 0 removes it",
+			Example: "  bulkmover move set-rate 7 40MB/s",
+			Args:    requireArguments("ID", "RATE"),
+		}, runMoveSetRate),
+		newMoveIDCommand(&cobra.Command{
+			Use:     "finalize ID",
+			Short:   "Delete the source copy that a completed move has kept",
+			Long:    "Delete the source copy that --keep-source has kept. The move can no longer be reversed.",
+			Example: "  bulkmover move finalize 7",
+		}, runMoveFinalize),
+	)
+	return cmd
+}
+
+// newMoveIDCommand is newClientCommand for a command whose first argument is a move's ID.
+func newMoveIDCommand(cmd *cobra.Command, run func(in *invocation, id uint64) error) *cobra.Command {
+	if cmd.Args == nil {
+		cmd.Args = requireArguments("ID")
+	}
+	return newClientCommand(cmd, func(in *invocation) error {
+		id, err := parseID("move", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		return run(in, id)
+	})
+}
+
+func runMoveList(in *invocation) error {
+	response, err := in.client.Admin().ListMoves(in.ctx, &bulkmoverpb.ListMovesRequest{})
+	if err != nil {
+		return err
+	}
+	return in.printMoves(response.Moves)
+}
+
+func (in *invocation) printMoves(moves []*bulkmoverpb.Move) error {
+	views := mapSlice(moves, newMoveView)
+	return in.printResult(views, func(table *textTable) { writeMoveTable(table, views) })
+}
+
+func runMoveSetRate(in *invocation, id uint64) error {
+	rate, err := parseSize(in.arguments[1])
+	if err != nil {
+		return newUsageError("RATE %w", err)
+	}
+	return in.printMove(in.client.Admin().UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: id, MaxRate: &rate}))
+}
+
+func runMoveFinalize(in *invocation, id uint64) error {
+	move, err := in.client.Admin().GetMove(in.ctx, &bulkmoverpb.MoveRequest{Id: id})
+	if err != nil {
+		return err
+	}
+	if view := newMoveView(move); view.state != bulkmoverpb.MoveState_MOVE_STATE_COMPLETED {
+		return fmt.Errorf("move %d is %s; only a completed move can be finalized", id, view.State)
+	}
+	return in.printMove(in.client.Admin().UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: id, KeepSourceMs: new(uint64(0))}))
+}
+
+func newMoveCutoverCommand() *cobra.Command {
+	var isDetached bool
+	return addDetachFlag(newMoveIDCommand(&cobra.Command{
+		Use:     "cutover ID",
+		Short:   "Let a move that was started with --cutover manual complete",
+		Example: "  bulkmover move cutover 7",
+	}, func(in *invocation, id uint64) error {
+		move, err := in.client.Admin().UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: id, HoldCutover: new(false)})
+		if err != nil {
+			return err
+		}
+		if move.GetOptions().GetPaused() {
+			fmt.Fprintf(in.stderr, "Move %d is paused; it cuts over after 'bulkmover move resume %[1]d'.\n", id)
+		}
+		return in.followMove(move, isDetached)
+	}), &isDetached)
+}
+
+func newMoveCancelCommand() *cobra.Command {
+	var isDetached bool
+	return addDetachFlag(newMoveIDCommand(&cobra.Command{
+		Use:     "cancel ID",
+		Short:   "Abort a move; the partition stays at its source",
+		Long:    "Abort a move and wait until it has ended. The exit code is 1 if its cutover had already committed.",
+		Example: "  bulkmover move cancel 7",
+	}, func(in *invocation, id uint64) error {
+		move, err := in.client.Admin().CancelMove(in.ctx, &bulkmoverpb.MoveRequest{Id: id})
+		if err == nil {
+			move, err = in.watchMove(move, func(*bulkmoverpb.Move) bool { return isDetached })
+		}
+		if move.GetProgress().GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED {
+			return fmt.Errorf("move %d completed before it could be cancelled; move partition %q back with 'bulkmover move start' and --to %d",
+				id, move.Partition, move.SourceGroup)
+		}
+		return in.printMove(move, err)
+	}), &isDetached)
+}
+
+func newMovePauseCommand(name, summary string, paused bool) *cobra.Command {
+	var isAll bool
+	cmd := newClientCommand(&cobra.Command{
+		Use:     name + " (ID | --all)",
+		Short:   summary,
+		Example: fmt.Sprintf("  bulkmover move %s 7\n  bulkmover move %[1]s --all", name),
+		Args: func(cmd *cobra.Command, arguments []string) error {
+			if isAll {
+				return requireArguments()(cmd, arguments)
+			}
+			return requireArguments("ID")(cmd, arguments)
+		},
+	}, func(in *invocation) error {
+		if isAll {
+			return in.setAllPaused(paused)
+		}
+		id, err := parseID("move", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		move, err := in.client.Admin().UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: id, Paused: &paused})
+		if err != nil {
+			return err
+		}
+		return in.printMove(in.waitForPauseState(paused, move)[0], nil)
+	})
+	cmd.Flags().BoolVar(&isAll, "all", false, name+" every move that has not ended")
+	return cmd
+}
+
+// setAllPaused updates every move that has not ended, and continues past those that fail.
+func (in *invocation) setAllPaused(paused bool) error {
+	admin := in.client.Admin()
+	response, err := admin.ListMoves(in.ctx, &bulkmoverpb.ListMovesRequest{})
+	if err != nil {
+		return err
+	}
+	var updated []*bulkmoverpb.Move
+	var failures []error
+	for _, listed := range response.Moves {
+		if client.HasEnded(listed) {
+			continue
+		}
+		move, err := admin.UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: listed.Id, Paused: &paused})
+		if err == nil {
+			updated = append(updated, move)
+		} else if latest, _ := admin.GetMove(in.ctx, &bulkmoverpb.MoveRequest{Id: listed.Id}); !client.HasEnded(latest) {
+			failures = append(failures, fmt.Errorf("move %d: %w", listed.Id, err))
+		}
+	}
+	return errors.Join(append(failures, in.printMoves(in.waitForPauseState(paused, updated...)))...)
+}
+
+// waitForPauseState replaces each of moves by a report that reflects paused, or by the latest one
+// at pauseTimeout. The setting is already durable, so a missing report is not an error.
+func (in *invocation) waitForPauseState(paused bool, moves ...*bulkmoverpb.Move) []*bulkmoverpb.Move {
+	deadline := time.Now().Add(pauseTimeout)
+	isReported := func(move *bulkmoverpb.Move) bool {
+		return (move.GetProgress().GetState() == bulkmoverpb.MoveState_MOVE_STATE_PAUSED) == paused
+	}
+	for index, move := range moves {
+		if isReported(move) {
+			continue
+		}
+		ctx, cancel := context.WithDeadline(in.ctx, deadline)
+		_, _ = in.client.WaitForMove(ctx, move.Id, func(latest *bulkmoverpb.Move) {
+			if moves[index] = latest; isReported(latest) {
+				cancel()
+			}
+		})
+		cancel()
+	}
+	return moves
+}

@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
+)
+
+// The values of --cutover.
+const (
+	cutoverAutomatic = "auto"
+	cutoverManual    = "manual"
+)
+
+type moveView struct {
+	ID                uint64            `json:"id"`
+	Partition         string            `json:"partition"`
+	SourceGroup       uint64            `json:"source_group"`
+	DestinationGroup  uint64            `json:"destination_group"`
+	State             string            `json:"state"`
+	CopiedBytes       uint64            `json:"copied_bytes"`
+	TotalBytes        uint64            `json:"total_bytes"`
+	Rate              float64           `json:"rate"`
+	TimeLeftMs        uint64            `json:"time_left_ms"` // 0 if unknown
+	LagWrites         uint64            `json:"lag_writes"`
+	LimitedBy         string            `json:"limited_by"`
+	CutoverMs         float64           `json:"cutover_ms"`
+	SourceDigest      string            `json:"source_digest"`
+	DestinationDigest string            `json:"destination_digest"`
+	AbortReason       string            `json:"abort_reason"`
+	Replicas          []moveReplicaView `json:"replicas"`
+	Paused            bool              `json:"paused"`
+	PauseAllowanceMs  uint64            `json:"pause_allowance_ms"`
+	MaxRate           uint64            `json:"max_rate"`
+	Cutover           string            `json:"cutover"`
+	KeepSourceMs      uint64            `json:"keep_source_ms"`
+	SourceRetained    bool              `json:"source_retained"`
+	ReversesMoveID    uint64            `json:"reverses_move_id"`
+	CreatedUnixMs     int64             `json:"created_unix_ms"`
+	StartedUnixMs     int64             `json:"started_unix_ms"`
+	EndedUnixMs       int64             `json:"ended_unix_ms"`
+
+	RequiredDiskBytes  uint64 `json:"required_disk_bytes"`
+	AvailableDiskBytes uint64 `json:"available_disk_bytes"`
+
+	state    bulkmoverpb.MoveState
+	hasEnded bool
+}
+
+type moveReplicaView struct {
+	NodeID      uint64 `json:"node_id"`
+	Live        bool   `json:"live"`
+	Current     bool   `json:"current"`
+	CopiedBytes uint64 `json:"copied_bytes"`
+}
+
+func newMoveView(move *bulkmoverpb.Move) moveView {
+	progress, options := move.GetProgress(), move.GetOptions()
+	state := cmp.Or(progress.GetState(), bulkmoverpb.MoveState_MOVE_STATE_QUEUED)
+	view := moveView{
+		ID: move.Id, Partition: move.Partition, SourceGroup: move.SourceGroup, DestinationGroup: move.DestinationGroup,
+		State:       strings.ToLower(strings.TrimPrefix(state.String(), "MOVE_STATE_")),
+		CopiedBytes: progress.GetCopiedBytes(), TotalBytes: progress.GetTotalBytes(), Rate: progress.GetRate(),
+		LagWrites: progress.GetLagWrites(), LimitedBy: progress.GetLimitedBy(), CutoverMs: progress.GetCutoverMs(),
+		SourceDigest: progress.GetSourceDigest(), DestinationDigest: progress.GetDestinationDigest(),
+		AbortReason: progress.GetAbortReason(),
+		Replicas: mapSlice(progress.GetReplicas(), func(replica *bulkmoverpb.MoveProgress_Replica) moveReplicaView {
+			return moveReplicaView{NodeID: replica.NodeId, Live: replica.Live, Current: replica.Current, CopiedBytes: replica.CopiedBytes}
+		}),
+		Paused: options.GetPaused(), PauseAllowanceMs: progress.GetPauseAllowanceMs(), MaxRate: options.GetMaxRate(),
+		Cutover: cutoverAutomatic, KeepSourceMs: options.GetKeepSourceMs(), SourceRetained: progress.GetSourceRetained(),
+		ReversesMoveID: move.ReversesMoveId,
+		CreatedUnixMs:  move.CreatedUnixMs, StartedUnixMs: move.StartedUnixMs, EndedUnixMs: move.EndedUnixMs,
+		RequiredDiskBytes: move.RequiredDiskBytes, AvailableDiskBytes: move.AvailableDiskBytes,
+		state: state, hasEnded: client.HasEnded(move),
+	}
+	if options.GetHoldCutover() {
+		view.Cutover = cutoverManual
+	}
+	if state == bulkmoverpb.MoveState_MOVE_STATE_COPYING && view.Rate >= 1 && view.TotalBytes > view.CopiedBytes {
+		view.TimeLeftMs = uint64(float64(view.TotalBytes-view.CopiedBytes) / view.Rate * 1000)
+	}
+	return view
+}
+
+// getFraction returns copiedBytes as a fraction of the partition, in [0, 1].
+func (v moveView) getFraction(copiedBytes uint64) float64 {
+	if v.TotalBytes > 0 {
+		return min(float64(copiedBytes)/float64(v.TotalBytes), 1)
+	}
+	if v.state == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED || v.state == bulkmoverpb.MoveState_MOVE_STATE_READY {
+		return 1
+	}
+	return 0
+}
+
+func (v moveView) formatCopied(copiedBytes uint64) string {
+	return fmt.Sprintf("%d%% (%s of %s)", int(100*v.getFraction(copiedBytes)), formatByteCount(copiedBytes), formatByteCount(v.TotalBytes))
+}
+
+// formatProgress returns the state of a running move on one line.
+func (v moveView) formatProgress() string {
+	parts := []string{v.State + " " + v.formatCopied(v.CopiedBytes)}
+	switch v.state {
+	case bulkmoverpb.MoveState_MOVE_STATE_COPYING:
+		parts = append(parts, formatByteRate(v.Rate))
+		if v.TimeLeftMs > 0 {
+			parts = append(parts, formatMilliseconds(v.TimeLeftMs)+" left")
+		}
+	case bulkmoverpb.MoveState_MOVE_STATE_CATCHING_UP, bulkmoverpb.MoveState_MOVE_STATE_READY:
+		parts = append(parts, fmt.Sprintf("%d writes behind", v.LagWrites))
+	}
+	if v.LimitedBy != "" {
+		parts = append(parts, "limited by "+escapeText(v.LimitedBy))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func writeMoveTable(table *textTable, moves []moveView) {
+	table.addRow("MOVE", "PARTITION", "FROM", "TO", "STATE", "COPIED", "RATE", "TIME LEFT")
+	for _, move := range moves {
+		rate, timeLeft := "-", "-"
+		if !move.hasEnded {
+			rate = formatByteRate(move.Rate)
+		}
+		if move.TimeLeftMs > 0 {
+			timeLeft = formatMilliseconds(move.TimeLeftMs)
+		}
+		table.addRow(move.ID, move.Partition, move.SourceGroup, move.DestinationGroup, move.State, move.formatCopied(move.CopiedBytes), rate, timeLeft)
+	}
+}
+
+// printMove prints the result of a call that returns a move, or returns its error.
+func (in *invocation) printMove(move *bulkmoverpb.Move, err error) error {
+	if err != nil {
+		return err
+	}
+	view := newMoveView(move)
+	return in.printResult(view, func(table *textTable) {
+		table.addRow("Move:", view.ID)
+		table.addRow("Partition:", view.Partition)
+		table.addRow("Groups:", fmt.Sprintf("%d -> %d", view.SourceGroup, view.DestinationGroup))
+		if view.ReversesMoveID != 0 {
+			table.addRow("Reverses move:", view.ReversesMoveID)
+		}
+		table.addRow("State:", view.State)
+		table.addRow("Copied:", view.formatCopied(view.CopiedBytes))
+		if view.hasEnded {
+			view.writeOutcome(table)
+		} else {
+			view.writeActivity(table)
+		}
+	})
+}
+
+func (v moveView) writeActivity(table *textTable) {
+	limit := "no limit"
+	if v.MaxRate > 0 {
+		limit = "limit " + formatByteRate(float64(v.MaxRate))
+	}
+	table.addRow("Rate:", fmt.Sprintf("%s (%s)", formatByteRate(v.Rate), limit))
+	if v.TimeLeftMs > 0 {
+		table.addRow("Time left:", formatMilliseconds(v.TimeLeftMs))
+	}
+	table.addRow("Limited by:", cmp.Or(v.LimitedBy, "nothing"))
+	table.addRow("Lag:", fmt.Sprintf("%d writes", v.LagWrites))
+	if v.PauseAllowanceMs > 0 {
+		table.addRow("Can stay paused:", formatMilliseconds(v.PauseAllowanceMs)+" at the current write rate")
+	} else if v.state == bulkmoverpb.MoveState_MOVE_STATE_PAUSED {
+		table.addRow("Can stay paused:", "indefinitely while the partition is not written")
+	}
+	if v.Cutover == cutoverManual {
+		table.addRow("Cutover:", fmt.Sprintf("manual; run 'bulkmover move cutover %d'", v.ID))
+	}
+	for _, replica := range v.Replicas {
+		health := "current"
+		if !replica.Live {
+			health = "down"
+		} else if !replica.Current {
+			health = "lagging"
+		}
+		table.addRow(fmt.Sprintf("Node %d:", replica.NodeID), v.formatCopied(replica.CopiedBytes)+", "+health)
+	}
+}
+
+func (v moveView) getDuration() time.Duration {
+	if v.StartedUnixMs == 0 || v.EndedUnixMs <= v.StartedUnixMs {
+		return 0
+	}
+	return time.Duration(v.EndedUnixMs-v.StartedUnixMs) * time.Millisecond
+}
+
+func (v moveView) writeOutcome(table *textTable) {
+	if v.state == bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
+		table.addRow("Abort reason:", v.AbortReason)
+		return
+	}
+	if duration := v.getDuration(); duration > 0 {
+		table.addRow("Duration:", formatMilliseconds(uint64(duration.Milliseconds())))
+	}
+	table.addRow("Cutover:", fmt.Sprintf("%.1f ms", v.CutoverMs))
+	table.addRow("Source digest:", v.SourceDigest)
+	table.addRow("Destination digest:", v.DestinationDigest)
+	if v.SourceRetained && v.KeepSourceMs > 0 {
+		table.addRow("Source copy:", fmt.Sprintf("kept for %s after the cutover; see 'move reverse' and 'move finalize'", formatMilliseconds(v.KeepSourceMs)))
+	}
+}

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/porchester-graph/bulkmover/client"
+)
+
+// invocation is one run of a command that calls a cluster.
+type invocation struct {
+	ctx       context.Context
+	client    *client.Client
+	arguments []string
+	json      bool
+	stdin     io.Reader
+	stdout    io.Writer
+	stderr    io.Writer
+}
+
+// newClientCommand adds the client flags to cmd, and makes it call run with a client.
+func newClientCommand(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		cluster, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		return run(&invocation{
+			ctx: cmd.Context(), client: cluster, arguments: arguments, json: flags.json,
+			stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(),
+		})
+	}
+	return cmd
+}
+
+// requireArguments accepts exactly the named positional arguments.
+func requireArguments(names ...string) cobra.PositionalArgs {
+	return func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) < len(names) {
+			return newUsageError("missing argument %s", strings.Join(names[len(arguments):], " "))
+		}
+		if len(arguments) > len(names) {
+			return newUsageError("unexpected argument %q", arguments[len(names)])
+		}
+		return nil
+	}
+}
+
+// requireFlags marks flags of cmd as required.
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}
+
+// printResult prints result as JSON if --json is set, and otherwise what writeText writes.
+func (in *invocation) printResult(result any, writeText func(*textTable)) error {
+	if in.json {
+		encoder := json.NewEncoder(in.stdout)
+		encoder.SetEscapeHTML(false)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(result)
+	}
+	table := &textTable{writer: tabwriter.NewWriter(in.stdout, 0, 0, 2, ' ', 0)}
+	writeText(table)
+	return table.flush()
+}
+
+// textTable aligns rows in columns, and escapes every cell.
+type textTable struct {
+	writer *tabwriter.Writer
+	err    error // the first failed write
+}
+
+func (t *textTable) addRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = escapeText(fmt.Sprint(cell))
+	}
+	if _, err := fmt.Fprintln(t.writer, strings.Join(texts, "\t")); t.err == nil {
+		t.err = err
+	}
+}
+
+// addLine adds a line that spans all columns.
+func (t *textTable) addLine(format string, arguments ...any) {
+	t.addRow(fmt.Sprintf(format, arguments...))
+}
+
+func (t *textTable) flush() error {
+	if t.err != nil {
+		return t.err
+	}
+	return t.writer.Flush()
+}
+
+// escapeText returns text unchanged if it is printable, and otherwise as a quoted Go string, so
+// that it cannot break a table or control the terminal. Text that starts with a quote is quoted
+// too, which keeps the result unambiguous.
+func escapeText(text string) string {
+	isUnprintable := func(character rune) bool { return !strconv.IsPrint(character) }
+	if utf8.ValidString(text) && !strings.ContainsFunc(text, isUnprintable) && !strings.HasPrefix(text, `"`) {
+		return text
+	}
+	return strconv.Quote(text)
+}
+
+// getTerminalWidth returns the column count of output, or 0 if it is not a terminal.
+func getTerminalWidth(output io.Writer) int {
+	file, ok := output.(*os.File)
+	if !ok || !term.IsTerminal(int(file.Fd())) {
+		return 0
+	}
+	if width, _, err := term.GetSize(int(file.Fd())); err == nil && width > 0 {
+		return width
+	}
+	return 80
+}
+
+func formatByteCount(bytes uint64) string { return humanize.Bytes(bytes) }
+
+func formatByteRate(bytesPerSecond float64) string {
+	return humanize.Bytes(uint64(max(bytesPerSecond, 0))) + "/s"
+}
+
+// formatMilliseconds rounds to seconds, or below 10 s to tenths of a second.
+func formatMilliseconds(milliseconds uint64) string {
+	const longest = 100 * 365 * 24 * time.Hour
+	duration := time.Duration(min(milliseconds, uint64(longest.Milliseconds()))) * time.Millisecond
+	if duration < 10*time.Second {
+		return duration.Round(100 * time.Millisecond).String()
+	}
+	return duration.Round(time.Second).String()
+}
+
+// mapSlice converts each element. The result is never nil, so its JSON is never null.
+func mapSlice[From, To any](elements []From, convert func(From) To) []To {
+	converted := make([]To, len(elements))
+	for index, element := range elements {
+		converted[index] = convert(element)
+	}
+	return converted
+}
