@@ -1,0 +1,108 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
+)
+
+const (
+	loadBatchBytes  = 1 << 20
+	loadBatchKeys   = 8192
+	loadConcurrency = 8
+
+	// Limits of one load batch or scan page.
+	bulkRequestTimeout  = time.Minute
+	bulkRequestAttempts = 5
+)
+
+// Load writes every key in ascending order, then overwrites 10% and deletes 2% of them in scattered
+// order. It adds the key and value bytes of each acknowledged batch to writtenBytes.
+func (m *Model) Load(ctx context.Context, store Store, writtenBytes *atomic.Uint64) error {
+	batchKeyCount := uint64(min(loadBatchBytes/m.Shape.GetMeanRecordBytes(), loadBatchKeys))
+	err := m.writeBatches(ctx, store, writtenBytes, batchKeyCount, func(batch *loadBatch, index uint64) {
+		batch.addPut(m.Dataset, index, 0)
+		if generation, isLive := m.getLoadedState(index); isLive {
+			batch.liveKeyCount++
+			batch.liveBytes += int64(KeyBytes + m.getValueSize(index, generation))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return m.writeBatches(ctx, store, writtenBytes, 4*batchKeyCount, func(batch *loadBatch, rank uint64) {
+		index := m.permuteIndex(rank)
+		if generation, isLive := m.getLoadedState(index); !isLive {
+			batch.mutations = append(batch.mutations, &bulkmoverpb.Mutation{Key: m.appendKey(nil, index), Delete: true})
+		} else if generation == overwriteGeneration {
+			batch.addPut(m.Dataset, index, generation)
+		}
+	})
+}
+
+type loadBatch struct {
+	mutations []*bulkmoverpb.Mutation
+	data      []byte // backs the keys and values of the puts
+
+	// What these keys contribute to the model's totals once the whole load has finished.
+	liveKeyCount, liveBytes int64
+}
+
+func (b *loadBatch) addPut(dataset *Dataset, index uint64, generation uint32) {
+	start := len(b.data)
+	b.data = dataset.appendValue(dataset.appendKey(b.data, index), index, generation)
+	b.mutations = append(b.mutations, &bulkmoverpb.Mutation{Key: b.data[start : start+KeyBytes], Value: b.data[start+KeyBytes:]})
+}
+
+// writeBatches calls add for each number below KeyCount, and sends a batch per span of numbers.
+func (m *Model) writeBatches(ctx context.Context, store Store, writtenBytes *atomic.Uint64, span uint64, add func(*loadBatch, uint64)) error {
+	return m.visitSpans(ctx, span, loadConcurrency, func(ctx context.Context, start, end uint64) error {
+		batch := loadBatch{data: make([]byte, 0, loadBatchBytes+KeyBytes)}
+		for number := start; number < end; number++ {
+			add(&batch, number)
+		}
+		if len(batch.mutations) == 0 {
+			return nil
+		}
+		// A batch is idempotent, so it is sent again after an unknown outcome.
+		err := retryBulkRequest(ctx, func(ctx context.Context) error { return store.Batch(ctx, m.Partition, batch.mutations) })
+		if err != nil {
+			return fmt.Errorf("load partition %q: %w", m.Partition, err)
+		}
+		m.liveKeyCount.Add(batch.liveKeyCount)
+		m.liveBytes.Add(batch.liveBytes)
+		writtenBytes.Add(uint64(len(batch.data)))
+		return nil
+	})
+}
+
+// visitSpans divides [0, KeyCount) into spans and starts visit on each, in ascending order.
+func (d *Dataset) visitSpans(ctx context.Context, span uint64, concurrency int, visit func(ctx context.Context, start, end uint64) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for start := uint64(0); start < d.KeyCount && groupContext.Err() == nil; start += span {
+		group.Go(func() error { return visit(groupContext, start, min(start+span, d.KeyCount)) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func retryBulkRequest(ctx context.Context, send func(context.Context) error) error {
+	for attempt := 1; ; attempt++ {
+		attemptContext, cancel := context.WithTimeout(ctx, bulkRequestTimeout)
+		err := send(attemptContext)
+		cancel()
+		if err == nil || attempt == bulkRequestAttempts || ctx.Err() != nil || errors.Is(err, client.ErrInvalid) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,202 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// RequestTimeout ends a request, with its retries, as a failure.
+	RequestTimeout = 10 * time.Second
+	// ProbeInterval is the time between the writes of a write-gap probe.
+	ProbeInterval = 10 * time.Millisecond
+
+	zipfExponent       = 1.01
+	defaultMaxInFlight = 16384
+	maxSleep           = 50 * time.Millisecond // bounds the time to notice cancellation
+)
+
+var errTooManyInFlight = errors.New("the stream has reached its limit of requests in flight")
+
+// Stream is an open-loop sequence of reads or writes with Poisson arrivals. No request waits for
+// another, and each is timed from its scheduled send.
+type Stream struct {
+	Store   Store
+	Model   *Model
+	Seed    uint64
+	IsWrite bool
+	// Rate is in requests per second, and must be positive.
+	Rate float64
+	// GetRateFactor, if set, returns a positive multiplier of Rate at a scheduled time.
+	GetRateFactor func(time.Time) float64
+	// IsUniform selects uniform keys instead of Zipfian ones.
+	IsUniform bool
+	// IsProbe selects evenly spaced arrivals, and records the time of each success.
+	IsProbe bool
+	// MaxInFlight bounds concurrent requests; one beyond it fails without being sent. 0 means 16,384.
+	MaxInFlight int
+}
+
+// NewProbe returns the stream that measures the write gap of model's partition.
+func NewProbe(store Store, model *Model, seed uint64) Stream {
+	return Stream{
+		Store: store, Model: model, Seed: seed,
+		IsWrite: true, IsUniform: true, IsProbe: true, Rate: float64(time.Second / ProbeInterval),
+	}
+}
+
+// StreamResult holds the measurements of one stream.
+type StreamResult struct {
+	Latencies Timeline `json:"latencies"`
+	// SendDelays is the generator's share of the latencies: from the scheduled to the actual send.
+	SendDelays Histogram `json:"send_delays"`
+	FirstError string    `json:"first_error,omitempty"`
+
+	successTimes []time.Time // ascending; only for a probe
+}
+
+// Merge adds the latencies and send delays of other.
+func (r *StreamResult) Merge(other *StreamResult) {
+	if r.Latencies == nil {
+		r.Latencies = Timeline{}
+	}
+	r.Latencies.Merge(other.Latencies)
+	r.SendDelays.Merge(&other.SendDelays)
+	if r.FirstError == "" {
+		r.FirstError = other.FirstError
+	}
+}
+
+// GetLongestGap returns the longest time without a successful probe in [start, end].
+func (r *StreamResult) GetLongestGap(start, end time.Time) time.Duration {
+	first, _ := slices.BinarySearchFunc(r.successTimes, start, time.Time.Compare)
+	var longest time.Duration
+	previous := start
+	for _, success := range r.successTimes[first:] {
+		if success.After(end) {
+			break
+		}
+		longest, previous = max(longest, success.Sub(previous)), success
+	}
+	return max(longest, end.Sub(previous))
+}
+
+type request struct {
+	scheduled time.Time
+	index     uint64
+}
+
+type streamRun struct {
+	Stream
+	requests chan request // unbuffered: a send succeeds only if a worker is idle
+	workers  sync.WaitGroup
+
+	mutex  sync.Mutex
+	result StreamResult
+}
+
+// Run sends requests until ctx ends, then waits for those in flight. Wrong answers go to the model.
+func (s Stream) Run(ctx context.Context) (*StreamResult, error) {
+	if !(s.Rate > 0) {
+		return nil, fmt.Errorf("stream rate is %v; it must be positive", s.Rate)
+	}
+	if s.MaxInFlight == 0 {
+		s.MaxInFlight = defaultMaxInFlight
+	}
+	run := &streamRun{Stream: s, requests: make(chan request), result: StreamResult{Latencies: Timeline{}}}
+	err := run.dispatchRequests(ctx)
+	close(run.requests)
+	run.workers.Wait()
+	return &run.result, err
+}
+
+func (r *streamRun) dispatchRequests(ctx context.Context) error {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.close()
+	random := rand.New(rand.NewPCG(r.Seed, 0))
+	zipf := rand.NewZipf(random, zipfExponent, 1, r.Model.KeyCount-1)
+	workerCount := 0
+	for scheduled := time.Now().Add(r.drawInterval(random, time.Now())); ctx.Err() == nil; {
+		if remaining := time.Until(scheduled); remaining > 0 {
+			if err := timer.sleep(min(remaining, maxSleep)); err != nil {
+				return err
+			}
+			continue
+		}
+		next := request{scheduled: scheduled}
+		if r.IsUniform {
+			next.index = random.Uint64N(r.Model.KeyCount)
+		} else {
+			next.index = r.Model.permuteIndex(zipf.Uint64())
+		}
+		select {
+		case r.requests <- next:
+		default:
+			if workerCount < r.MaxInFlight {
+				workerCount++
+				r.workers.Go(func() { r.runWorker(context.WithoutCancel(ctx), next) })
+			} else {
+				r.recordResult(scheduled, time.Since(scheduled), errTooManyInFlight)
+			}
+		}
+		scheduled = scheduled.Add(r.drawInterval(random, scheduled))
+	}
+	return nil
+}
+
+func (r *streamRun) drawInterval(random *rand.Rand, previous time.Time) time.Duration {
+	nanoseconds := float64(time.Second) / r.Rate
+	if r.GetRateFactor != nil {
+		nanoseconds /= r.GetRateFactor(previous)
+	}
+	if !r.IsProbe {
+		nanoseconds *= random.ExpFloat64()
+	}
+	return time.Duration(min(nanoseconds, float64(24*time.Hour)))
+}
+
+// runWorker serves next and then further requests. Reuse avoids growing a new stack per request.
+func (r *streamRun) runWorker(ctx context.Context, next request) {
+	send := r.Model.readKey
+	if r.IsWrite {
+		send = r.Model.writeKey
+	}
+	var scratch []byte
+	for isOpen := true; isOpen; next, isOpen = <-r.requests {
+		sendDelay := time.Since(next.scheduled)
+		requestContext, cancel := context.WithTimeout(ctx, RequestTimeout)
+		err := send(requestContext, r.Store, next.index, &scratch)
+		r.recordResult(next.scheduled, sendDelay, err)
+		cancel()
+		if cap(scratch) > 32<<10 {
+			scratch = nil // Idle workers must not each retain the largest value.
+		}
+	}
+}
+
+func (r *streamRun) recordResult(scheduled time.Time, sendDelay time.Duration, err error) {
+	latency := time.Since(scheduled)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.SendDelays.Record(sendDelay)
+	histogram := r.result.Latencies.getOrCreate(scheduled.Unix())
+	if err != nil {
+		histogram.FailureCount++
+		if r.result.FirstError == "" {
+			r.result.FirstError = err.Error()
+		}
+		return
+	}
+	histogram.Record(latency)
+	if r.IsProbe {
+		r.result.successTimes = append(r.result.successTimes, time.Now())
+	}
+}

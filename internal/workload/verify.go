@@ -1,0 +1,128 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+const (
+	scanSpanBytes   = 16 << 20
+	scanConcurrency = 8
+)
+
+// Summary is the digest and size of a set of records.
+type Summary struct {
+	KeyCount     uint64
+	LogicalBytes uint64
+	digest       xxh3.Uint128
+}
+
+// FormatDigest returns the digest as 32 hexadecimal digits.
+func (s Summary) FormatDigest() string {
+	return fmt.Sprintf("%016x%016x", s.digest.Hi, s.digest.Lo)
+}
+
+// Add adds the records of other, which must be disjoint from those of s.
+func (s *Summary) Add(other Summary) {
+	var carry uint64
+	s.digest.Lo, carry = bits.Add64(s.digest.Lo, other.digest.Lo, 0)
+	s.digest.Hi += other.digest.Hi + carry
+	s.KeyCount += other.KeyCount
+	s.LogicalBytes += other.LogicalBytes
+}
+
+func (s *Summary) addRecord(key, value []byte, scratch *[]byte) {
+	*scratch = append(append(binary.BigEndian.AppendUint32((*scratch)[:0], uint32(len(key))), key...), value...)
+	s.Add(Summary{KeyCount: 1, LogicalBytes: uint64(len(key) + len(value)), digest: xxh3.Hash128(*scratch)})
+}
+
+// Verify scans the dataset's key range, checks every key, present or absent, and returns the summary
+// of the records. Wrong answers go to TakeViolations. No write may be in flight.
+func (m *Model) Verify(ctx context.Context, store Store) (Summary, error) {
+	var mutex sync.Mutex
+	var total Summary
+	span := uint64(scanSpanBytes / m.Shape.GetMeanRecordBytes())
+	err := m.visitSpans(ctx, span, scanConcurrency, func(ctx context.Context, start, end uint64) error {
+		summary, err := m.verifySpan(ctx, store, start, end)
+		mutex.Lock()
+		defer mutex.Unlock()
+		total.Add(summary)
+		return err
+	})
+	return total, err
+}
+
+func (m *Model) verifySpan(ctx context.Context, store Store, start, end uint64) (Summary, error) {
+	var summary Summary
+	var scratch []byte
+	next := start
+	checkAbsentUntil := func(index uint64) {
+		for ; next < index; next++ {
+			m.checkRead(next, m.beginRead(next), nil, false, &scratch)
+		}
+	}
+	err := scanRange(ctx, store, m.Partition, m.appendKey(nil, start), m.appendKey(nil, end), func(key, value []byte) {
+		summary.addRecord(key, value, &scratch)
+		index, isValid := m.parseKey(key)
+		if !isValid || index < next || index >= end {
+			m.addViolation(next, "the scan returned key %x, which is unknown, out of order or out of range", key)
+			return
+		}
+		checkAbsentUntil(index)
+		m.checkRead(index, m.beginRead(index), value, true, &scratch)
+		next++
+	})
+	if err == nil {
+		checkAbsentUntil(end)
+	}
+	return summary, err
+}
+
+// SummarizeOtherKeys returns the summary of the partition's records outside the dataset's key range.
+// A record whose key lacks allowedPrefix is a violation.
+func (m *Model) SummarizeOtherKeys(ctx context.Context, store Store, allowedPrefix []byte) (Summary, error) {
+	var summary Summary
+	var scratch []byte
+	visit := func(key, value []byte) {
+		summary.addRecord(key, value, &scratch)
+		if !bytes.HasPrefix(key, allowedPrefix) {
+			m.addViolation(0, "the partition also holds key %x, which was never written", key)
+		}
+	}
+	if err := scanRange(ctx, store, m.Partition, nil, m.appendKey(nil, 0), visit); err != nil {
+		return summary, err
+	}
+	err := scanRange(ctx, store, m.Partition, m.appendKey(nil, m.KeyCount), nil, visit)
+	return summary, err
+}
+
+func scanRange(ctx context.Context, store Store, partition string, start, end []byte, visit func(key, value []byte)) error {
+	for {
+		var page *bulkmoverpb.ScanResponse
+		err := retryBulkRequest(ctx, func(ctx context.Context) (err error) {
+			page, err = store.Scan(ctx, &bulkmoverpb.ScanRequest{Partition: partition, StartKey: start, EndKey: end})
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("scan partition %q from key %x: %w", partition, start, err)
+		}
+		for _, record := range page.Records {
+			visit(record.Key, record.Value)
+		}
+		if len(page.NextKey) == 0 {
+			return nil
+		}
+		if bytes.Compare(page.NextKey, start) <= 0 {
+			return fmt.Errorf("scan partition %q: next_key %x is not after start_key %x", partition, page.NextKey, start)
+		}
+		start = page.NextKey
+	}
+}
