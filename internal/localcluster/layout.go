@@ -1,0 +1,145 @@
+package localcluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/internal/durablefs"
+)
+
+const (
+	formatVersion = 1
+	layoutFile    = "layout.json"
+
+	nodesPerGroup = 3
+	maxGroupCount = 3000
+	// firstExtraNodeID is above the ID of any founder, so that groups can be added after AddNode.
+	firstExtraNodeID = 10001
+
+	portsPerGroup  = 10
+	httpPortOffset = 5
+)
+
+// layout is what must not change between runs: nodes store their cluster ID and their peers' addresses.
+type layout struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	BasePort      int    `json:"base_port"`
+	// Nodes is in order of ID.
+	Nodes []layoutNode `json:"nodes"`
+}
+
+type layoutNode struct {
+	ID       uint64 `json:"id"`
+	Group    uint64 `json:"group"`
+	Port     int    `json:"port"`
+	HTTPPort int    `json:"http_port"`
+}
+
+// isFounder reports whether the node was a member of its group from the start.
+func isFounder(id uint64) bool { return id < firstExtraNodeID }
+
+func (l *layout) listEndpoints() []string {
+	var addresses []string
+	for _, node := range l.Nodes {
+		if node.Group == 0 {
+			addresses = append(addresses, formatAddress(node.Port))
+		}
+	}
+	return addresses
+}
+
+// formatPeers returns the --peers value of self: the founders, and the extra nodes up to self.
+func (l *layout) formatPeers(self layoutNode) string {
+	var peers []string
+	for _, node := range l.Nodes {
+		if node.Group == self.Group && (isFounder(node.ID) || node.ID <= self.ID) {
+			peers = append(peers, fmt.Sprintf("%d=%s", node.ID, formatAddress(node.Port)))
+		}
+	}
+	return strings.Join(peers, ",")
+}
+
+// prepareLayout loads or creates the layout, adds the missing groups and reserves every port. It
+// saves the layout only if all ports are free.
+func (c *Cluster) prepareLayout() error {
+	if err := c.loadLayout(); err != nil {
+		return err
+	}
+	founderCount := 0
+	for _, node := range c.layout.Nodes {
+		if err := c.ports.reserveNodePorts(&node); err != nil {
+			return fmt.Errorf("%w; the ports of the cluster in %s cannot change", err, c.config.Directory)
+		}
+		if isFounder(node.ID) {
+			founderCount++
+		}
+	}
+	for index := founderCount; index < nodesPerGroup*(c.config.GroupCount+1); index++ {
+		group := index / nodesPerGroup
+		node := layoutNode{ID: uint64(index + 1), Group: uint64(group)}
+		if c.layout.BasePort != 0 {
+			node.Port = c.layout.BasePort + portsPerGroup*group + index%nodesPerGroup + 1
+			node.HTTPPort = node.Port + httpPortOffset
+		}
+		if err := c.ports.reserveNodePorts(&node); err != nil {
+			return fmt.Errorf("%w; free the port or select another base port than %d", err, c.layout.BasePort)
+		}
+		c.layout.Nodes = append(c.layout.Nodes, node)
+	}
+	return c.saveLayout()
+}
+
+func (c *Cluster) loadLayout() error {
+	path := filepath.Join(c.config.Directory, layoutFile)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		c.layout = layout{FormatVersion: formatVersion, ClusterID: "local-" + strings.ToLower(rand.Text()[:10]), BasePort: c.config.BasePort}
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, &c.layout); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	if c.layout.FormatVersion != formatVersion {
+		return fmt.Errorf("%s has format version %d; expected %d", path, c.layout.FormatVersion, formatVersion)
+	}
+	return nil
+}
+
+func (c *Cluster) saveLayout() error {
+	slices.SortFunc(c.layout.Nodes, func(a, b layoutNode) int { return cmp.Compare(a.ID, b.ID) })
+	return writeJSON(filepath.Join(c.config.Directory, layoutFile), c.layout)
+}
+
+// writeJSON replaces the file at path atomically and durably.
+func writeJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(path + ".tmp")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(content, '\n'))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return durablefs.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
