@@ -133,6 +133,12 @@ func (s *Service) ReplaceNode(ctx context.Context, request *bulkmoverpb.ReplaceN
 	if err != nil {
 		return nil, err
 	}
+	// The group accepts an ExpectMember for any existing member as a repetition.
+	for _, member := range current.refreshGroup(ctx, target, time.Now().Add(-maxPollAge)).status.GetNodes() {
+		if member.Id == node.Id && member.Voter {
+			return nil, bulkmoverpb.NewInvalid("node %d is already a voter in group %d", node.Id, target.id)
+		}
+	}
 	// The claim lasts until the poll in changeGroup has recorded the node as a member.
 	if err := current.claimNode(target.id, node); err != nil {
 		return nil, err

@@ -63,11 +63,12 @@ func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMove
 			return err
 		}
 		move.Progress.TotalBytes = partition.LogicalBytes
-		move.RequiredDiskBytes = partition.StoredBytes + partition.StoredBytes/10
+		sizeBytes := partition.StoredBytes
 		if reversed := s.moves[move.ReversesMoveId]; reversed != nil {
-			// The destination still holds the copy that the reversed move measured.
-			move.RequiredDiskBytes -= min(move.RequiredDiskBytes, reversed.Move.RequiredDiskBytes)
+			// The destination still holds its copy, so only the growth since the cutover needs space.
+			sizeBytes = min(sizeBytes, partition.LogicalBytes-min(partition.LogicalBytes, reversed.Move.Progress.TotalBytes))
 		}
+		move.RequiredDiskBytes = sizeBytes + sizeBytes/10
 		if err := s.checkDiskSpace(move, poll); err != nil || request.DryRun {
 			return err
 		}

@@ -20,14 +20,15 @@ type session struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	// loadTime is set before the session serves a call.
+	loadTime time.Time
 
 	// writeMutex serializes transactions and is held across Store.Write. Lock it before mutex.
 	writeMutex sync.Mutex
 	// mutex guards the fields below. It is never held across a call to the Store or a data group.
 	// The records are immutable: a transaction replaces them with edited copies.
-	mutex    sync.RWMutex
-	loadTime time.Time
-	lastID   uint64
+	mutex  sync.RWMutex
+	lastID uint64
 	// groups includes the control group. A group is never removed.
 	groups  map[uint64]*group
 	entries map[string]*clusterpb.DirectoryEntry
