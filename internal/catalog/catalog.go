@@ -9,6 +9,7 @@ package catalog
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -31,6 +32,9 @@ type Effect struct {
 	// IsStoreCommand is true if that store must apply the command. Its last index is then the
 	// command's index.
 	IsStoreCommand bool
+	// RetainChangesUntilUnixMs is the time until which the store's change index has its larger
+	// limit, because a move or the reversal of one needs it.
+	RetainChangesUntilUnixMs int64
 	// RemovedStoreID is a store that no longer exists; 0 if none.
 	RemovedStoreID uint64
 }
@@ -77,7 +81,13 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 		return Effect{}, err
 	}
 	if effect.IsStoreCommand {
-		c.state.Stores[effect.StoreID].LastIndex = index
+		store := c.state.Stores[effect.StoreID]
+		store.LastIndex = index
+		record := c.state.Partitions[store.Partition]
+		effect.RetainChangesUntilUnixMs = record.Incoming.GetRetainChangesUntilUnixMs()
+		if record.State == Incoming || record.OutgoingMoveId != 0 {
+			effect.RetainChangesUntilUnixMs = math.MaxInt64
+		}
 	}
 	delete(c.state.Stores, effect.RemovedStoreID)
 	return effect, nil

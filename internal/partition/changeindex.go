@@ -19,7 +19,7 @@ const (
 
 	minChangeIndexBytes      = 4 << 20
 	maxChangeIndexBytes      = 1 << 30
-	retainedChangeIndexBytes = 4 << 30
+	RetainedChangeIndexBytes = 4 << 30
 )
 
 // SetRetainChanges selects the larger change index limit that applies while a move is in progress.
@@ -29,7 +29,7 @@ func (s *Store) SetRetainChanges(retain bool) { s.retainsChanges.Store(retain) }
 // GetChangeIndexLimit returns the size above which a mutation trims the change index.
 func (s *Store) GetChangeIndexLimit() uint64 {
 	if s.retainsChanges.Load() {
-		return retainedChangeIndexBytes
+		return RetainedChangeIndexBytes
 	}
 	return min(max(s.GetState().Summary.LogicalBytes/8, minChangeIndexBytes), maxChangeIndexBytes)
 }

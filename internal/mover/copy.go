@@ -1,0 +1,342 @@
+package mover
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+const (
+	// Change batches are rare while chunks remain, so that hot keys coalesce and the incoming store
+	// flushes few small tables.
+	copyChangesInterval = 2 * time.Second
+	holdChangesInterval = 200 * time.Millisecond
+	// A replica that lacks more than this gets no new files from the source: it fetches or repairs
+	// from its own group, and would otherwise receive the same bytes twice.
+	maxReceiverLagBytes = 2 * transfer.WindowChunks * transfer.ChunkBytes
+	// A replica is left behind when its download takes stragglerFactor times as long as the
+	// majority's, and at least stragglerTimeout longer.
+	stragglerFactor  = 3
+	stragglerTimeout = 3 * time.Second
+	// A staged item that cannot be proposed is exported again before staging collects its file.
+	stagedItemTimeout = 30 * time.Second
+	// A repair ends on a snapshot with no more coverage than its own, so chunks pause for a repair
+	// that is nearly done, for at most repairPause in each repairPausePeriod.
+	repairPause       = 5 * time.Second
+	repairPausePeriod = 20 * time.Second
+	// lostFileTimeout is how long every replica may be unable to apply before the move aborts.
+	lostFileTimeout = time.Minute
+	// A rate-limited move sends this many chunks per second, or fewer if they reach the size limit.
+	rateLimitedChunksPerSecond = 4
+	minChunkBytes              = 16 << 10
+)
+
+// copyState is the bookkeeping of the window.
+type copyState struct {
+	// incompleteUntil maps a node to the index of the newest command whose file it did not stage.
+	// Until it applies that index it does not count towards the majority for later files.
+	incompleteUntil map[uint64]uint64
+	// excludedUntil maps a straggler's address to the time when it gets files again.
+	excludedUntil map[string]time.Time
+	// proposedAt holds the items in the Applying phase.
+	proposedAt map[*transfer.Item]time.Time
+
+	lastChangesAt time.Time
+	// rateLimitedUntil is when the bytes exported so far are within the operator's rate limit.
+	rateLimitedUntil   time.Time
+	repairPauseStartAt time.Time
+	// allBlockedSince is zero unless every replica is live and none can apply.
+	allBlockedSince time.Time
+}
+
+// stepCopy keeps the window full, and starts the cutover once the destination has caught up.
+func (m *Mover) stepCopy() {
+	if !m.stepWindow() {
+		return
+	}
+	state := m.destination.state
+	hasChunksLeft := !keyrange.IsFull(state.Coverage)
+	if !hasChunksLeft && partition.IsComparable(state.Move) && !state.Summary.HasSameRecords(state.Move.ExporterSummary) {
+		m.abortForMismatch(state.Move.ExporterSummary, state.Summary)
+		return
+	}
+	if m.move.Spec.Options.GetPaused() {
+		return
+	}
+	if m.waitReason = m.findObstacle(); m.waitReason != "" {
+		return
+	}
+	if !hasChunksLeft {
+		m.stepCatchUp()
+		return
+	}
+	m.startChanges(copyChangesInterval)
+	if m.waitReason = m.pauseForRepair(); m.waitReason == "" {
+		m.startChunks()
+	}
+}
+
+func (m *Mover) abortForMismatch(source, destination *clusterpb.Summary) {
+	m.abort("digest mismatch: the source has %d keys with digest %s and the destination has %d keys with digest %s",
+		source.KeyCount, source.FormatDigest(), destination.KeyCount, destination.FormatDigest())
+}
+
+// stepWindow advances the items in flight. It returns false until the checkpoint is known.
+func (m *Mover) stepWindow() bool {
+	m.detectLostFile()
+	state := m.destination.state
+	if state.GetAppliedIndex() < m.destination.resumeIndex {
+		m.waitReason = "waiting for a destination replica to apply earlier commands"
+		return false
+	}
+	if m.copy.incompleteUntil == nil {
+		m.copy.incompleteUntil, m.copy.excludedUntil, m.copy.proposedAt = map[uint64]uint64{}, map[string]time.Time{}, map[*transfer.Item]time.Time{}
+	}
+	for _, item := range m.session.Items {
+		switch item.Phase {
+		case transfer.Staging:
+			m.abandonIfUnusable(item)
+		case transfer.Applying:
+			m.settle(item)
+		}
+	}
+	position := transfer.Position{Coverage: state.Coverage, ChangesThrough: state.Move.GetChangesThrough()}
+	m.session.Step(position, m.listExporters(!keyrange.IsFull(state.Coverage)), m.listReceivers())
+	m.proposeStagedItems()
+	m.detectLostChanges()
+	return true
+}
+
+// listReceivers returns the destination replicas that are sent new files.
+func (m *Mover) listReceivers() []string {
+	var addresses []string
+	for _, replica := range m.destination.watcher.Replicas {
+		if m.destination.getState(replica) != nil && m.destination.getLagBytes(replica) <= maxReceiverLagBytes &&
+			!m.calls.Now.Before(m.copy.excludedUntil[replica.Address]) {
+			addresses = append(addresses, replica.Address)
+		}
+	}
+	return addresses
+}
+
+// isComplete reports whether replica holds every proposed file, staged or applied.
+func (m *Mover) isComplete(replica *transfer.WatchedReplica) bool {
+	if !m.destination.hasApplied(replica, max(m.destination.resumeIndex, m.copy.incompleteUntil[replica.NodeID])) {
+		return false
+	}
+	return !slices.ContainsFunc(m.session.Items, func(item *transfer.Item) bool {
+		return item.Phase == transfer.Applying && !item.IsHeldBy(replica.Address) && !m.destination.hasApplied(replica, item.Index)
+	})
+}
+
+func (m *Mover) abandonIfUnusable(item *transfer.Item) {
+	if len(m.session.ListDownloaders(item)) > 0 {
+		return
+	}
+	isHeld := m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return item.IsHeldBy(replica.Address) })
+	if !isHeld || m.calls.Now.Sub(item.ExportedAt) > stagedItemTimeout && m.destination.proposer.isIdle() && !m.isProposable(item) {
+		m.session.Abandon(item)
+	}
+}
+
+// isProposable reports whether one majority of replicas each hold the items and all earlier files.
+func (m *Mover) isProposable(items ...*transfer.Item) bool {
+	return m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool {
+		return m.isComplete(replica) && !slices.ContainsFunc(items, func(item *transfer.Item) bool { return !item.IsHeldBy(replica.Address) })
+	})
+}
+
+// proposeStagedItems proposes the change batch alone, or else every chunk that is ready.
+func (m *Mover) proposeStagedItems() {
+	if !m.destination.proposer.isIdle() {
+		return
+	}
+	ingest := &clusterpb.Ingest{MoveId: m.move.Spec.Id, Partition: m.move.Spec.Partition, Transfer: &clusterpb.Transfer{}}
+	var items []*transfer.Item
+	if item := m.session.GetChanges(); item != nil && item.Phase == transfer.Staging && m.isProposable(item) {
+		items, ingest.Transfer = append(items, item), item.Transfer
+		ingest.PrepareAttempt = m.cutover.getAttemptPreparedBy(item.Transfer.Changes)
+	} else {
+		for _, item := range m.session.Items {
+			if item.IsChunk() && item.Phase == transfer.Staging && m.isProposable(append(slices.Clone(items), item)...) {
+				items, ingest.Transfer.Chunks = append(items, item), append(ingest.Transfer.Chunks, item.Transfer.Chunks...)
+			}
+		}
+	}
+	if len(items) == 0 {
+		return
+	}
+	isSent := m.proposeAtDestination(&clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}, func(response *clusterpb.ProposeResponse, err error) {
+		for _, item := range items {
+			if item.Index = response.GetIndex(); err != nil {
+				item.Phase = transfer.Staging
+				delete(m.copy.proposedAt, item)
+			}
+		}
+		if err == nil {
+			m.cutover.recordPrepare(ingest, response.Index)
+		}
+	})
+	if isSent {
+		for _, item := range items {
+			item.Phase, m.copy.proposedAt[item] = transfer.Applying, m.calls.Now
+		}
+	}
+}
+
+// settle ends a committed item once a majority has applied it and no replica is still staging it.
+func (m *Mover) settle(item *transfer.Item) {
+	if item.Index == 0 {
+		return
+	}
+	if downloaders := m.session.ListDownloaders(item); len(downloaders) > 0 {
+		proposedAt := m.copy.proposedAt[item]
+		if m.calls.Now.Sub(proposedAt) > max(stragglerTimeout, (stragglerFactor-1)*proposedAt.Sub(item.ExportedAt)) {
+			for _, address := range downloaders {
+				m.copy.excludedUntil[address] = m.calls.Now.Add(stragglerTimeout)
+			}
+		}
+		return
+	}
+	if !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return m.destination.hasApplied(replica, item.Index) }) {
+		return
+	}
+	for _, replica := range m.destination.watcher.Replicas {
+		if !item.IsHeldBy(replica.Address) {
+			m.copy.incompleteUntil[replica.NodeID] = max(m.copy.incompleteUntil[replica.NodeID], item.Index)
+		}
+	}
+	item.Phase = transfer.Done
+	delete(m.copy.proposedAt, item)
+	if !item.IsChunk() {
+		m.cutover.recordChanges(item, m.calls.Now)
+	}
+}
+
+// findObstacle returns why no new item may start, or "".
+func (m *Mover) findObstacle() string {
+	if replica := m.findLowDisk(); replica != nil {
+		return fmt.Sprintf("node %d: disk space", replica.NodeID)
+	}
+	receivers := m.listReceivers()
+	if !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return slices.Contains(receivers, replica.Address) }) {
+		return fmt.Sprintf("waiting for a current majority of group %d", m.move.Spec.Destination.Id)
+	}
+	return ""
+}
+
+func (m *Mover) findLowDisk() *transfer.WatchedReplica {
+	for _, replica := range m.destination.listLiveMembers() {
+		if replica.Report.DiskLow {
+			return replica
+		}
+	}
+	return nil
+}
+
+// pauseForRepair returns a reason if chunks should pause so that a replica's repair can end.
+func (m *Mover) pauseForRepair() string {
+	for _, replica := range m.destination.listLiveMembers() {
+		if replica.Report.State != nil || replica.Report.CopiedBytes == 0 || m.destination.getLagBytes(replica) > maxReceiverLagBytes {
+			continue
+		}
+		if m.calls.Now.Sub(m.copy.repairPauseStartAt) > repairPausePeriod {
+			m.copy.repairPauseStartAt = m.calls.Now
+		}
+		if m.calls.Now.Sub(m.copy.repairPauseStartAt) < repairPause {
+			return fmt.Sprintf("node %d: repair", replica.NodeID)
+		}
+	}
+	return ""
+}
+
+func (m *Mover) startChanges(interval time.Duration) {
+	if m.calls.Now.Sub(m.copy.lastChangesAt) < interval {
+		return
+	}
+	item := m.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE)
+	if item != nil {
+		m.copy.lastChangesAt = m.calls.Now
+	}
+}
+
+func (m *Mover) startChunks() {
+	maxRate, maxBytes := m.move.Spec.Options.GetMaxRate(), m.config.MaxChunkBytes
+	if maxRate == 0 {
+		for m.session.StartChunk(keyrange.NewFull(), maxBytes) != nil {
+		}
+		return
+	}
+	if rateBytes := max(maxRate/rateLimitedChunksPerSecond, minChunkBytes); maxBytes == 0 || rateBytes < maxBytes {
+		maxBytes = rateBytes
+	}
+	// A chunk's logical size is known only after its export, so each export in progress counts as
+	// one file of the largest size.
+	nextStartAt := m.copy.rateLimitedUntil
+	chunkDuration := getDuration(min(maxBytes, transfer.ChunkBytes), maxRate)
+	for _, item := range m.session.Items {
+		if item.IsChunk() && item.Phase == transfer.Exporting {
+			nextStartAt = getLater(nextStartAt, item.StartedAt).Add(chunkDuration)
+		}
+	}
+	if m.calls.Now.Before(nextStartAt) {
+		m.waitReason = rateLimitReason
+		return
+	}
+	m.session.StartChunk(keyrange.NewFull(), maxBytes)
+}
+
+const rateLimitReason = "max-rate"
+
+func (m *Mover) chargeRateLimit(item *transfer.Item) {
+	if maxRate := m.move.Spec.Options.GetMaxRate(); maxRate > 0 && item.IsChunk() {
+		// The limit may be exceeded by one step's worth, so that step delays do not lower the rate.
+		from := getLater(m.copy.rateLimitedUntil, item.StartedAt.Add(-transfer.StepInterval))
+		m.copy.rateLimitedUntil = from.Add(getDuration(item.Transfer.Chunks[0].Summary.GetLogicalBytes(), maxRate))
+	}
+}
+
+func getDuration(byteCount, bytesPerSecond uint64) time.Duration {
+	return time.Duration(float64(byteCount) / float64(bytesPerSecond) * float64(time.Second))
+}
+
+func getLater(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// detectLostChanges aborts the move if no reachable source replica can list the changes that the
+// destination lacks.
+func (m *Mover) detectLostChanges() {
+	exporters := m.listExporters(false)
+	if len(exporters) > len(m.sources.Replicas)/2 && !slices.ContainsFunc(exporters, func(address string) bool { return !m.session.IsBelowFloor(address) }) {
+		m.abort("the source's change index no longer reaches back to index %d: the move was paused too long, or writes are faster than it",
+			m.destination.state.Move.GetChangesThrough())
+	}
+}
+
+// detectLostFile aborts the move if the destination has given it up, or if no replica can apply it.
+func (m *Mover) detectLostFile() {
+	if incoming := m.destination.latest.Partition.GetIncoming(); incoming.GetId() == m.move.Spec.Id && incoming.Failure != "" {
+		m.abort("the destination gave the move up: %s", incoming.Failure)
+	}
+	canAnyApply := slices.ContainsFunc(m.destination.latest.Members, func(member *clusterpb.Member) bool {
+		replica := m.destination.watcher.Find(member.NodeId)
+		return member.Voter && (!replica.IsLive || replica.Report.State != nil && !replica.Report.WaitingForFile)
+	})
+	switch {
+	case canAnyApply:
+		m.copy.allBlockedSince = time.Time{}
+	case m.copy.allBlockedSince.IsZero():
+		m.copy.allBlockedSince = m.calls.Now
+	case m.calls.Now.Sub(m.copy.allBlockedSince) > lostFileTimeout:
+		m.abort("no replica of group %d has been able to apply the move for %s: a staged file is lost", m.move.Spec.Destination.Id, lostFileTimeout)
+	}
+}

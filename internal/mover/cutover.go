@@ -1,0 +1,201 @@
+package mover
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+const (
+	// The latest change batch predicts the final one. It must have taken at most the initial limit,
+	// which rises by one increment with each consecutive batch, up to half of the freeze timeout: a
+	// slow link never meets the initial limit.
+	initialBatchLimit   = 40 * time.Millisecond
+	batchLimitIncrement = 10 * time.Millisecond
+	// A prediction is stale after this long without a batch.
+	predictionLifetime = 100 * time.Millisecond
+	minRetryBackoff    = 250 * time.Millisecond
+	maxRetryBackoff    = 8 * time.Second
+)
+
+// cutoverState is the prediction of the next cutover attempt, and the attempt in progress.
+type cutoverState struct {
+	// batchDuration, batchEndedAt and batchIndex describe the latest change batch. It predicts the
+	// next only if isBatchComplete: it reached its exporter's snapshot.
+	batchDuration   time.Duration
+	batchEndedAt    time.Time
+	batchIndex      uint64
+	isBatchComplete bool
+	// previousBatchIndex is what each live replica must have applied to count as current.
+	previousBatchIndex uint64
+	// batchCount counts the batches since the coverage became full.
+	batchCount int
+
+	retryAt      time.Time
+	retryBackoff time.Duration
+	// attempt is nil unless this mover has proposed a Freeze that it may still commit.
+	attempt *attempt
+}
+
+// attempt is one try at the cutover.
+type attempt struct {
+	startedAt time.Time
+	// index is the Freeze entry's log index, and lastWriteIndex the source store's last index at
+	// that entry. Both are 0 until the Freeze is known to be applied.
+	index, lastWriteIndex uint64
+	// prepareIndex is the index of the Prepare in the destination's log, and summary is the frozen
+	// source's summary. Both are unset until the Prepare is committed.
+	prepareIndex uint64
+	summary      *clusterpb.Summary
+}
+
+func (c *cutoverState) recordChanges(item *transfer.Item, now time.Time) {
+	changes := item.Transfer.Changes
+	c.previousBatchIndex, c.batchIndex = c.batchIndex, item.Index
+	c.batchDuration, c.batchEndedAt = now.Sub(item.StartedAt), now
+	c.isBatchComplete = changes.Through == changes.SnapshotIndex
+	if c.isBatchComplete {
+		c.batchCount++
+	} else {
+		c.batchCount = 0
+	}
+}
+
+// getAttemptPreparedBy returns the attempt for which changes is the final batch, or 0.
+func (c *cutoverState) getAttemptPreparedBy(changes *clusterpb.ChangeBatch) uint64 {
+	if c.attempt == nil || c.attempt.index == 0 || changes.Through < c.attempt.lastWriteIndex || changes.Through != changes.SnapshotIndex {
+		return 0
+	}
+	return c.attempt.index
+}
+
+func (c *cutoverState) recordPrepare(ingest *clusterpb.Ingest, index uint64) {
+	if c.attempt != nil && c.attempt.index != 0 && c.attempt.index == ingest.PrepareAttempt {
+		c.attempt.prepareIndex, c.attempt.summary = index, ingest.Transfer.Changes.ExporterSummary
+	}
+}
+
+// giveUp ends the attempt in progress and delays the next.
+func (c *cutoverState) giveUp(now time.Time) {
+	c.attempt = nil
+	c.retryBackoff = min(max(2*c.retryBackoff, minRetryBackoff), maxRetryBackoff)
+	c.retryAt = now.Add(c.retryBackoff)
+}
+
+// isCaughtUp reports whether the destination has all chunks and matched the source's digest at the
+// latest change batch.
+func (m *Mover) isCaughtUp() bool {
+	state := m.destination.state
+	return keyrange.IsFull(state.GetCoverage()) && partition.IsComparable(state.Move) && state.Summary.HasSameRecords(state.Move.ExporterSummary)
+}
+
+// stepCatchUp sends change batches until the next one is predicted to be short, and then freezes.
+func (m *Mover) stepCatchUp() {
+	if m.session.GetChanges() != nil {
+		return
+	}
+	if !m.isCaughtUp() {
+		m.startChanges(0)
+		return
+	}
+	if m.waitReason = m.findCutoverObstacle(); m.waitReason != "" {
+		if m.getSourceReport().GetState().GetAppliedIndex() > m.destination.state.Move.ChangesThrough {
+			m.startChanges(holdChangesInterval)
+		}
+		return
+	}
+	c := &m.cutover
+	batchLimit := min(initialBatchLimit+time.Duration(c.batchCount)*batchLimitIncrement, m.config.FreezeTimeout/2)
+	if !c.isBatchComplete || c.batchDuration > batchLimit || m.calls.Now.Sub(c.batchEndedAt) > predictionLifetime {
+		m.startChanges(0)
+		return
+	}
+	started := &attempt{startedAt: m.calls.Now}
+	freeze := &clusterpb.Freeze{MoveId: m.move.Spec.Id, UnixMs: m.calls.Now.UnixMilli()}
+	isSent := m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_Freeze{Freeze: freeze}}, func(response *clusterpb.ProposeResponse, err error) {
+		switch {
+		case c.attempt != started:
+		case err != nil:
+			c.giveUp(m.calls.Now)
+		default:
+			started.index, started.lastWriteIndex = response.Index, response.StoreLastIndex
+		}
+	})
+	if isSent {
+		c.attempt = started
+	}
+}
+
+const manualCutoverReason = "manual cutover"
+
+// findCutoverObstacle returns why a move that has caught up must not freeze yet, or "".
+func (m *Mover) findCutoverObstacle() string {
+	switch options := m.move.Spec.Options; {
+	case options.GetMaxRate() > 0 && m.calls.Now.Before(m.copy.rateLimitedUntil):
+		return rateLimitReason
+	case options.GetHoldCutover():
+		m.cutover.batchCount = 0
+		return manualCutoverReason
+	case m.calls.Now.Before(m.cutover.retryAt):
+		return "backoff after a failed cutover attempt"
+	case m.destination.getLeader() == nil:
+		return fmt.Sprintf("group %d has no leader", m.move.Spec.Destination.Id)
+	}
+	for _, replica := range m.destination.listLiveMembers() {
+		state := m.destination.getState(replica)
+		if !keyrange.IsFull(state.GetCoverage()) || state.AppliedIndex < m.cutover.previousBatchIndex {
+			return fmt.Sprintf("node %d: catching up", replica.NodeID)
+		}
+	}
+	return ""
+}
+
+// stepFrozen drives the attempt in progress, or unfreezes a partition that no attempt of this mover
+// can commit. It returns false if the partition is not frozen.
+func (m *Mover) stepFrozen() bool {
+	current := m.cutover.attempt
+	if current != nil && m.calls.Now.Sub(current.startedAt) >= m.config.FreezeTimeout {
+		m.cutover.giveUp(m.calls.Now)
+		current = nil
+	}
+	switch {
+	case current == nil && m.move.Attempt == 0:
+		return false
+	case current == nil:
+		unfreeze := &clusterpb.Unfreeze{MoveId: m.move.Spec.Id, Attempt: m.move.Attempt}
+		m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_Unfreeze{Unfreeze: unfreeze}}, nil)
+	case current.index == 0:
+	case current.prepareIndex == 0:
+		m.stepWindow()
+		m.session.StartChanges(current.lastWriteIndex, clusterpb.Priority_PRIORITY_CUTOVER)
+	default:
+		m.commitIfPrepared(current)
+	}
+	return true
+}
+
+// commitIfPrepared proposes the commit once a majority of the destination, its leader included, has
+// applied the Prepare and holds exactly the frozen source's records. What a replica has applied is
+// durable there: it is flushed, or its log and staged files can replay it.
+func (m *Mover) commitIfPrepared(current *attempt) {
+	isPrepared := func(replica *transfer.WatchedReplica) bool {
+		state := m.destination.getState(replica)
+		if state.GetAppliedIndex() < current.prepareIndex || state.Move.ChangesThrough < current.lastWriteIndex || !partition.IsComparable(state.Move) {
+			return false
+		}
+		if !state.Summary.HasSameRecords(current.summary) {
+			// If the source was unfrozen meanwhile, the state may be newer; stepCopy then compares it.
+			return false
+		}
+		return keyrange.IsFull(state.Coverage) && state.Summary.Version == current.summary.Version
+	}
+	if leader := m.destination.getLeader(); leader == nil || !isPrepared(leader) || !m.destination.hasMajority(isPrepared) {
+		return
+	}
+	commit := &clusterpb.CommitMove{MoveId: m.move.Spec.Id, Attempt: current.index, Summary: current.summary}
+	m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: commit}}, nil)
+}

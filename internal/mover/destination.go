@@ -1,0 +1,138 @@
+package mover
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+var errLeaderChanged = errors.New("the destination's leader changed")
+
+// destination is the mover's knowledge of the destination group.
+type destination struct {
+	moveID   uint64
+	watcher  *transfer.Watcher
+	proposer proposer
+
+	// latest is the report with the highest catalog index so far; nil until there is one.
+	latest *clusterpb.StoreReport
+	// state is the most advanced state of the incoming store that any replica has reported. Every
+	// replica reaches it, so it is the move's checkpoint.
+	state *clusterpb.StoreState
+	// resumeIndex is the store's last index when this mover began. Older states omit work that an
+	// earlier mover finished, and this mover does not know who staged that work's files.
+	resumeIndex uint64
+	// deliveredAt is when the destination accepted the decision; zero until then.
+	deliveredAt time.Time
+}
+
+func newDestination(calls *transfer.Calls, spec *clusterpb.MoveSpec) destination {
+	return destination{moveID: spec.Id, watcher: transfer.NewWatcher(calls, spec.Partition, 0), proposer: proposer{calls: calls}}
+}
+
+// step absorbs new reports, and watches the members that they list as well as the nodes of group.
+func (d *destination) step(group *clusterpb.GroupAddress) {
+	for _, replica := range d.watcher.Replicas {
+		if replica.IsLive && len(replica.Report.Members) > 0 && replica.Report.CatalogIndex >= d.latest.GetCatalogIndex() {
+			d.latest = replica.Report
+		}
+		if state := d.getState(replica); state.GetAppliedIndex() > d.state.GetAppliedIndex() {
+			d.state = state
+		}
+	}
+	nodes := clusterpb.NewGroupAddress(group.Id, d.latest.GetMembers()).Nodes
+	for _, node := range group.Nodes {
+		if !slices.ContainsFunc(nodes, func(known *bulkmoverpb.NodeAddress) bool { return known.Id == node.Id }) {
+			nodes = append(nodes, node)
+		}
+	}
+	d.watcher.Step(nodes)
+	if leader := d.getLeader(); leader != nil && leader.Address != d.proposer.address {
+		d.proposer.fail(errLeaderChanged)
+	}
+}
+
+// getState returns the state of this move's store on replica, or nil if it has no usable copy.
+func (d *destination) getState(replica *transfer.WatchedReplica) *clusterpb.StoreState {
+	if state := replica.GetState(); state != nil && replica.Report.Partition.GetIncoming().GetId() == d.moveID {
+		return state
+	}
+	return nil
+}
+
+// hasApplied reports whether replica is live and has applied the store's commands through index.
+func (d *destination) hasApplied(replica *transfer.WatchedReplica, index uint64) bool {
+	state := d.getState(replica)
+	return state != nil && state.AppliedIndex >= index
+}
+
+// getLeader returns the replica that the most live replicas name as leader, or nil.
+func (d *destination) getLeader() *transfer.WatchedReplica {
+	var leader *transfer.WatchedReplica
+	leaderCount := 0
+	for _, candidate := range d.watcher.Replicas {
+		count := 0
+		for _, replica := range d.watcher.Replicas {
+			if replica.IsLive && replica.Report.LeaderNodeId == candidate.NodeID {
+				count++
+			}
+		}
+		if count > leaderCount {
+			leader, leaderCount = candidate, count
+		}
+	}
+	return leader
+}
+
+func (d *destination) propose(command *clusterpb.Command, handle proposalHandler) bool {
+	leader := d.getLeader()
+	return leader != nil && d.proposer.propose(leader.Address, command, handle)
+}
+
+// hasMajority reports whether isCounted holds for a majority of the destination's voters.
+func (d *destination) hasMajority(isCounted func(*transfer.WatchedReplica) bool) bool {
+	return catalog.HasMajority(d.latest.GetMembers(), func(member *clusterpb.Member) bool {
+		replica := d.watcher.Find(member.NodeId)
+		return replica != nil && isCounted(replica)
+	})
+}
+
+// hasHeardFromAll reports whether the first call to every node has ended.
+func (d *destination) hasHeardFromAll() bool {
+	return !slices.ContainsFunc(d.watcher.Replicas, func(replica *transfer.WatchedReplica) bool { return !replica.IsLive && !replica.HasFailed })
+}
+
+// listLiveMembers returns the members that answer and follow a leader. Only those can catch up.
+func (d *destination) listLiveMembers() []*transfer.WatchedReplica {
+	return slices.DeleteFunc(slices.Clone(d.watcher.Replicas), func(replica *transfer.WatchedReplica) bool {
+		return !replica.IsLive || replica.Report.LeaderNodeId == 0 || catalog.FindMember(d.latest.GetMembers(), replica.NodeID) == nil
+	})
+}
+
+// getLagBytes returns how many logical bytes of the checkpoint a live replica lacks.
+func (d *destination) getLagBytes(replica *transfer.WatchedReplica) uint64 {
+	total := d.state.GetSummary().GetLogicalBytes()
+	return total - min(total, replica.Report.CopiedBytes)
+}
+
+// isHeldByEveryReplica reports whether each member has a copy that includes all of the move.
+func (d *destination) isHeldByEveryReplica() bool {
+	record := d.latest.GetPartition()
+	if record.GetIncoming().GetId() != d.moveID || record.State == catalog.Incoming {
+		return false
+	}
+	return !slices.ContainsFunc(d.latest.Members, func(member *clusterpb.Member) bool {
+		return !d.hasApplied(d.watcher.Find(member.NodeId), record.Incoming.ActivatedIndex)
+	})
+}
+
+// hasPassedPartitionOn reports whether the destination has since dropped the partition or moved it.
+func (d *destination) hasPassedPartitionOn() bool {
+	record := d.latest.GetPartition()
+	return record.GetHighestId() > d.moveID && record.Incoming.GetId() != d.moveID
+}

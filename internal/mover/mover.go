@@ -1,0 +1,240 @@
+// Package mover is the move protocol.
+//
+// A Mover runs on the source group's leader, and carries commands, never data. It keeps no durable
+// state: the source's catalog holds the decision, the destination's store holds the checkpoint, and
+// each group checks every command against its own state. A new leader's Mover therefore resumes the
+// move, and a stale one is harmless. A Resolver runs on the destination's leader and learns the
+// decision when the Mover cannot deliver it. Both are pure state machines; Supervise runs them.
+package mover
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+const (
+	sourceWatchInterval = 100 * time.Millisecond
+	idleWatchInterval   = 250 * time.Millisecond
+)
+
+// Config is the same for every move of a node.
+type Config struct {
+	// NodeID and Address identify the node that runs the mover.
+	NodeID  uint64
+	Address string
+	// FreezeTimeout is how long a cutover attempt may refuse writes before it is given up.
+	FreezeTimeout time.Duration
+	// MaxChunkBytes lowers the size limit of a chunk's file; 0 leaves it.
+	MaxChunkBytes uint64
+}
+
+// Mover drives one outgoing move until its record is finished.
+type Mover struct {
+	calls  *transfer.Calls
+	config Config
+
+	// move and sourceGroup are the local catalog's content at the latest Step.
+	move        *clusterpb.OutgoingMove
+	sourceGroup *clusterpb.GroupAddress
+
+	sources        *transfer.Watcher
+	sourceProposer proposer
+	destination    destination
+	// session is nil until the destination has begun the move.
+	session *transfer.Session
+	copy    copyState
+	cutover cutoverState
+	meter   meter
+
+	// abortReason, once set, makes the mover propose an abort until the move is decided.
+	abortReason string
+	// waitReason says why the latest Step started no work; it is empty if nothing prevented it.
+	waitReason string
+}
+
+// New returns a mover for move.
+func New(calls *transfer.Calls, config Config, move *clusterpb.OutgoingMove) *Mover {
+	m := &Mover{
+		calls:          calls,
+		config:         config,
+		move:           move,
+		sources:        transfer.NewWatcher(calls, move.Spec.Partition, move.StoreId),
+		sourceProposer: proposer{calls: calls},
+		destination:    newDestination(calls, move.Spec),
+	}
+	m.sources.Interval = sourceWatchInterval
+	return m
+}
+
+// Step reacts to the results delivered since the previous Step, to the time, and to the local
+// catalog's record of the move and of the group. It returns true when nothing is left to do.
+func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupAddress) (isDone bool) {
+	if move == nil || move.Finished {
+		return true
+	}
+	m.move, m.sourceGroup, m.waitReason = move, sourceGroup, ""
+	m.destination.step(move.Spec.Destination)
+	if move.Decision != catalog.Undecided {
+		m.stepDecided()
+		return false
+	}
+	m.sources.Step(sourceGroup.Nodes)
+	switch {
+	case m.abortReason != "":
+		m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_AbortMove{AbortMove: &clusterpb.AbortMove{Spec: move.Spec, Reason: m.abortReason}}}, nil)
+	case m.stepFrozen():
+	case m.session == nil:
+		m.beginIncoming()
+	default:
+		m.stepCopy()
+	}
+	m.meter.update(m)
+	return false
+}
+
+func (m *Mover) abort(format string, arguments ...any) {
+	if m.abortReason == "" {
+		m.abortReason = fmt.Sprintf(format, arguments...)
+	}
+}
+
+func (m *Mover) proposeAtSource(command *clusterpb.Command, handle proposalHandler) bool {
+	return m.sourceProposer.propose(m.config.Address, command, handle)
+}
+
+// proposeAtDestination aborts the move if the destination's catalog rejects command.
+func (m *Mover) proposeAtDestination(command *clusterpb.Command, handle proposalHandler) bool {
+	return m.destination.propose(command, func(response *clusterpb.ProposeResponse, err error) {
+		if isRejection(err) {
+			m.abort("%s", getErrorMessage(err))
+		}
+		handle(response, err)
+	})
+}
+
+// getSourceReport returns the report of the live source replica with the newest usable copy, or nil.
+func (m *Mover) getSourceReport() *clusterpb.StoreReport {
+	var newest *clusterpb.StoreReport
+	for _, replica := range m.sources.Replicas {
+		if state := replica.GetState(); state != nil && state.AppliedIndex >= newest.GetState().GetAppliedIndex() {
+			newest = replica.Report
+		}
+	}
+	return newest
+}
+
+// listExporters returns the source replicas that can export. The leader, which serves the
+// foreground, is last while chunks remain, and first afterwards because it learns of commits first.
+func (m *Mover) listExporters(hasChunksLeft bool) []string {
+	var addresses []string
+	for _, replica := range m.sources.Replicas {
+		if replica.GetState() != nil && replica.NodeID != m.config.NodeID {
+			addresses = append(addresses, replica.Address)
+		}
+	}
+	if m.sources.Find(m.config.NodeID).GetState() == nil {
+		return addresses
+	}
+	if hasChunksLeft {
+		return append(addresses, m.config.Address)
+	}
+	return slices.Insert(addresses, 0, m.config.Address)
+}
+
+// beginIncoming makes the destination create its store and reserve space, or finds that it has.
+func (m *Mover) beginIncoming() {
+	source, spec := m.getSourceReport(), m.move.Spec
+	if source == nil {
+		m.waitReason = "no source replica has a usable copy"
+		return
+	}
+	if !m.destination.hasHeardFromAll() || !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return replica.IsLive }) {
+		m.waitReason = fmt.Sprintf("waiting for a majority of group %d", spec.Destination.Id)
+		return
+	}
+	requiredBytes := source.StoredBytes + source.StoredBytes/10
+	if spec.ReversesMoveId != 0 {
+		requiredBytes = 0
+	}
+	if m.destination.latest.Partition.GetHighestId() < spec.Id {
+		for _, replica := range m.destination.watcher.Replicas {
+			if replica.IsLive && replica.Report.AvailableDiskBytes < requiredBytes {
+				m.abort("the partition needs %d bytes and node %d has %d available", requiredBytes, replica.NodeID, replica.Report.AvailableDiskBytes)
+				return
+			}
+		}
+	}
+	command := &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{
+		MoveId: spec.Id, Partition: spec.Partition, Source: m.sourceGroup, Epoch: m.move.Epoch,
+		StartIndex: m.move.StartIndex, ReservedBytes: requiredBytes, ReversesMoveId: spec.ReversesMoveId,
+	}}}
+	m.proposeAtDestination(command, func(response *clusterpb.ProposeResponse, err error) {
+		if err != nil {
+			return
+		}
+		m.destination.resumeIndex = response.StoreLastIndex
+		m.session = transfer.NewSession(m.calls, transfer.SessionConfig{
+			ExporterStoreID: m.move.StoreId, ReceiverStoreID: response.StoreId, Priority: clusterpb.Priority_PRIORITY_MOVE,
+		})
+		m.session.OnExport = m.chargeRateLimit
+	})
+}
+
+// stepDecided delivers the decision to the destination and, after a commit, releases the source's
+// copy once every destination replica holds the partition and the time to keep it has passed.
+func (m *Mover) stepDecided() {
+	if m.session != nil {
+		m.session.AbandonAll()
+		m.session = nil
+	}
+	moveID := m.move.Spec.Id
+	switch {
+	case !m.move.Delivered && m.destination.deliveredAt.IsZero():
+		m.destination.propose(newDecisionCommand(m.move), func(_ *clusterpb.ProposeResponse, err error) {
+			if err == nil {
+				m.destination.deliveredAt = m.calls.Now
+			}
+		})
+	case !m.move.Delivered:
+		delivered := &clusterpb.MarkDelivered{MoveId: moveID}
+		if m.move.Decision == catalog.Committed {
+			delivered.CutoverMs = float64(m.destination.deliveredAt.Sub(time.UnixMilli(m.move.FrozenUnixMs)).Microseconds()) / 1000
+		}
+		m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_MarkDelivered{MarkDelivered: delivered}}, nil)
+	default:
+		m.destination.watcher.Interval = idleWatchInterval
+		isKept := m.calls.Now.UnixMilli() < getKeepDeadline(m.move)
+		if m.destination.hasPassedPartitionOn() || !isKept && m.destination.isHeldByEveryReplica() {
+			m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_ReleaseSource{ReleaseSource: &clusterpb.ReleaseSource{MoveId: moveID}}}, nil)
+		}
+	}
+}
+
+// getKeepDeadline returns the Unix time in milliseconds until which the source keeps its copy, or 0.
+func getKeepDeadline(move *clusterpb.OutgoingMove) int64 {
+	if keepMs := move.Spec.Options.GetKeepSourceMs(); keepMs > 0 {
+		return move.FrozenUnixMs + int64(min(keepMs, 1<<60))
+	}
+	return 0
+}
+
+// newDecisionCommand returns the command that applies a decided move's outcome at its destination.
+func newDecisionCommand(move *clusterpb.OutgoingMove) *clusterpb.Command {
+	spec := move.Spec
+	if move.Decision == catalog.Committed {
+		return &clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: &clusterpb.Activate{
+			MoveId: spec.Id, Partition: spec.Partition, RetainChangesUntilUnixMs: getKeepDeadline(move),
+		}}}
+	}
+	return &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: &clusterpb.DiscardIncoming{MoveId: spec.Id, Partition: spec.Partition}}}
+}
+
+func isRejection(err error) bool {
+	return bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_INVALID
+}

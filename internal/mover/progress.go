@@ -1,0 +1,146 @@
+package mover
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/partition"
+)
+
+const (
+	sampleInterval = 500 * time.Millisecond
+	sampleCount    = 10
+	// stallTimeout is how long a move may make no progress before its status says so.
+	stallTimeout = 10 * time.Second
+)
+
+type sample struct {
+	at                            time.Time
+	copiedBytes, changeIndexBytes uint64
+}
+
+// meter derives rates from the recent states of both ends.
+type meter struct {
+	// samples has at most sampleCount elements, oldest first.
+	samples []sample
+	// appliedIndex is the checkpoint's index, which last changed at advancedAt.
+	appliedIndex uint64
+	advancedAt   time.Time
+}
+
+func (t *meter) update(m *Mover) {
+	now, state := m.calls.Now, m.destination.state
+	if state == nil {
+		return
+	}
+	if state.AppliedIndex != t.appliedIndex || m.waitReason != "" || m.move.Spec.Options.GetPaused() {
+		t.appliedIndex, t.advancedAt = state.AppliedIndex, now
+	}
+	if len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval {
+		indexBytes := m.sources.Find(m.config.NodeID).GetState().GetChangeIndexAddedBytes()
+		t.samples = append(t.samples[max(0, len(t.samples)-sampleCount+1):], sample{now, state.Summary.GetLogicalBytes(), indexBytes})
+	}
+}
+
+// getRates returns the bytes per second that the destination and the source's change index gain.
+func (t *meter) getRates() (copyRate, changeIndexRate float64) {
+	if len(t.samples) < 2 {
+		return 0, 0
+	}
+	first, last := t.samples[0], t.samples[len(t.samples)-1]
+	getRate := func(from, to uint64) float64 { return float64(to-min(from, to)) / last.at.Sub(first.at).Seconds() }
+	return getRate(first.copiedBytes, last.copiedBytes), getRate(first.changeIndexBytes, last.changeIndexBytes)
+}
+
+// GetProgress reports the state of the copy. DescribeMove adds what the catalog has decided.
+func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
+	source, state := m.getSourceReport().GetState().GetSummary(), m.destination.state
+	progress := &bulkmoverpb.MoveProgress{
+		State:       bulkmoverpb.MoveState_MOVE_STATE_COPYING,
+		CopiedBytes: state.GetSummary().GetLogicalBytes(),
+		TotalBytes:  max(source.GetLogicalBytes(), state.GetSummary().GetLogicalBytes()),
+		LimitedBy:   m.findLimit(),
+	}
+	if version := state.GetSummary().GetVersion(); version > 0 {
+		progress.LagWrites = source.GetVersion() - min(version, source.GetVersion())
+	}
+	var changeIndexRate float64
+	if progress.Rate, changeIndexRate = m.meter.getRates(); changeIndexRate > 0 {
+		progress.PauseAllowanceMs = uint64(partition.RetainedChangeIndexBytes * 0.75 / changeIndexRate * 1000)
+	}
+	switch {
+	case m.findLowDisk() != nil:
+		progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
+	case m.isCaughtUp() && m.move.Spec.Options.GetHoldCutover():
+		progress.State = bulkmoverpb.MoveState_MOVE_STATE_READY
+	case keyrange.IsFull(state.GetCoverage()):
+		progress.State = bulkmoverpb.MoveState_MOVE_STATE_CATCHING_UP
+	}
+	if m.isCaughtUp() {
+		progress.SourceDigest, progress.DestinationDigest = state.Move.ExporterSummary.FormatDigest(), state.Summary.FormatDigest()
+	}
+	// A replica is current if it has applied the activation's predecessors, or else the checkpoint.
+	currentIndex := cmp.Or(m.destination.latest.GetPartition().GetIncoming().GetActivatedIndex(), state.GetAppliedIndex())
+	for _, member := range m.destination.latest.GetMembers() {
+		replica := m.destination.watcher.Find(member.NodeId)
+		progress.Replicas = append(progress.Replicas, &bulkmoverpb.MoveProgress_Replica{
+			NodeId: member.NodeId, Live: replica.IsLive, CopiedBytes: replica.Report.GetCopiedBytes(),
+			Current: m.destination.hasApplied(replica, currentIndex),
+		})
+	}
+	return progress
+}
+
+func (m *Mover) findLimit() string {
+	if m.waitReason != "" || m.session == nil {
+		return m.waitReason
+	}
+	if stalledFor := m.calls.Now.Sub(m.meter.advancedAt); !m.meter.advancedAt.IsZero() && stalledFor > stallTimeout {
+		reason := fmt.Sprintf("stalled for %s", stalledFor.Round(time.Second))
+		if m.session.LastError != nil {
+			reason += ": " + getErrorMessage(m.session.LastError)
+		}
+		return reason
+	}
+	for _, replica := range append(m.destination.listLiveMembers(), m.sources.Replicas...) {
+		if replica.IsLive && replica.Report.LimitedBy != "" {
+			return fmt.Sprintf("node %d: %s", replica.NodeID, replica.Report.LimitedBy)
+		}
+	}
+	return ""
+}
+
+// DescribeMove combines the catalog's record of a move with its mover's report, which may be nil.
+func DescribeMove(move *clusterpb.OutgoingMove, report *bulkmoverpb.MoveProgress) *bulkmoverpb.MoveProgress {
+	progress := &bulkmoverpb.MoveProgress{State: bulkmoverpb.MoveState_MOVE_STATE_COPYING}
+	proto.Merge(progress, report)
+	switch {
+	case move.Decision == catalog.Aborted:
+		return &bulkmoverpb.MoveProgress{
+			State: bulkmoverpb.MoveState_MOVE_STATE_ABORTED, AbortReason: move.AbortReason,
+			CopiedBytes: progress.CopiedBytes, TotalBytes: progress.TotalBytes,
+		}
+	case move.Decision == catalog.Committed:
+		// The commit was proposed only after the destination had reported this same summary.
+		digest, size := move.Summary.FormatDigest(), move.Summary.GetLogicalBytes()
+		progress = &bulkmoverpb.MoveProgress{
+			State: bulkmoverpb.MoveState_MOVE_STATE_CUTOVER, CopiedBytes: size, TotalBytes: size, CutoverMs: move.CutoverMs,
+			SourceDigest: digest, DestinationDigest: digest, Replicas: progress.Replicas, SourceRetained: !move.Finished,
+		}
+		if move.Delivered {
+			progress.State = bulkmoverpb.MoveState_MOVE_STATE_COMPLETED
+		}
+	case move.Attempt != 0:
+		progress.State = bulkmoverpb.MoveState_MOVE_STATE_CUTOVER
+	case move.Spec.Options.GetPaused():
+		progress.State, progress.LimitedBy = bulkmoverpb.MoveState_MOVE_STATE_PAUSED, ""
+	}
+	return progress
+}

@@ -1,0 +1,60 @@
+package mover
+
+import (
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+const (
+	proposalTimeout = 5 * time.Second
+	proposalBackoff = 20 * time.Millisecond
+)
+
+type proposalHandler func(*clusterpb.ProposeResponse, error)
+
+// proposer has at most one command outstanding to a group, and pauses after a failure. Every
+// command of the protocol is safe to repeat, so callers propose until they see its effect.
+type proposer struct {
+	calls   *transfer.Calls
+	callID  uint64
+	address string
+	handle  proposalHandler
+	retryAt time.Time
+}
+
+func (p *proposer) isIdle() bool {
+	return !p.calls.IsOutstanding(p.callID) && !p.calls.Now.Before(p.retryAt)
+}
+
+// propose sends command to address and returns true, unless the proposer is busy. handle may be nil.
+func (p *proposer) propose(address string, command *clusterpb.Command, handle proposalHandler) bool {
+	if !p.isIdle() {
+		return false
+	}
+	p.address, p.handle = address, handle
+	p.callID = transfer.StartCall(p.calls, address, command, proposalTimeout, p.complete)
+	return true
+}
+
+func (p *proposer) complete(response *clusterpb.ProposeResponse, err error) {
+	if err != nil {
+		p.retryAt = p.calls.Now.Add(proposalBackoff)
+	}
+	if p.handle != nil {
+		p.handle(response, err)
+	}
+}
+
+// fail ends the outstanding command, if any, with err. The command may still take effect.
+func (p *proposer) fail(err error) {
+	if p.calls.IsOutstanding(p.callID) {
+		p.calls.Cancel(p.callID)
+		p.complete(nil, err)
+	}
+}
+
+func getErrorMessage(err error) string { return status.Convert(err).Message() }

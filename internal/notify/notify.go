@@ -1,0 +1,82 @@
+// Package notify has the waiting primitives that goroutines of a node share.
+package notify
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Signal wakes every goroutine that waits for a change. The zero value is ready to use.
+type Signal struct {
+	mutex   sync.Mutex
+	channel chan struct{}
+}
+
+// GetChannel returns a channel that the next Broadcast closes.
+func (s *Signal) GetChannel() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.channel == nil {
+		s.channel = make(chan struct{})
+	}
+	return s.channel
+}
+
+// Broadcast announces a change, which must already be visible.
+func (s *Signal) Broadcast() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.channel != nil {
+		close(s.channel)
+		s.channel = nil
+	}
+}
+
+// WaitUntil evaluates condition now and after each Broadcast, until it holds or ctx ends.
+func (s *Signal) WaitUntil(ctx context.Context, condition func() bool) error {
+	for !condition() {
+		changed := s.GetChannel()
+		if condition() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Wake makes a receive on channel, which must have capacity 1, succeed. It never blocks.
+func Wake(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// Sleep waits for duration, or returns ctx's error if that ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// RunPeriodically calls step now and then interval after each return, until it fails or ctx ends.
+func RunPeriodically(ctx context.Context, interval time.Duration, step func() error) error {
+	for {
+		if err := step(); err != nil {
+			return err
+		}
+		if err := Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+}

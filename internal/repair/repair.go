@@ -1,0 +1,231 @@
+// Package repair brings one replica's copy of a store up to date from its peers, with the same
+// transfer that a move uses.
+//
+// Only the missing ranges and the changed keys travel. The checkpoint is in the store, so an
+// interrupted repair resumes. A Repair is a pure state machine; Run drives it.
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+const (
+	watchInterval = 100 * time.Millisecond
+	// changesInterval keeps a long repair within reach of its peers' change indexes.
+	changesInterval = 5 * time.Second
+	applyBackoff    = 250 * time.Millisecond
+)
+
+// Config identifies the copy to repair.
+type Config struct {
+	// Address is the local node. StageFile and ApplyRepair requests go to it.
+	Address string
+	StoreID uint64
+	// MaxChunkBytes lowers the size limit of a chunk's file; 0 leaves it.
+	MaxChunkBytes uint64
+}
+
+// Local is the local replica's state at a Step.
+type Local struct {
+	// Peers are the other members of the group.
+	Peers *clusterpb.GroupAddress
+	// State is the copy's state; nil if the copy is damaged.
+	State *clusterpb.StoreState
+	// RequiredIndex is the index from which the replica's log can continue.
+	RequiredIndex uint64
+}
+
+// Repair repairs one copy.
+type Repair struct {
+	calls   *transfer.Calls
+	config  Config
+	peers   *transfer.Watcher
+	session *transfer.Session
+
+	applyCallID  uint64
+	applyRetryAt time.Time
+	// peerState is the newest peer state seen. Coverage only grows with the log index, so it
+	// contains the coverage of every older state.
+	peerState *clusterpb.StoreState
+	// finishState is the snapshot of the change batch that was applied last; nil if chunks followed.
+	finishState   *clusterpb.StoreState
+	lastChangesAt time.Time
+	isFinished    bool
+}
+
+// New returns a repair that has not started.
+func New(calls *transfer.Calls, config Config) *Repair {
+	peers := transfer.NewWatcher(calls, "", config.StoreID)
+	peers.Interval = watchInterval
+	return &Repair{
+		calls: calls, config: config, peers: peers, lastChangesAt: calls.Now,
+		session: transfer.NewSession(calls, transfer.SessionConfig{
+			ExporterStoreID: config.StoreID, ReceiverStoreID: config.StoreID, Priority: clusterpb.Priority_PRIORITY_REPAIR,
+		}),
+	}
+}
+
+// Run drives a repair until the copy is usable or ctx ends. execute must also perform
+// ApplyRepairRequest calls, which return an Empty.
+func Run(ctx context.Context, config Config, execute transfer.Executor, getLocal func() Local) error {
+	calls := transfer.NewCalls(time.Now())
+	repair := New(calls, config)
+	return transfer.Run(ctx, calls, execute, func() bool { return repair.Step(getLocal()) })
+}
+
+// getPosition returns the checkpoint of a copy. One that is not under repair yet is exact at its
+// applied index.
+func getPosition(local Local) transfer.Position {
+	checkpoint := local.State.GetRepair()
+	if checkpoint == nil {
+		checkpoint = &clusterpb.Checkpoint{ChangesThrough: local.State.GetAppliedIndex()}
+	}
+	return transfer.Position{
+		Coverage:       local.State.GetCoverage(),
+		ChangesThrough: checkpoint.ChangesThrough,
+		MinIndex:       max(local.RequiredIndex, checkpoint.MaxExportIndex, checkpoint.ChangesThrough),
+	}
+}
+
+// Step reacts to the results delivered since the previous Step. It returns true once the copy has
+// adopted a peer's snapshot.
+func (r *Repair) Step(local Local) (isDone bool) {
+	if r.isFinished {
+		return true
+	}
+	r.peers.Step(local.Peers.GetNodes())
+	position := getPosition(local)
+	exporters := r.listExporters(local.RequiredIndex, position.MinIndex)
+	position.MinIndex = max(position.MinIndex, r.peerState.GetAppliedIndex())
+	r.session.Step(position, exporters, []string{r.config.Address})
+	isApplying := r.calls.IsOutstanding(r.applyCallID)
+	switch {
+	case r.calls.Now.Before(r.applyRetryAt):
+	case isApplying && len(r.session.Items) == 0:
+	case !isApplying && r.canFinish(local):
+		r.apply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Finish{Finish: r.finishState}}, func(err error) {
+			r.isFinished, r.finishState = err == nil, nil
+		})
+	case len(exporters) == 0:
+	case r.needsRestart(local, exporters):
+		// The old copy is deleted only now that a peer is known to have a usable one.
+		r.session.AbandonAll()
+		if !isApplying {
+			r.apply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_RestartIndex{RestartIndex: r.peerState.AppliedIndex}}, func(error) {
+				r.session = transfer.NewSession(r.calls, r.session.GetConfig())
+			})
+		}
+	default:
+		if !isApplying {
+			r.applyStagedItems()
+		}
+		r.startItems(position)
+	}
+	return false
+}
+
+// listExporters returns the peers that can export a snapshot at or past minIndex, the leader last.
+// A report can be older than the exports of the same peer, so a peer that is applying its log
+// qualifies from requiredIndex on.
+func (r *Repair) listExporters(requiredIndex, minIndex uint64) []string {
+	var followers, leaders []string
+	for _, peer := range r.peers.Replicas {
+		state := peer.GetState()
+		if state == nil || state.AppliedIndex < max(requiredIndex, 1) {
+			continue
+		}
+		if state.AppliedIndex < minIndex && (peer.Report.WaitingForFile || peer.Report.LeaderNodeId == 0) {
+			continue
+		}
+		r.observePeerState(state)
+		if peer.Report.LeaderNodeId == peer.NodeID {
+			leaders = append(leaders, peer.Address)
+		} else {
+			followers = append(followers, peer.Address)
+		}
+	}
+	return append(followers, leaders...)
+}
+
+func (r *Repair) observePeerState(state *clusterpb.StoreState) {
+	if state.GetAppliedIndex() > r.peerState.GetAppliedIndex() {
+		r.peerState = state
+	}
+}
+
+// needsRestart reports whether the copy is no basis for an incremental repair.
+func (r *Repair) needsRestart(local Local, exporters []string) bool {
+	if local.State.GetAppliedIndex() == 0 && local.State.GetRepair() == nil {
+		return true
+	}
+	return !slices.ContainsFunc(exporters, func(address string) bool { return !r.session.IsBelowFloor(address) })
+}
+
+func (r *Repair) canFinish(local Local) bool {
+	checkpoint, peer := local.State.GetRepair(), r.finishState
+	return peer != nil && checkpoint != nil && partition.IsComparable(checkpoint) && checkpoint.ChangesThrough == peer.AppliedIndex &&
+		keyrange.Contains(local.State.Coverage, peer.Coverage...)
+}
+
+func (r *Repair) apply(request *clusterpb.ApplyRepairRequest, handle func(error)) {
+	r.applyCallID = transfer.StartCall(r.calls, r.config.Address, request, 0, func(_ proto.Message, err error) {
+		if err != nil {
+			r.applyRetryAt = r.calls.Now.Add(applyBackoff)
+		}
+		handle(err)
+	})
+}
+
+// applyStagedItems applies every staged chunk in one step, or else the staged change batch.
+func (r *Repair) applyStagedItems() {
+	var items []*transfer.Item
+	combined := &clusterpb.Transfer{}
+	for _, item := range r.session.Items {
+		switch {
+		case item.Phase != transfer.Staging || len(r.session.ListDownloaders(item)) > 0:
+		case !item.IsHeldBy(r.config.Address):
+			r.session.Abandon(item)
+		case item.IsChunk() && combined.Changes == nil:
+			items, combined.Chunks = append(items, item), append(combined.Chunks, item.Transfer.Chunks...)
+		case !item.IsChunk() && len(items) == 0:
+			items, combined.Changes = append(items, item), item.Transfer.Changes
+		}
+	}
+	if len(items) == 0 {
+		return
+	}
+	for _, item := range items {
+		item.Phase = transfer.Applying
+		r.observePeerState(item.ExporterState)
+	}
+	r.apply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Transfer{Transfer: combined}}, func(err error) {
+		r.finishState = nil
+		for _, item := range items {
+			item.Phase = transfer.Done
+			if err == nil && !item.IsChunk() {
+				r.finishState = item.ExporterState
+			}
+		}
+	})
+}
+
+// startItems requests the missing ranges, and the changes when they are due or nothing else is left.
+func (r *Repair) startItems(position transfer.Position) {
+	isCovered := keyrange.Contains(position.Coverage, r.peerState.Coverage...)
+	if isCovered || r.calls.Now.Sub(r.lastChangesAt) >= changesInterval {
+		if r.session.StartChanges(0, clusterpb.Priority_PRIORITY_REPAIR) != nil {
+			r.lastChangesAt = r.calls.Now
+		}
+	}
+	for r.session.StartChunk(r.peerState.Coverage, r.config.MaxChunkBytes) != nil {
+	}
+}

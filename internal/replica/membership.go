@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/notify"
+)
+
+const (
+	dutyInterval        = 100 * time.Millisecond
+	memberChangeTimeout = 3 * time.Second
+)
+
+// runLeaderDuties promotes learners, completes replacements, and hands the leadership to a current
+// replica while this one cannot serve a partition.
+func (r *Replica) runLeaderDuties(ctx context.Context) error {
+	return notify.RunPeriodically(ctx, dutyInterval, func() error {
+		if !r.GetLeadership().IsLeader || !r.IsCatalogCurrent() {
+			return nil
+		}
+		// Every step below is tried again at the next interval if it is refused.
+		if r.hasLaggingPartition() {
+			_ = r.TransferLeader(ctx, 0)
+		}
+		for _, member := range r.GetMembers() {
+			switch {
+			case !member.Voter && member.ReplicaId != 0 && r.isCurrent(member):
+				_ = r.changeMember(ctx, clusterpb.ChangeMember_ACTION_PROMOTE, member)
+			case member.Voter && member.ReplacesNodeId != 0:
+				_ = r.RemoveMember(ctx, member.ReplacesNodeId)
+			}
+		}
+		return nil
+	})
+}
+
+// hasLaggingPartition reports whether the copy of a partition that the group owns is lagging.
+func (r *Replica) hasLaggingPartition() bool {
+	laggingIDs := r.copies.GetStatus(0).LaggingIDs
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	return slices.ContainsFunc(laggingIDs, func(id uint64) bool {
+		owned, err := r.catalog.ResolveRead(r.catalog.GetStore(id).GetPartition())
+		return err == nil && owned.StoreID == id
+	})
+}
+
+// findMemberAsLeader returns member nodeID from a linearizable read of the catalog, or nil.
+func (r *Replica) findMemberAsLeader(ctx context.Context, nodeID uint64) (*clusterpb.Member, error) {
+	if !r.GetLeadership().IsLeader {
+		return nil, r.NewNotLeaderError()
+	}
+	if err := r.WaitForReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	return catalog.FindMember(r.GetMembers(), nodeID), nil
+}
+
+// Join adds a member's new replica as a learner, in place of the one that it had.
+func (r *Replica) Join(ctx context.Context, nodeID, replicaID uint64) error {
+	member, err := r.findMemberAsLeader(ctx, nodeID)
+	switch {
+	case err != nil:
+		return err
+	case member == nil:
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_FOUND, nil,
+			"node %d is not a member of group %d; add it with `bulkmover node replace`", nodeID, r.config.Group)
+	case member.ReplicaId == replicaID:
+		return nil
+	}
+	// A delayed request, or a second process with the same node ID, must not retire a working replica.
+	joining := &clusterpb.Member{NodeId: nodeID, ReplicaId: replicaID}
+	if r.peers.getStatus(joining) == nil {
+		return bulkmoverpb.NewUnavailable("the node at %s has not reported replica ID %x", member.Address, replicaID)
+	}
+	if member.ReplicaId != 0 {
+		if err := r.changeMember(ctx, clusterpb.ChangeMember_ACTION_RETIRE_REPLICA, member); err != nil {
+			return err
+		}
+	}
+	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_ADD_LEARNER, joining)
+}
+
+// RemoveMember removes a node from the group. A leader that is to be removed hands over first, and
+// refuses so that the caller asks the new leader.
+func (r *Replica) RemoveMember(ctx context.Context, nodeID uint64) error {
+	member, err := r.findMemberAsLeader(ctx, nodeID)
+	if err != nil || member == nil {
+		return err
+	}
+	if nodeID == r.config.NodeID {
+		if err := r.TransferLeader(ctx, 0); err != nil {
+			return err
+		}
+		return r.NewNotLeaderError()
+	}
+	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, member)
+}
+
+// changeMember makes one configuration change. If it changes the voters, a majority of the new ones
+// must be current, so that the change costs neither availability nor the last copies of a store.
+func (r *Replica) changeMember(ctx context.Context, action clusterpb.ChangeMember_Action, member *clusterpb.Member) error {
+	r.membershipMutex.Lock()
+	defer r.membershipMutex.Unlock()
+	leader := r.GetLeadership()
+	if !leader.IsLeader || !r.IsCatalogCurrent() {
+		return r.NewNotLeaderError()
+	}
+	command := &clusterpb.Command{Kind: &clusterpb.Command_ChangeMember{
+		ChangeMember: &clusterpb.ChangeMember{Action: action, NodeId: member.NodeId, ReplicaId: member.ReplicaId},
+	}}
+	preview := catalog.New(r.GetMembers())
+	if _, err := preview.Apply(0, proto.CloneOf(command)); err != nil {
+		return err
+	}
+	changeType := raftpb.ConfChangeRemoveNode
+	switch action {
+	case clusterpb.ChangeMember_ACTION_ADD_LEARNER:
+		changeType = raftpb.ConfChangeAddLearnerNode
+	case clusterpb.ChangeMember_ACTION_PROMOTE:
+		changeType = raftpb.ConfChangeAddNode
+	}
+	if (member.Voter || changeType == raftpb.ConfChangeAddNode) && !catalog.HasMajority(preview.GetMembers(), r.isCurrent) {
+		return bulkmoverpb.NewUnavailable("after this change to node %d, no majority of group %d would be current", member.NodeId, r.config.Group)
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
+	defer cancel()
+	_, err := r.propose(ctx, command, leader.Term, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: &member.ReplicaId})
+	return err
+}
+
+// TransferLeader hands the leadership to nodeID, or to any current voter if that is 0.
+func (r *Replica) TransferLeader(ctx context.Context, nodeID uint64) error {
+	if !r.GetLeadership().IsLeader {
+		return r.NewNotLeaderError()
+	}
+	if nodeID == r.config.NodeID {
+		return nil
+	}
+	members := r.GetMembers()
+	candidates := slices.DeleteFunc(slices.Clone(members), func(member *clusterpb.Member) bool {
+		return !member.Voter || member.NodeId == r.config.NodeID || nodeID != 0 && member.NodeId != nodeID
+	})
+	if len(candidates) == 0 {
+		return bulkmoverpb.NewInvalid("group %d has no other voter that matches node ID %d", r.config.Group, nodeID)
+	}
+	index := slices.IndexFunc(candidates, r.isCurrent)
+	if index < 0 {
+		return bulkmoverpb.NewUnavailable("no voter of group %d that could lead is live and current", r.config.Group)
+	}
+	target := candidates[index]
+	if err := r.runInLoop(ctx, func(l *loop) { l.raw.TransferLeader(target.ReplicaId) }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*r.config.ElectionTimeout)
+	defer cancel()
+	if r.changed.WaitUntil(ctx, func() bool { return r.GetLeadership().NodeID == target.NodeId }) != nil {
+		return bulkmoverpb.NewUnavailable("node %d did not become the leader of group %d", target.NodeId, r.config.Group)
+	}
+	return nil
+}

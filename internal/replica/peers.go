@@ -1,0 +1,265 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/transport"
+)
+
+const (
+	exchangeInterval = 200 * time.Millisecond
+	exchangeTimeout  = time.Second
+)
+
+// peer is the result of the status exchanges with one other member.
+type peer struct {
+	// status is the latest answer; nil until there is one.
+	status *clusterpb.ReplicaStatus
+	// isLive is true if the latest exchange was answered, and hasEnded once any exchange has ended.
+	isLive, hasEnded bool
+	isExchanging     bool
+	// isCurrent is true if the latest answer had applied, in every store, what this replica had
+	// applied one exchange earlier.
+	isCurrent bool
+	// previousIndex is this replica's applied index when the previous exchange began.
+	previousIndex uint64
+	lastError     string
+}
+
+// peerSet is what a replica knows of its group outside the log: each member's address and status,
+// and the witnesses that expose an old disk.
+type peerSet struct {
+	nodeID, group uint64
+	pool          *transport.Pool
+	logger        *slog.Logger
+
+	mutex sync.RWMutex
+	// metadata is what the replica stores with its log.
+	metadata *clusterpb.ReplicaMetadata
+	// members is the newest membership heard of, at membersIndex; before that, the seeds.
+	members      []*clusterpb.Member
+	membersIndex uint64
+	// addresses also keeps the nodes that have left members, because the local log can be behind.
+	addresses map[uint64]string
+	peers     map[uint64]*peer
+}
+
+func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
+	if metadata.Witnesses == nil {
+		metadata.Witnesses = map[uint64]*clusterpb.Witness{}
+	}
+	p := &peerSet{
+		nodeID: config.NodeID, group: config.Group, pool: config.Pool, logger: config.Logger,
+		metadata: metadata, addresses: map[uint64]string{}, peers: map[uint64]*peer{},
+	}
+	var seeds []*clusterpb.Member
+	for _, seed := range config.Seeds {
+		seeds = append(seeds, &clusterpb.Member{NodeId: seed.Id, Address: seed.Address})
+	}
+	p.observeMembers(seeds, 0)
+	return p
+}
+
+// observeMembers records the membership at a catalog index, if it is the newest so far.
+func (p *peerSet) observeMembers(members []*clusterpb.Member, index uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(members) == 0 || index < p.membersIndex {
+		return
+	}
+	p.members, p.membersIndex = members, index
+	for _, member := range members {
+		p.addresses[member.NodeId] = member.Address
+	}
+}
+
+func (p *peerSet) getMembers() (members []*clusterpb.Member, index uint64) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.members, p.membersIndex
+}
+
+func (p *peerSet) listNodes() []*bulkmoverpb.NodeAddress {
+	members, _ := p.getMembers()
+	return clusterpb.NewGroupAddress(p.group, members).Nodes
+}
+
+func (p *peerSet) listOtherNodes() []*bulkmoverpb.NodeAddress {
+	return slices.DeleteFunc(p.listNodes(), func(node *bulkmoverpb.NodeAddress) bool { return node.Id == p.nodeID })
+}
+
+func (p *peerSet) getAddress(nodeID uint64) string {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.addresses[nodeID]
+}
+
+// getPeer returns the state of the exchanges with nodeID.
+func (p *peerSet) getPeer(nodeID uint64) peer {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if known := p.peers[nodeID]; known != nil {
+		return *known
+	}
+	return peer{}
+}
+
+// getStatus returns the latest status of member's replica if it is live, and otherwise nil.
+func (p *peerSet) getStatus(member *clusterpb.Member) *clusterpb.ReplicaStatus {
+	if known := p.getPeer(member.NodeId); known.isLive && known.status.ReplicaId == member.ReplicaId {
+		return known.status
+	}
+	return nil
+}
+
+// isLagging reports whether nodeID is live and said that its copy of a store is lagging.
+func (p *peerSet) isLagging(nodeID, storeID uint64) bool {
+	known := p.getPeer(nodeID)
+	return known.isLive && slices.Contains(known.status.LaggingStoreIds, storeID)
+}
+
+// findHolder returns a live member whose copy of a store is not lagging, or 0.
+func (p *peerSet) findHolder(storeID uint64) uint64 {
+	members, _ := p.getMembers()
+	for _, member := range members {
+		if status := p.getStatus(member); status.GetLeaderNodeId() != 0 && member.Voter && !slices.Contains(status.LaggingStoreIds, storeID) {
+			return member.NodeId
+		}
+	}
+	return 0
+}
+
+// hasVoterAhead reports whether a live voter's log is more up to date than one that ends at index
+// in term.
+func (p *peerSet) hasVoterAhead(term, index uint64) bool {
+	members, _ := p.getMembers()
+	return slices.ContainsFunc(members, func(member *clusterpb.Member) bool {
+		status := p.getStatus(member)
+		return member.Voter && (status.GetLastLogTerm() > term || status.GetLastLogTerm() == term && status.GetLastLogIndex() > index)
+	})
+}
+
+// run exchanges status with every other member until ctx ends.
+func (p *peerSet) run(ctx context.Context, getStatus func() *clusterpb.ReplicaStatus) {
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	_ = notify.RunPeriodically(ctx, exchangeInterval, func() error {
+		own := getStatus()
+		for _, node := range p.listOtherNodes() {
+			p.mutex.Lock()
+			if p.peers[node.Id] == nil {
+				p.peers[node.Id] = &peer{previousIndex: own.AppliedIndex}
+			}
+			if known := p.peers[node.Id]; !known.isExchanging {
+				known.isExchanging = true
+				exchanges.Go(func() { p.exchange(ctx, node, known, own) })
+			}
+			p.mutex.Unlock()
+		}
+		return nil
+	})
+}
+
+func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, known *peer, own *clusterpb.ReplicaStatus) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	var answer *clusterpb.ReplicaStatus
+	connection, err := p.pool.Get(node.Address, transport.ClassControl)
+	if err == nil {
+		answer, err = clusterpb.NewPeerClient(connection).ExchangeStatus(ctx, own)
+	}
+	if err == nil && answer.NodeId != node.Id {
+		err = bulkmoverpb.NewInvalid("%s is node %d, not node %d", node.Address, answer.NodeId, node.Id)
+	}
+	if err == nil {
+		err = p.absorbStatus(answer)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	known.isLive, known.hasEnded, known.isExchanging = err == nil, true, false
+	known.isCurrent = err == nil && answer.LeaderNodeId != 0 && len(answer.LaggingStoreIds) == 0 &&
+		answer.AppliedIndex > 0 && answer.Node.GetAppliedIndex() >= known.previousIndex
+	known.previousIndex = own.AppliedIndex
+	if err == nil {
+		known.status, known.lastError = answer, ""
+	} else if code := status.Code(err); known.lastError != err.Error() && (code == codes.InvalidArgument || code == codes.FailedPrecondition) {
+		known.lastError = err.Error()
+		p.logger.Error("a peer does not belong to this group", "peer", node.Id, "error", err)
+	}
+}
+
+// absorbStatus learns the membership and witnesses in another member's status.
+func (p *peerSet) absorbStatus(other *clusterpb.ReplicaStatus) error {
+	if other.Group != p.group {
+		return bulkmoverpb.NewInvalid("node %d is in group %d and node %d is in group %d", other.NodeId, other.Group, p.nodeID, p.group)
+	}
+	p.observeMembers(other.Members, other.AppliedIndex)
+	for replicaID, witness := range other.Witnesses {
+		p.recordWitness(replicaID, witness)
+	}
+	return nil
+}
+
+// recordWitness raises the lower bound on what a replica has made durable.
+func (p *peerSet) recordWitness(replicaID uint64, seen *clusterpb.Witness) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	witness := p.metadata.Witnesses[replicaID]
+	if witness == nil {
+		if member := catalog.FindMember(p.members, getNodeID(replicaID)); member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
+			return
+		}
+		witness = &clusterpb.Witness{}
+		p.metadata.Witnesses[replicaID] = witness
+	}
+	if seen.GetTerm() > witness.Term || seen.GetTerm() == witness.Term && witness.Vote == 0 {
+		witness.Term, witness.Vote = seen.GetTerm(), seen.GetVote()
+	}
+	witness.MatchIndex = max(witness.MatchIndex, seen.GetMatchIndex())
+}
+
+func (p *peerSet) getReplicaID() uint64 {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.metadata.ReplicaId
+}
+
+// getMetadata returns a copy of the metadata, without the witnesses of replicas that have left.
+func (p *peerSet) getMetadata() *clusterpb.ReplicaMetadata {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for replicaID := range p.metadata.Witnesses {
+		member := catalog.FindMember(p.members, getNodeID(replicaID))
+		if p.membersIndex > 0 && member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
+			delete(p.metadata.Witnesses, replicaID)
+		}
+	}
+	return proto.CloneOf(p.metadata)
+}
+
+func (p *peerSet) updateMetadata(update func(*clusterpb.ReplicaMetadata)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	update(p.metadata)
+}
+
+// ExchangeStatus answers another member's status with this replica's.
+func (r *Replica) ExchangeStatus(other *clusterpb.ReplicaStatus) (*clusterpb.ReplicaStatus, error) {
+	if err := r.peers.absorbStatus(other); err != nil {
+		return nil, fmt.Errorf("exchange status: %w", err)
+	}
+	return r.GetStatus(), nil
+}

@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/partition"
+)
+
+const (
+	// maxPendingProposalBytes bounds the writes between admission and apply.
+	maxPendingProposalBytes = 128 << 20
+	proposalOverheadBytes   = 2 << 10
+	// A proposal can be lost without a change of term, and a replica that is cut off never learns
+	// the outcome. These bound the wait; leaderlessTimeoutFactor counts election timeouts.
+	proposalTimeout         = 30 * time.Second
+	leaderlessTimeoutFactor = 8
+)
+
+// Neither error has a Refusal detail: the command may have applied, or may still apply.
+var (
+	errOutcomeUnknown = status.Error(codes.Unavailable, "the replica lost contact with its leader; the outcome is unknown")
+	errStopped        = status.Error(codes.Unavailable, "the replica stopped; the outcome is unknown")
+)
+
+// Result describes an applied command.
+type Result struct {
+	Index uint64
+	// StoreID is the store that the command concerns. StoreLastIndex is its last index after a
+	// command other than a write.
+	StoreID, StoreLastIndex uint64
+	Write                   partition.WriteResult
+}
+
+type proposal struct {
+	data []byte
+	// configurationChange is set for a ChangeMember command.
+	configurationChange *raftpb.ConfChangeSingle
+	// term is the only term in which the proposal may be made.
+	term       uint64
+	proposedAt time.Time
+	release    func()
+
+	// done is closed once result and err are set.
+	done   chan struct{}
+	result Result
+	err    error
+}
+
+// complete ends the proposal, which may be nil. It is called once.
+func (p *proposal) complete(result Result, err error) {
+	if p != nil {
+		p.result, p.err = result, err
+		p.release()
+		close(p.done)
+	}
+}
+
+// Write applies a client's write. If term is not 0, the write applies only in that term. An error
+// that is a refusal means that it did not and will not apply.
+func (r *Replica) Write(ctx context.Context, write *clusterpb.Write, term uint64) (partition.WriteResult, error) {
+	leader := r.GetLeadership()
+	if term != 0 && term != leader.Term {
+		return partition.WriteResult{}, r.NewNotLeaderError()
+	}
+	if _, err := r.admit(leader, write.Partition, (*catalog.Catalog).ResolveWrite); err != nil {
+		return partition.WriteResult{}, err
+	}
+	if err := r.checkSpaceForWrites(); err != nil {
+		return partition.WriteResult{}, err
+	}
+	result, err := r.propose(ctx, &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}, leader.Term, nil)
+	return result.Write, err
+}
+
+// Propose applies a catalog command at the leader. It does not wait for a store to apply it.
+func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (Result, error) {
+	if command.GetWrite() != nil || command.GetChangeMember() != nil {
+		return Result{}, bulkmoverpb.NewInvalid("a %T cannot be proposed directly", command.Kind)
+	}
+	leader := r.GetLeadership()
+	if !leader.IsLeader {
+		return Result{}, r.NewNotLeaderError()
+	}
+	return r.propose(ctx, command, leader.Term, nil)
+}
+
+// admit returns the ownership of partition name if this replica should serve a request for it: as
+// the leader, or in place of a leader whose copy is lagging. The check only saves work and routes
+// the client; correctness rests on the checks at apply and after ReadIndex.
+func (r *Replica) admit(leader Leadership, name string, resolve func(*catalog.Catalog, string) (catalog.Ownership, error)) (catalog.Ownership, error) {
+	r.catalogMutex.RLock()
+	owned, err := resolve(r.catalog, name)
+	local := r.copies.Get(owned.StoreID)
+	r.catalogMutex.RUnlock()
+	switch {
+	case leader.IsLeader && err == nil && local.IsLagging():
+		return owned, r.newRedirect(r.peers.findHolder(owned.StoreID))
+	case leader.IsLeader:
+		return owned, err
+	case err == nil && !local.IsLagging() && r.peers.isLagging(leader.NodeID, owned.StoreID):
+		return owned, nil
+	default:
+		return owned, r.NewNotLeaderError()
+	}
+}
+
+func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term uint64, change *raftpb.ConfChangeSingle) (Result, error) {
+	data, err := encodeEntry(command)
+	if err != nil {
+		return Result{}, bulkmoverpb.NewInvalid("encode the command: %v", err)
+	}
+	submitted := &proposal{data: data, configurationChange: change, term: term, release: func() {}, done: make(chan struct{})}
+	// Catalog commands are few and small, and must get through when writes are refused.
+	if command.GetWrite() != nil {
+		cost := int64(len(data)) + proposalOverheadBytes
+		if !r.proposalBudget.TryAcquire(cost) {
+			return Result{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+				"node %d has %d bytes of writes in progress", r.config.NodeID, maxPendingProposalBytes)
+		}
+		submitted.release = func() { r.proposalBudget.Release(cost) }
+	}
+	select {
+	case r.proposals <- submitted:
+	case <-r.stopped:
+		submitted.release()
+		return Result{}, r.NewNotLeaderError()
+	}
+	select {
+	case <-submitted.done:
+		return submitted.result, submitted.err
+	case <-r.stopped:
+		return Result{}, errStopped
+	case <-ctx.Done():
+		return Result{}, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// submitProposals passes the proposals of this iteration to raft, the ordinary ones in one message.
+func (l *loop) submitProposals() {
+	if len(l.unproposed) == 0 {
+		return
+	}
+	term, now := l.raw.BasicStatus().GetTerm(), time.Now()
+	var entries []*raftpb.Entry
+	var entryIDs []uint64
+	for _, submitted := range l.unproposed {
+		if submitted.term != term {
+			submitted.complete(Result{}, l.NewNotLeaderError())
+			continue
+		}
+		l.lastID++
+		setEntryHeader(submitted.data, entryHeader{term: term, proposalID: l.lastID})
+		l.pending[l.lastID], submitted.proposedAt = submitted, now
+		if submitted.configurationChange == nil {
+			entries, entryIDs = append(entries, &raftpb.Entry{Data: submitted.data}), append(entryIDs, l.lastID)
+			continue
+		}
+		change := &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{submitted.configurationChange}, Context: submitted.data}
+		if l.raw.ProposeConfChange(change) != nil {
+			l.refuseProposals(l.lastID)
+		}
+	}
+	clear(l.unproposed)
+	l.unproposed = l.unproposed[:0]
+	if len(entries) > 0 && l.raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.replicaID, Entries: entries}) != nil {
+		l.refuseProposals(entryIDs...)
+	}
+}
+
+// refuseProposals ends proposals that raft dropped without appending them.
+func (l *loop) refuseProposals(ids ...uint64) {
+	refusal := l.NewNotLeaderError()
+	for _, id := range ids {
+		l.pending[id].complete(Result{}, refusal)
+		delete(l.pending, id)
+	}
+}
+
+func (l *loop) failPendingProposals(isFailed func(*proposal) bool, err error) {
+	for id, pending := range l.pending {
+		if isFailed(pending) {
+			pending.complete(Result{}, err)
+			delete(l.pending, id)
+		}
+	}
+}
+
+func (l *loop) expireProposals(now time.Time) {
+	isLeaderless := now.Sub(l.lastLeaderAt) > leaderlessTimeoutFactor*l.config.ElectionTimeout
+	l.failPendingProposals(func(pending *proposal) bool { return isLeaderless || now.Sub(pending.proposedAt) > proposalTimeout }, errOutcomeUnknown)
+}

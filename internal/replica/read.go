@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/partition"
+)
+
+const (
+	// Each ReadIndex round costs a heartbeat to every follower. With this many in flight, a read
+	// waits a fraction of a round trip for its round to start.
+	maxReadRounds = 3
+	// readTimeoutFactor, in election timeouts, bounds the wait for a round whose messages were lost.
+	readTimeoutFactor = 4
+)
+
+// readBatch is the reads that share one ReadIndex round. All of them began before the round did.
+type readBatch struct {
+	id        uint64
+	startedAt time.Time
+	// index is 0 until the round has confirmed the leader.
+	index uint64
+	// done is closed once the catalog has applied index, or err is set.
+	done chan struct{}
+	err  error
+}
+
+// readQueue collects the reads for the next round.
+type readQueue struct {
+	wake  chan struct{}
+	mutex sync.Mutex
+	next  *readBatch
+}
+
+func (q *readQueue) join() *readBatch {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.next == nil {
+		q.next = &readBatch{done: make(chan struct{})}
+		notify.Wake(q.wake)
+	}
+	return q.next
+}
+
+func (q *readQueue) take() *readBatch {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch := q.next
+	q.next = nil
+	return batch
+}
+
+// WaitForReadIndex returns once the local catalog includes every command that was committed before
+// the call.
+func (r *Replica) WaitForReadIndex(ctx context.Context) error {
+	if !r.IsRunning() {
+		return r.NewNotLeaderError()
+	}
+	batch := r.reads.join()
+	select {
+	case <-batch.done:
+		return batch.err
+	case <-r.stopped:
+		return r.NewNotLeaderError()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Read is a linearizable read of partition name. read must take all that it returns from one call
+// to the store or one view, and the caller must discard that unless Read returns nil.
+func (r *Replica) Read(ctx context.Context, name string, read func(*partition.Store) error) error {
+	if _, err := r.admit(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead); err != nil {
+		return err
+	}
+	if err := r.WaitForReadIndex(ctx); err != nil {
+		return err
+	}
+	_, err := r.ReadLocally(ctx, name, read)
+	return err
+}
+
+// ReadLocally is the part of Read that follows WaitForReadIndex.
+func (r *Replica) ReadLocally(ctx context.Context, name string, read func(*partition.Store) error) (catalog.Ownership, error) {
+	r.catalogMutex.RLock()
+	owned, err := r.catalog.ResolveRead(name)
+	local := r.copies.Get(owned.StoreID)
+	r.catalogMutex.RUnlock()
+	if err != nil {
+		return owned, err
+	}
+	readError := local.Read(ctx, owned.LastIndex, read)
+	// If the group still owns the partition at the same epoch, it did during the whole read.
+	r.catalogMutex.RLock()
+	ownedAfter, err := r.catalog.ResolveRead(name)
+	r.catalogMutex.RUnlock()
+	switch {
+	case err != nil:
+		return owned, err
+	case ownedAfter.StoreID != owned.StoreID || ownedAfter.Epoch != owned.Epoch:
+		return owned, bulkmoverpb.NewUnavailable("partition %q moved during the read", name)
+	default:
+		return owned, readError
+	}
+}
+
+func (l *loop) startReadBatch() {
+	roundCount := 0
+	for _, batch := range l.readBatches {
+		if batch.index == 0 {
+			roundCount++
+		}
+	}
+	if roundCount >= maxReadRounds {
+		return
+	}
+	if batch := l.reads.take(); batch != nil {
+		l.lastID++
+		batch.id, batch.startedAt = l.lastID, time.Now()
+		l.readBatches = append(l.readBatches, batch)
+		l.raw.ReadIndex(binary.BigEndian.AppendUint64(nil, batch.id))
+	}
+}
+
+// completeReadBatches records confirmed rounds, and ends the batches that the catalog has reached.
+func (l *loop) completeReadBatches(states []raft.ReadState) {
+	l.readBatches = slices.DeleteFunc(l.readBatches, func(batch *readBatch) bool {
+		for _, state := range states {
+			if len(state.RequestCtx) == 8 && binary.BigEndian.Uint64(state.RequestCtx) == batch.id {
+				batch.index = state.Index
+			}
+		}
+		isReached := batch.index != 0 && batch.index <= l.appliedIndex
+		if isReached {
+			close(batch.done)
+		}
+		return isReached
+	})
+}
+
+func (l *loop) failReadBatches(isFailed func(*readBatch) bool) {
+	l.readBatches = slices.DeleteFunc(l.readBatches, func(batch *readBatch) bool {
+		if !isFailed(batch) {
+			return false
+		}
+		batch.err = l.NewNotLeaderError()
+		close(batch.done)
+		return true
+	})
+}
+
+func (l *loop) expireReadBatches(now time.Time) {
+	hasLeader := l.GetLeadership().NodeID != 0
+	l.failReadBatches(func(batch *readBatch) bool {
+		return !hasLeader || now.Sub(batch.startedAt) > readTimeoutFactor*l.config.ElectionTimeout
+	})
+}

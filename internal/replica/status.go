@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// GetStatus returns what the replica tells its peers.
+func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
+	r.catalogMutex.RLock()
+	members, appliedIndex := r.catalog.GetMembers(), r.appliedIndex
+	r.catalogMutex.RUnlock()
+	metadata, copies, disk := r.peers.getMetadata(), r.copies.GetStatus(appliedIndex), r.disk.Load()
+	status := &clusterpb.ReplicaStatus{
+		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, Founders: metadata.Founders, Witnesses: metadata.Witnesses,
+		Members: members, LeaderNodeId: r.GetLeadership().NodeID, AppliedIndex: appliedIndex,
+		DurableIndex: copies.DurableIndex, LaggingStoreIds: copies.LaggingIDs,
+		Node: &bulkmoverpb.NodeStatus{
+			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
+			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
+			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: copies.ReceivedMoveBytes, ReceivedRepairBytes: copies.ReceivedRepairBytes,
+		},
+	}
+	// Term fails only if the log changed between the calls; the next exchange corrects that.
+	status.LastLogIndex, _ = r.log.LastIndex()
+	status.LastLogTerm, _ = r.log.Term(status.LastLogIndex)
+	return status
+}
+
+// isCurrent reports whether member's replica is live, near the end of the log and lacks no store.
+func (r *Replica) isCurrent(member *clusterpb.Member) bool {
+	if member.NodeId == r.config.NodeID {
+		return len(r.copies.GetStatus(0).LaggingIDs) == 0
+	}
+	return r.peers.getStatus(member) != nil && r.peers.getPeer(member.NodeId).isCurrent
+}
+
+// ListNodeStatuses describes each member as this replica sees it.
+func (r *Replica) ListNodeStatuses() []*bulkmoverpb.NodeStatus {
+	own := r.GetStatus()
+	var nodes []*bulkmoverpb.NodeStatus
+	for _, member := range own.Members {
+		status := own
+		if member.NodeId != r.config.NodeID {
+			status = r.peers.getStatus(member)
+		}
+		node := &bulkmoverpb.NodeStatus{Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: status != nil, Current: r.isCurrent(member)}
+		proto.Merge(node, status.GetNode())
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// IsCatalogCurrent reports whether the catalog has reached a recent index of a live leader.
+func (r *Replica) IsCatalogCurrent() bool {
+	leader := r.GetLeadership()
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	if leader.IsLeader {
+		return r.appliedTerm == leader.Term
+	}
+	known := r.peers.getPeer(leader.NodeID)
+	return known.isLive && r.appliedTerm == leader.Term && r.appliedIndex >= known.status.AppliedIndex
+}

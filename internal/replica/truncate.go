@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/notify"
+)
+
+const (
+	truncationInterval = 100 * time.Millisecond
+	// A checkpoint is taken after half of the log retention, or after this long if there was a write.
+	checkpointInterval = 30 * time.Second
+	maxCheckpoints     = 8
+	// At abandonFactor times the log retention, incoming moves that prevent truncation are given up.
+	// At logCapFactor times, writes are refused.
+	abandonFactor = 3
+	logCapFactor  = 4
+)
+
+// checkpoint is an index at which the log can be truncated, once the stores are durable through it.
+type checkpoint struct {
+	index        uint64
+	snapshot     *raftpb.Snapshot
+	lastIndexes  map[uint64]uint64
+	appliedBytes uint64
+	capturedAt   time.Time
+}
+
+func (r *Replica) captureCheckpoint() (checkpoint, error) {
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	snapshot, err := newSnapshot(r.catalog, r.appliedIndex, r.appliedTerm)
+	return checkpoint{
+		index: r.appliedIndex, snapshot: snapshot, lastIndexes: r.catalog.GetLastIndexes(),
+		appliedBytes: r.appliedBytes, capturedAt: time.Now(),
+	}, err
+}
+
+// truncator flushes the stores at intervals, and truncates the log behind them.
+type truncator struct {
+	replica *Replica
+	// checkpoints holds those not truncated to yet, oldest first; latest is the last one captured.
+	checkpoints []checkpoint
+	latest      checkpoint
+}
+
+func (t *truncator) run(ctx context.Context) error {
+	t.latest.capturedAt = time.Now()
+	return notify.RunPeriodically(ctx, truncationInterval, func() error {
+		if err := t.step(ctx); err != nil && ctx.Err() == nil {
+			t.replica.logger.Error("truncating the Raft log failed", "error", err)
+			return notify.Sleep(ctx, time.Second)
+		}
+		return nil
+	})
+}
+
+func (t *truncator) step(ctx context.Context) error {
+	r := t.replica
+	if err := t.captureIfDue(); err != nil {
+		return err
+	}
+	firstIndex, err := r.log.FirstIndex()
+	t.checkpoints = slices.DeleteFunc(t.checkpoints, func(old checkpoint) bool { return old.index < firstIndex })
+	if err != nil || len(t.checkpoints) == 0 {
+		return err
+	}
+	own := r.GetStatus()
+	if own.DurableIndex < t.latest.index {
+		if err := r.copies.Flush(ctx, t.latest.index, t.latest.lastIndexes); err != nil {
+			return err
+		}
+		own = r.GetStatus()
+	}
+	getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
+		if member.NodeId == r.config.NodeID {
+			return own
+		}
+		return r.peers.getStatus(member)
+	}
+	oldest := t.checkpoints[0]
+	isOverRetention := r.log.GetSizeBytes() > r.config.LogRetentionBytes
+	if own.DurableIndex >= oldest.index && canTruncate(own.Members, getStatus, oldest.index, isOverRetention) {
+		if err := r.log.Truncate(oldest.snapshot); err != nil {
+			return err
+		}
+		r.copies.SkipTruncatedCommands(oldest.lastIndexes)
+	} else if r.log.GetSizeBytes() > abandonFactor*r.config.LogRetentionBytes {
+		r.abandonIncomingMoves(ctx, listUnderReplicatedStores(own.Members, getStatus, oldest.index))
+	}
+	return nil
+}
+
+func (t *truncator) captureIfDue() error {
+	r := t.replica
+	r.catalogMutex.RLock()
+	newBytes := r.appliedBytes - t.latest.appliedBytes
+	r.catalogMutex.RUnlock()
+	if newBytes == 0 || newBytes < r.config.LogRetentionBytes/2 && time.Since(t.latest.capturedAt) < checkpointInterval {
+		return nil
+	}
+	captured, err := r.captureCheckpoint()
+	if err == nil {
+		t.latest = captured
+		t.checkpoints = append(t.checkpoints[:min(len(t.checkpoints), maxCheckpoints-1)], captured)
+	}
+	return err
+}
+
+// statusGetter returns the status of a member's replica, or nil if it is not live.
+type statusGetter func(*clusterpb.Member) *clusterpb.ReplicaStatus
+
+// canTruncate reports whether the log through index may go. Normally every replica must have made
+// it durable, so that none needs repair. Past the retention a majority suffices, counted for each
+// store: a replica that acknowledges entries while its copy is lagging holds no copy.
+func canTruncate(members []*clusterpb.Member, getStatus statusGetter, index uint64, isOverRetention bool) bool {
+	if !isOverRetention {
+		return !slices.ContainsFunc(members, func(member *clusterpb.Member) bool {
+			status := getStatus(member)
+			return member.ReplicaId != 0 && (status.GetDurableIndex() < index || len(status.LaggingStoreIds) > 0)
+		})
+	}
+	return catalog.HasMajority(members, func(member *clusterpb.Member) bool { return getStatus(member).GetDurableIndex() >= index }) &&
+		len(listUnderReplicatedStores(members, getStatus, index)) == 0
+}
+
+// listUnderReplicatedStores returns the stores that lag somewhere and that no majority holds through
+// index.
+func listUnderReplicatedStores(members []*clusterpb.Member, getStatus statusGetter, index uint64) []uint64 {
+	var ids []uint64
+	for _, member := range members {
+		ids = append(ids, getStatus(member).GetLaggingStoreIds()...)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
+		return catalog.HasMajority(members, func(member *clusterpb.Member) bool {
+			status := getStatus(member)
+			return status.GetDurableIndex() >= index && !slices.Contains(status.LaggingStoreIds, id)
+		})
+	})
+}
+
+// abandonIncomingMoves gives up the unprepared incoming moves among these stores. Only the leader's
+// proposals succeed.
+func (r *Replica) abandonIncomingMoves(ctx context.Context, storeIDs []uint64) {
+	for _, id := range storeIDs {
+		r.catalogMutex.RLock()
+		name := r.catalog.GetStore(id).GetPartition()
+		record := r.catalog.GetPartition(name)
+		r.catalogMutex.RUnlock()
+		if record.GetState() == catalog.Incoming && record.StoreId == id && record.Incoming.PreparedAttempt == 0 {
+			failure := fmt.Sprintf("the log of group %d is near its limit and no majority has applied the move", r.config.Group)
+			_, _ = r.Propose(ctx, &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{
+				DiscardIncoming: &clusterpb.DiscardIncoming{MoveId: record.Incoming.Id, Partition: name, Failure: failure},
+			}})
+		}
+	}
+}

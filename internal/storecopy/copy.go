@@ -1,0 +1,245 @@
+package storecopy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/partition"
+)
+
+const errorBackoff = 250 * time.Millisecond
+
+// Copy is this replica's copy of one store.
+type Copy struct {
+	set    *Set
+	id     uint64
+	logger *slog.Logger
+
+	// ctx ends when the store is removed or the set is closed; stopped is closed once run returns.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	stopped chan struct{}
+	wake    chan struct{}
+	// changed announces each change of usable, of the store's state and of the lagging flags.
+	changed notify.Signal
+
+	// store is nil until it is opened, and if it cannot be. Only run's goroutine and the repair that
+	// it waits for replace or mutate it.
+	store     atomic.Pointer[partition.Store]
+	isDamaged atomic.Bool
+	// usable is non-nil while the store is exact at its applied index and follows the log. Each
+	// period has its own pointer, so a reader that sees the same one before and after read no
+	// repair's partial result.
+	usable                        atomic.Pointer[usablePeriod]
+	isRepairing, isWaitingForFile atomic.Bool
+
+	mutex sync.Mutex
+	// queue holds every command of the store in (requiredIndex, lastIndex], in order. A store whose
+	// applied index is below requiredIndex needs repair.
+	queue                    []Entry
+	requiredIndex, lastIndex uint64
+	queuedBytes              int64
+	// flushedIndex is a log index through which the store's commands are durable. It can exceed the
+	// store's own durable index, which counts only indexes that touched the store.
+	flushedIndex uint64
+	// snapshots holds the views that VerifyPartition commands took, by index.
+	snapshots map[uint64]*partition.View
+}
+
+type usablePeriod struct{ store *partition.Store }
+
+// GetStore returns the store if it is usable, and otherwise nil. It can be behind the catalog.
+func (c *Copy) GetStore() *partition.Store {
+	if c == nil {
+		return nil
+	}
+	if period := c.usable.Load(); period != nil {
+		return period.store
+	}
+	return nil
+}
+
+// IsLagging reports whether the copy is under repair or waiting for a file.
+func (c *Copy) IsLagging() bool { return c.isRepairing.Load() || c.isWaitingForFile.Load() }
+
+// FillReport sets the fields of report that describe the copy.
+func (c *Copy) FillReport(report *clusterpb.StoreReport) {
+	report.WaitingForFile = c.isWaitingForFile.Load()
+	store := c.store.Load()
+	if store == nil {
+		return
+	}
+	state := store.GetState()
+	report.CopiedBytes, report.StoredBytes = state.Summary.GetLogicalBytes(), store.GetStoredBytes()
+	if c.GetStore() == store && state.Repair == nil && state.AppliedIndex > 0 {
+		report.State = state
+	}
+}
+
+func (c *Copy) hasApplied(index uint64) bool {
+	store := c.GetStore()
+	return store != nil && store.GetState().AppliedIndex >= index
+}
+
+// WaitForChange returns when the copy has applied index, is removed, or ctx ends.
+func (c *Copy) WaitForChange(ctx context.Context, index uint64) error {
+	return c.changed.WaitUntil(ctx, func() bool { return c.hasApplied(index) || c.ctx.Err() != nil })
+}
+
+// waitForIndex returns the usable period in which the copy has applied index. It refuses once the
+// copy is lagging or removed.
+func (c *Copy) waitForIndex(ctx context.Context, index uint64) (*usablePeriod, error) {
+	if err := c.changed.WaitUntil(ctx, func() bool { return c.hasApplied(index) || c.IsLagging() || c.ctx.Err() != nil }); err != nil {
+		return nil, err
+	}
+	if period := c.usable.Load(); period != nil && period.store.GetState().AppliedIndex >= index {
+		return period, nil
+	}
+	return nil, c.newUnavailableError()
+}
+
+func (c *Copy) newUnavailableError() error {
+	return bulkmoverpb.NewUnavailable("this replica's copy of store %d is under repair, waiting for a file or removed", c.id)
+}
+
+// Read calls read with the store once it has applied index. The caller must discard what it read
+// unless Read returns nil.
+func (c *Copy) Read(ctx context.Context, index uint64, read func(*partition.Store) error) error {
+	period, err := c.waitForIndex(ctx, index)
+	if err != nil {
+		return err
+	}
+	err = read(period.store)
+	if errors.Is(err, partition.ErrDamaged) {
+		notify.Wake(c.wake)
+		return c.newUnavailableError()
+	}
+	if c.usable.Load() != period {
+		return c.newUnavailableError()
+	}
+	return err
+}
+
+// OpenView returns a snapshot at or past index.
+func (c *Copy) OpenView(ctx context.Context, index uint64) (*partition.View, error) {
+	var view *partition.View
+	err := c.Read(ctx, index, func(store *partition.Store) (err error) {
+		view, err = store.NewView()
+		return err
+	})
+	if err != nil && view != nil {
+		view.Close()
+		view = nil
+	}
+	return view, err
+}
+
+// flush makes the copy durable through index, at which its last command was lastIndex. It does
+// nothing if the copy is lagging.
+func (c *Copy) flush(ctx context.Context, index, lastIndex uint64) error {
+	err := c.Read(ctx, lastIndex, func(store *partition.Store) error {
+		if store.GetDurableIndex() >= lastIndex {
+			return nil
+		}
+		return store.Flush()
+	})
+	if err != nil {
+		if bulkmoverpb.GetRefusal(err) != nil {
+			return nil
+		}
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.flushedIndex = max(c.flushedIndex, index)
+	return nil
+}
+
+func (c *Copy) run() {
+	defer close(c.stopped)
+	for c.ctx.Err() == nil {
+		err := c.step()
+		switch {
+		case err == nil || c.ctx.Err() != nil:
+		case errors.Is(err, partition.ErrDamaged):
+			c.logger.Error("the store is damaged and will be copied again", "error", err)
+			c.isDamaged.Store(true)
+		default:
+			c.logger.Error("applying to the store failed", "error", err)
+			_ = notify.Sleep(c.ctx, errorBackoff)
+		}
+	}
+	c.usable.Store(nil)
+	c.dropCommands(math.MaxUint64)
+	c.changed.Broadcast()
+	c.closeStore()
+}
+
+// step opens the store, repairs it, applies one batch of commands or waits for one.
+func (c *Copy) step() error {
+	store := c.store.Load()
+	if store == nil && !c.isDamaged.Load() {
+		return c.openStore()
+	}
+	if store != nil && store.IsDamaged() {
+		c.isDamaged.Store(true)
+	}
+	if c.isDamaged.Load() || store.GetState().Repair != nil || store.GetState().AppliedIndex < c.getRequiredIndex() {
+		return c.repair()
+	}
+	if c.usable.Load() == nil {
+		c.usable.Store(&usablePeriod{store})
+		c.isRepairing.Store(false)
+		c.changed.Broadcast()
+	}
+	if entries := c.peekEntries(store.GetState().AppliedIndex); len(entries) > 0 {
+		return c.applyEntries(store, entries)
+	}
+	c.isWaitingForFile.Store(false)
+	select {
+	case <-c.wake:
+	case <-c.ctx.Done():
+	}
+	return nil
+}
+
+func (c *Copy) openStore() error {
+	release, err := acquireSlot(c.ctx, c.set.openSlots)
+	if err != nil {
+		return err
+	}
+	defer release()
+	store, err := c.set.config.Engine.Open(c.set.getDirectory(c.id))
+	if err == nil {
+		// The log replay decides the limit; until then nothing that a move needs may be trimmed.
+		store.SetRetainChanges(true)
+		c.store.Store(store)
+	}
+	return err
+}
+
+func (c *Copy) closeStore() {
+	c.closeSnapshots()
+	if store := c.store.Swap(nil); store != nil {
+		if err := store.Close(); err != nil {
+			c.logger.Error("closing the store failed", "error", err)
+		}
+	}
+}
+
+func acquireSlot(ctx context.Context, slots chan struct{}) (release func(), err error) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,81 @@
+package storecopy
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+const (
+	fetchRetryInterval = 100 * time.Millisecond
+	peerCallTimeout    = time.Second
+	// A download that delivers no byte for this long is given up.
+	downloadIdleTimeout = 5 * time.Second
+)
+
+// StageFile downloads a file into staging, unless it is there already.
+func (s *Set) StageFile(ctx context.Context, request *clusterpb.StageFileRequest) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	counter := &s.receivedMoveBytes
+	if request.Priority == clusterpb.Priority_PRIORITY_REPAIR {
+		counter = &s.receivedRepairBytes
+	}
+	open := func() (io.ReadCloser, error) {
+		reader := &download{idleTimer: time.AfterFunc(downloadIdleTimeout, cancel), receivedBytes: counter}
+		defer reader.idleTimer.Stop()
+		var err error
+		reader.ReadCloser, err = s.config.Pool.OpenFile(ctx, request.Address,
+			&clusterpb.ReadFileRequest{StoreId: request.StoreId, File: request.File, Priority: request.Priority})
+		return reader, err
+	}
+	return s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewPacer(request.StoreId, request.Priority))
+}
+
+// download counts the bytes read, and runs idleTimer during each Read.
+type download struct {
+	io.ReadCloser
+	idleTimer     *time.Timer
+	receivedBytes *atomic.Uint64
+}
+
+func (d *download) Read(buffer []byte) (int, error) {
+	d.idleTimer.Reset(downloadIdleTimeout)
+	defer d.idleTimer.Stop()
+	byteCount, err := d.ReadCloser.Read(buffer)
+	d.receivedBytes.Add(uint64(byteCount))
+	return byteCount, err
+}
+
+// fetchMissingFile tries once to get a file that the command at index needs. It joins a download
+// from the exporter that is still running, and otherwise asks each peer. If none has the file and
+// one has applied the command, it drops the command so that a repair follows.
+func (c *Copy) fetchMissingFile(index uint64, file *clusterpb.File) error {
+	c.isWaitingForFile.Store(true)
+	c.changed.Broadcast()
+	addresses := c.set.group.GetPeers().ListAddresses()
+	for offset := range addresses {
+		// The first peer varies with the file, which spreads the load.
+		address := addresses[(file.ChecksumLow%uint64(len(addresses))+uint64(offset))%uint64(len(addresses))]
+		request := &clusterpb.StageFileRequest{StoreId: c.id, File: file, Address: address, Priority: clusterpb.Priority_PRIORITY_REPAIR}
+		if c.set.StageFile(c.ctx, request) == nil {
+			return nil
+		}
+	}
+	execute := transfer.NewPeerExecutor(c.set.config.Pool)
+	for _, address := range addresses {
+		ctx, cancel := context.WithTimeout(c.ctx, peerCallTimeout)
+		response, err := execute(ctx, transfer.Call{Address: address, Request: &clusterpb.WatchStoreRequest{StoreId: c.id}})
+		cancel()
+		if report, _ := response.(*clusterpb.StoreReport); err == nil && report.GetState().GetAppliedIndex() >= index {
+			c.dropCommands(index)
+			return nil
+		}
+	}
+	return notify.Sleep(c.ctx, fetchRetryInterval)
+}

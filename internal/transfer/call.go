@@ -1,0 +1,79 @@
+// Package transfer copies a store from any of its replicas to a set of receivers. Moves and
+// follower repair both use it.
+//
+// A Session is a pure state machine: it reads no clock and does no I/O. It requests calls through
+// Calls, and Run (or a simulation) executes them and delivers their results. Exports is the
+// exporting node's side.
+package transfer
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Call is a request to the Peer service of the node at Address. The request's type selects the
+// method.
+type Call struct {
+	ID      uint64
+	Address string
+	Request proto.Message
+	// Timeout is 0 for a call that ends only with its result or its cancellation.
+	Timeout time.Duration
+}
+
+// Calls connects a pure state machine to its environment. It is not safe for concurrent use.
+type Calls struct {
+	// Now is the time of the event that is being handled. The environment sets it.
+	Now time.Time
+
+	lastID uint64
+	// handlers has an entry for each call that has neither a result nor been cancelled.
+	handlers  map[uint64]func(proto.Message, error)
+	started   []Call
+	cancelled []uint64
+}
+
+// NewCalls returns an empty Calls at time now.
+func NewCalls(now time.Time) *Calls {
+	return &Calls{Now: now, handlers: map[uint64]func(proto.Message, error){}}
+}
+
+// StartCall requests a call and returns its ID. handle runs once, unless the call is cancelled.
+func StartCall[Response proto.Message](calls *Calls, address string, request proto.Message, timeout time.Duration, handle func(Response, error)) uint64 {
+	calls.lastID++
+	calls.handlers[calls.lastID] = func(response proto.Message, err error) {
+		typed, _ := response.(Response)
+		handle(typed, err)
+	}
+	calls.started = append(calls.started, Call{ID: calls.lastID, Address: address, Request: request, Timeout: timeout})
+	return calls.lastID
+}
+
+// Cancel abandons call id if it is outstanding. The call may still take effect.
+func (c *Calls) Cancel(id uint64) {
+	if c.IsOutstanding(id) {
+		delete(c.handlers, id)
+		c.cancelled = append(c.cancelled, id)
+	}
+}
+
+// IsOutstanding reports whether call id is waiting for its result. ID 0 never is.
+func (c *Calls) IsOutstanding(id uint64) bool {
+	return c.handlers[id] != nil
+}
+
+// Deliver passes the result of call id to its handler. It ignores a duplicate or late result.
+func (c *Calls) Deliver(id uint64, response proto.Message, err error) {
+	if handle := c.handlers[id]; handle != nil {
+		delete(c.handlers, id)
+		handle(response, err)
+	}
+}
+
+// Drain returns the calls that were started and cancelled since the previous Drain.
+func (c *Calls) Drain() (started []Call, cancelled []uint64) {
+	started, cancelled = c.started, c.cancelled
+	c.started, c.cancelled = nil, nil
+	return started, cancelled
+}

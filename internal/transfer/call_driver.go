@@ -1,0 +1,104 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/transport"
+)
+
+// StepInterval is the longest time between two steps of a state machine.
+const StepInterval = 20 * time.Millisecond
+
+// Executor performs one call.
+type Executor func(ctx context.Context, call Call) (proto.Message, error)
+
+// Run drives a state machine until step returns true or ctx ends. It calls step after each result
+// and every StepInterval. No call is running when it returns.
+func Run(ctx context.Context, calls *Calls, execute Executor, step func() (isDone bool)) error {
+	type result struct {
+		id       uint64
+		response proto.Message
+		err      error
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancelAll := context.WithCancel(ctx)
+	defer cancelAll()
+	results := make(chan result)
+	cancels := map[uint64]context.CancelFunc{}
+	ticker := time.NewTicker(StepInterval)
+	defer ticker.Stop()
+	for calls.Now = time.Now(); !step(); {
+		started, cancelled := calls.Drain()
+		for _, call := range started {
+			callContext, cancel := newCallContext(ctx, call.Timeout)
+			cancels[call.ID] = cancel
+			running.Go(func() {
+				defer cancel()
+				response, err := execute(callContext, call)
+				select {
+				case results <- result{call.ID, response, err}:
+				case <-ctx.Done():
+				}
+			})
+		}
+		for _, id := range cancelled {
+			if cancel := cancels[id]; cancel != nil {
+				cancel()
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+			calls.Now = time.Now()
+		case received := <-results:
+			calls.Now = time.Now()
+			delete(cancels, received.id)
+			calls.Deliver(received.id, received.response, received.err)
+		}
+	}
+	return nil
+}
+
+func newCallContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
+// NewPeerExecutor returns an Executor that sends each call to its address.
+func NewPeerExecutor(pool *transport.Pool) Executor {
+	return func(ctx context.Context, call Call) (proto.Message, error) {
+		connection, err := pool.Get(call.Address, transport.ClassControl)
+		if err != nil {
+			return nil, err
+		}
+		peer := clusterpb.NewPeerClient(connection)
+		switch request := call.Request.(type) {
+		case *clusterpb.Command:
+			return peer.Propose(ctx, request)
+		case *clusterpb.WatchStoreRequest:
+			return peer.WatchStore(ctx, request)
+		case *clusterpb.SplitRangeRequest:
+			return peer.SplitRange(ctx, request)
+		case *clusterpb.ExportRequest:
+			return peer.Export(ctx, request)
+		case *clusterpb.ReleaseExportRequest:
+			return peer.ReleaseExport(ctx, request)
+		case *clusterpb.StageFileRequest:
+			return peer.StageFile(ctx, request)
+		case *clusterpb.GetOutgoingMoveRequest:
+			return peer.GetOutgoingMove(ctx, request)
+		default:
+			return nil, fmt.Errorf("no peer method takes a %T", request)
+		}
+	}
+}

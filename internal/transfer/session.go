@@ -1,0 +1,319 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+// WindowChunks is the most chunks that a session has between export and apply.
+const WindowChunks = 8
+
+const (
+	exporterBackoff = 250 * time.Millisecond
+	shortTimeout    = 5 * time.Second
+	// exportTimeout only recovers from a lost call; a failed exporter is detected by its Watcher.
+	exportTimeout = 5 * time.Minute
+)
+
+// Phase is an item's position between export and apply.
+type Phase int
+
+// The phases, in order.
+const (
+	Exporting Phase = iota
+	Staging
+	// Applying is set by the session's owner when it submits the item to the receiver.
+	Applying
+	// Done is set by the owner when the receiver has decided the item, and by the session when the
+	// export fails. The item leaves the window once its stage calls have ended.
+	Done
+)
+
+// Item is one chunk or change batch in flight.
+type Item struct {
+	Phase Phase
+	// Transfer holds the one chunk or change batch, and ExporterState the state that it was
+	// exported from. Both are nil while the item is Exporting.
+	Transfer      *clusterpb.Transfer
+	ExporterState *clusterpb.StoreState
+	// Index is for the owner: the log index of the command that carries the item.
+	Index                 uint64
+	StartedAt, ExportedAt time.Time
+	Priority              clusterpb.Priority
+
+	// keyRange is nil for a change batch.
+	keyRange *clusterpb.KeyRange
+	// minIndex is a lower bound on the item's snapshot index.
+	minIndex uint64
+	// isUnbounded is true for a change batch whose end is unknown until its export returns.
+	isUnbounded  bool
+	exporter     string
+	exportCallID uint64
+	// heldFile is the file that the exporter holds for this item, until it is released.
+	heldFile *clusterpb.File
+	stages   []*stage
+}
+
+// stage is one receiver's download of an item's file.
+type stage struct {
+	address  string
+	callID   uint64
+	isStaged bool
+}
+
+// IsChunk reports whether the item is a chunk.
+func (i *Item) IsChunk() bool { return i.keyRange != nil }
+
+// IsHeldBy reports whether the receiver at address has all that it needs to apply the item.
+func (i *Item) IsHeldBy(address string) bool {
+	return i.Transfer != nil && (len(i.Transfer.ListStagedFiles()) == 0 ||
+		slices.ContainsFunc(i.stages, func(s *stage) bool { return s.address == address && s.isStaged }))
+}
+
+// SessionConfig names the two ends of a transfer.
+type SessionConfig struct {
+	ExporterStoreID, ReceiverStoreID uint64
+	Priority                         clusterpb.Priority
+}
+
+// Position is the receiver's checkpoint, as last known.
+type Position struct {
+	Coverage       keyrange.Set
+	ChangesThrough uint64
+	// MinIndex is the oldest exporter snapshot that the receiver can use.
+	MinIndex uint64
+}
+
+// Session exports the items that a receiver lacks and stages their files. Its owner decides when to
+// start items, and applies those that are staged.
+type Session struct {
+	calls  *Calls
+	config SessionConfig
+	// Items is the window, oldest first. It has at most WindowChunks chunks.
+	Items []*Item
+	// OnExport, if set, is called when an item's export returns.
+	OnExport func(*Item)
+	// LastError is the most recent failure of an export or a download.
+	LastError error
+
+	position Position
+	// exporters and receivers are the addresses that the owner considers usable now.
+	exporters, receivers []string
+	exporterRetryAt      map[string]time.Time
+	// belowFloor holds the exporters whose change index did not reach back to the checkpoint, since
+	// the last one that did.
+	belowFloor map[string]bool
+	// latestIndex is the newest exporter snapshot seen. Every new item is at least that new.
+	latestIndex uint64
+	plan        plan
+}
+
+// NewSession returns an idle session.
+func NewSession(calls *Calls, config SessionConfig) *Session {
+	return &Session{calls: calls, config: config, exporterRetryAt: map[string]time.Time{}, belowFloor: map[string]bool{}}
+}
+
+// Step updates the session's knowledge, ends the calls to nodes that are no longer listed, and
+// removes finished items from the window.
+func (s *Session) Step(position Position, exporters, receivers []string) {
+	s.position, s.exporters, s.receivers = position, exporters, receivers
+	s.latestIndex = max(s.latestIndex, position.MinIndex, position.ChangesThrough)
+	for _, item := range s.Items {
+		hasExporter := slices.Contains(exporters, item.exporter)
+		if item.Phase == Exporting && !hasExporter {
+			s.Abandon(item)
+		}
+		for _, stage := range item.stages {
+			if !hasExporter || !slices.Contains(receivers, stage.address) {
+				s.calls.Cancel(stage.callID)
+			}
+		}
+		if len(s.ListDownloaders(item)) == 0 {
+			s.releaseFile(item)
+		}
+	}
+	s.Items = slices.DeleteFunc(s.Items, func(item *Item) bool { return item.Phase == Done && item.heldFile == nil })
+}
+
+// ListDownloaders returns the receivers that are still staging item.
+func (s *Session) ListDownloaders(item *Item) []string {
+	var addresses []string
+	for _, stage := range item.stages {
+		if s.calls.IsOutstanding(stage.callID) {
+			addresses = append(addresses, stage.address)
+		}
+	}
+	return addresses
+}
+
+// Abandon ends item. Whatever of it the receiver does not apply is exported again.
+func (s *Session) Abandon(item *Item) {
+	s.calls.Cancel(item.exportCallID)
+	for _, stage := range item.stages {
+		s.calls.Cancel(stage.callID)
+	}
+	s.releaseFile(item)
+	item.Phase = Done
+}
+
+// AbandonAll ends every item.
+func (s *Session) AbandonAll() {
+	for _, item := range s.Items {
+		s.Abandon(item)
+	}
+	s.Items = nil
+}
+
+func (s *Session) releaseFile(item *Item) {
+	if item.heldFile != nil {
+		StartCall(s.calls, item.exporter, &clusterpb.ReleaseExportRequest{File: item.heldFile}, shortTimeout, func(*bulkmoverpb.Empty, error) {})
+		item.heldFile = nil
+	}
+}
+
+// GetChanges returns the change batch in flight, or nil.
+func (s *Session) GetChanges() *Item {
+	for _, item := range s.Items {
+		if !item.IsChunk() && item.Phase != Done {
+			return item
+		}
+	}
+	return nil
+}
+
+// IsBelowFloor reports whether the exporter at address lacks the changes after the checkpoint.
+func (s *Session) IsBelowFloor(address string) bool { return s.belowFloor[address] }
+
+// StartChunk starts the export of the next range of available that is neither covered nor in
+// flight, with a file of at most maxBytes (0 for the default). It returns nil if it cannot now.
+func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
+	gaps := keyrange.Subtract(available, s.position.Coverage...)
+	chunkCount := 0
+	for _, item := range s.Items {
+		if item.isUnbounded && item.Phase == Exporting {
+			return nil
+		}
+		if item.IsChunk() {
+			chunkCount++
+			if item.Phase != Done {
+				gaps = keyrange.Subtract(gaps, item.keyRange)
+			}
+		}
+	}
+	exporter := s.selectExporter(false)
+	if len(gaps) == 0 || chunkCount >= WindowChunks || exporter == "" {
+		return nil
+	}
+	keyRange := s.getPlannedRange(gaps[0], exporter)
+	if keyRange == nil {
+		return nil
+	}
+	request := &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Range{Range: keyRange}, MaxChunkBytes: maxBytes}
+	return s.startExport(&Item{keyRange: keyRange, exporter: exporter, Priority: s.config.Priority}, request)
+}
+
+// StartChanges starts the export of the changes after the checkpoint, from a snapshot at or past
+// minIndex. It returns nil if it cannot now. The batch ends at or before the snapshot of each chunk
+// in flight, so that the receiver does not reject those chunks.
+func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *Item {
+	exporter := s.selectExporter(true)
+	if exporter == "" || s.GetChanges() != nil {
+		return nil
+	}
+	s.latestIndex = max(s.latestIndex, minIndex)
+	changes := &clusterpb.ExportRequest_Changes{From: s.position.ChangesThrough}
+	for _, item := range s.Items {
+		if item.IsChunk() && item.Phase != Done {
+			if item.minIndex <= changes.From {
+				return nil
+			}
+			if changes.MaxThrough == 0 || item.minIndex < changes.MaxThrough {
+				changes.MaxThrough = item.minIndex
+			}
+		}
+	}
+	item := &Item{exporter: exporter, Priority: priority, isUnbounded: changes.MaxThrough == 0}
+	return s.startExport(item, &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Changes_{Changes: changes}})
+}
+
+// selectExporter returns the usable exporter with the fewest unfinished exports, the earliest
+// listed on a tie, or "" if there is none. A node that pacing slows therefore gets fewer items.
+func (s *Session) selectExporter(needsChangeIndex bool) string {
+	selected, selectedCount := "", 0
+	for _, address := range s.exporters {
+		if s.calls.Now.Before(s.exporterRetryAt[address]) || needsChangeIndex && s.belowFloor[address] {
+			continue
+		}
+		count := 0
+		for _, item := range s.Items {
+			if item.exporter == address && (item.Phase == Exporting || item.heldFile != nil) {
+				count++
+			}
+		}
+		if selected == "" || count < selectedCount {
+			selected, selectedCount = address, count
+		}
+	}
+	return selected
+}
+
+func (s *Session) recordFailure(exporter string, err error) {
+	s.LastError = err
+	s.exporterRetryAt[exporter] = s.calls.Now.Add(exporterBackoff)
+}
+
+func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Item {
+	item.minIndex, item.StartedAt = s.latestIndex, s.calls.Now
+	request.StoreId, request.MinIndex, request.Priority = s.config.ExporterStoreID, item.minIndex, item.Priority
+	item.exportCallID = StartCall(s.calls, item.exporter, request, exportTimeout, func(response *clusterpb.ExportResponse, err error) {
+		switch {
+		case err != nil:
+			s.recordFailure(item.exporter, err)
+			item.Phase = Done
+		case response.Transfer == nil:
+			s.belowFloor[item.exporter] = true
+			item.Phase = Done
+		default:
+			s.acceptExport(item, response)
+		}
+	})
+	s.Items = append(s.Items, item)
+	return item
+}
+
+func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
+	item.Phase, item.ExportedAt = Staging, s.calls.Now
+	item.Transfer, item.ExporterState = response.Transfer, response.State
+	item.minIndex = response.State.AppliedIndex
+	s.latestIndex = max(s.latestIndex, item.minIndex)
+	if item.IsChunk() {
+		item.keyRange = item.Transfer.Chunks[0].Range
+	} else {
+		clear(s.belowFloor)
+	}
+	for _, file := range item.Transfer.ListStagedFiles() {
+		item.heldFile = file
+		request := &clusterpb.StageFileRequest{StoreId: s.config.ReceiverStoreID, File: file, Address: item.exporter, Priority: item.Priority}
+		for _, address := range s.receivers {
+			stage := &stage{address: address}
+			item.stages = append(item.stages, stage)
+			stage.callID = StartCall(s.calls, address, request, exportTimeout, func(_ *bulkmoverpb.Empty, err error) {
+				stage.isStaged = err == nil
+				if err != nil {
+					// The exporter may be the cause, for example if this receiver cannot reach it.
+					s.recordFailure(item.exporter, err)
+				}
+			})
+		}
+	}
+	if s.OnExport != nil {
+		s.OnExport(item)
+	}
+}
+
+// GetConfig returns the configuration that the session was created with.
+func (s *Session) GetConfig() SessionConfig { return s.config }
