@@ -18,6 +18,8 @@ type rateQueue struct {
 	busyUntil time.Time
 	// generation counts the changes of rate; each voids the earlier reservations.
 	generation uint64
+	// reservedBytes is the sum of all requests.
+	reservedBytes int64
 }
 
 // reservation is one request's position in a rateQueue. The zero value is complete.
@@ -40,6 +42,7 @@ func (q *rateQueue) setRate(bytesPerSecond uint64) {
 func (q *rateQueue) reserve(now time.Time, byteCount int64) reservation {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.reservedBytes += byteCount
 	if q.bytesPerSecond == 0 {
 		return reservation{byteCount, now, q.generation}
 	}

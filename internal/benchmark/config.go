@@ -1,0 +1,174 @@
+package benchmark
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/workload"
+)
+
+// KillTarget names the node that a run kills, by its role in the first move.
+type KillTarget string
+
+// The kill targets. The empty target kills no node.
+const (
+	KillSourceLeader        KillTarget = "source-leader"
+	KillDestinationLeader   KillTarget = "destination-leader"
+	KillDestinationFollower KillTarget = "destination-follower"
+)
+
+// ClusterConfig selects an existing cluster if Endpoints is set, and otherwise a new local one.
+type ClusterConfig struct {
+	Endpoints []string `json:"endpoints,omitempty"`
+	// Profile limits the nodes of a local cluster. For an existing one it only selects the roofline.
+	Profile string `json:"profile"`
+	// GroupIDs are the data groups to use. A local cluster has groups 1 to len(GroupIDs).
+	GroupIDs []uint64 `json:"group_ids"`
+	// Binary runs the nodes of a local cluster, in a new subdirectory of ParentDirectory.
+	Binary          string   `json:"-"`
+	ParentDirectory string   `json:"-"`
+	NodeArguments   []string `json:"node_arguments,omitempty"`
+	// KeepData keeps the local directory, or the partitions of an existing cluster, at the end.
+	KeepData bool `json:"-"`
+}
+
+// Rates are requests per second.
+type Rates struct {
+	Reads  float64 `json:"reads"`
+	Writes float64 `json:"writes"`
+}
+
+// Config describes a move benchmark.
+type Config struct {
+	ClusterConfig
+	Seed  uint64         `json:"seed"`
+	Shape workload.Shape `json:"shape"`
+	// Size is the logical size of each moving partition, and OtherSize that of a group's other partitions.
+	Size      uint64 `json:"size_bytes"`
+	OtherSize uint64 `json:"other_size_bytes"`
+	MoveCount int    `json:"move_count"`
+	RunCount  int    `json:"run_count"`
+	MaxRate   uint64 `json:"max_rate"`
+
+	// A run is Warmup, two periods of Baseline, the moves and After. All are whole seconds.
+	Warmup   time.Duration `json:"warmup_ns"`
+	Baseline time.Duration `json:"baseline_ns"`
+	After    time.Duration `json:"after_ns"`
+
+	// OtherRates apply to each group's other partitions. MovingRates are shared by the partitions that
+	// leave one group.
+	OtherRates  Rates `json:"other_rates"`
+	MovingRates Rates `json:"moving_rates"`
+	// OverwriteRate adds uniform writes of this many bytes per second to each moving partition.
+	OverwriteRate uint64 `json:"overwrite_rate"`
+	// IsIdle turns off all traffic, including the probe and the history.
+	IsIdle bool `json:"idle"`
+
+	// Destination traffic is multiplied by JumpFactor for JumpDuration, JumpStart after the start of
+	// the moves. Each baseline has the same jump, so that the ratios compare the same traffic.
+	JumpFactor   float64       `json:"jump_factor"`
+	JumpStart    time.Duration `json:"jump_start_ns"`
+	JumpDuration time.Duration `json:"jump_duration_ns"`
+
+	// Kill ends a node once the first move has copied KillFraction of its bytes.
+	Kill         KillTarget    `json:"kill,omitempty"`
+	KillFraction float64       `json:"kill_fraction"`
+	RestartAfter time.Duration `json:"restart_after_ns"`
+
+	// SkipPreparation omits the restart, the wait for compactions, the page cache eviction and the
+	// roofline. It makes a run quick, and its figures unrepresentative.
+	SkipPreparation bool `json:"skip_preparation"`
+	// Progress receives one line per step.
+	Progress io.Writer `json:"-"`
+}
+
+// ListGroupIDs returns the IDs 1 to groupCount.
+func ListGroupIDs(groupCount int) []uint64 {
+	var groupIDs []uint64
+	for id := 1; id <= groupCount; id++ {
+		groupIDs = append(groupIDs, uint64(id))
+	}
+	return groupIDs
+}
+
+func (c *ClusterConfig) isLocal() bool { return len(c.Endpoints) == 0 }
+
+func (c *ClusterConfig) validate(minGroupCount int) error {
+	if _, isLimited := profileLimits[c.Profile]; !isLimited && c.Profile != profileNative {
+		return fmt.Errorf("profile %q is not one of native, reference or slow", c.Profile)
+	}
+	distinct := slices.Compact(slices.Sorted(slices.Values(c.GroupIDs)))
+	switch {
+	case len(c.GroupIDs) < minGroupCount || len(distinct) != len(c.GroupIDs) || distinct[0] == 0:
+		return fmt.Errorf("groups are %v; expected at least %d distinct data groups", c.GroupIDs, minGroupCount)
+	case c.isLocal() && distinct[len(distinct)-1] != uint64(len(distinct)):
+		return fmt.Errorf("groups are %v; a local cluster has groups 1 to %d", c.GroupIDs, len(distinct))
+	case !c.isLocal() && len(c.NodeArguments) > 0:
+		return errors.New("node arguments need a local cluster, but endpoints are set")
+	}
+	return nil
+}
+
+func (r Rates) validate() error {
+	if !(r.Reads >= 0 && r.Reads <= 1e7 && r.Writes >= 0 && r.Writes <= 1e7) {
+		return fmt.Errorf("rates are %v reads/s and %v writes/s; each must be 0 to 10,000,000", r.Reads, r.Writes)
+	}
+	return nil
+}
+
+func (r Rates) scale(factor float64) Rates { return Rates{r.Reads * factor, r.Writes * factor} }
+
+func validateSeconds(name string, duration, minimum time.Duration) error {
+	if duration < minimum || duration%time.Second != 0 {
+		return fmt.Errorf("%s is %v; it must be a whole number of seconds, at least %v", name, duration, minimum)
+	}
+	return nil
+}
+
+func (c *Config) hasJump() bool { return c.JumpFactor != 0 && c.JumpFactor != 1 }
+
+// Validate returns an error that names each invalid setting.
+func (c *Config) Validate() error {
+	errs := []error{
+		c.validate(2), c.Shape.Validate(), c.OtherRates.validate(), c.MovingRates.validate(),
+		validateSeconds("warm-up", c.Warmup, 0), validateSeconds("baseline", c.Baseline, time.Second),
+		validateSeconds("after", c.After, 0),
+	}
+	if c.Size == 0 || c.OtherSize < otherPartitionCount || c.MoveCount < 1 || c.RunCount < 1 {
+		errs = append(errs, fmt.Errorf("size %d, other size %d, move count %d and run count %d must all be positive",
+			c.Size, c.OtherSize, c.MoveCount, c.RunCount))
+	}
+	if c.hasJump() {
+		errs = append(errs, validateSeconds("jump start", c.JumpStart, 0), validateSeconds("jump duration", c.JumpDuration, time.Second))
+		if !(c.JumpFactor > 0 && c.JumpFactor <= 1000) || c.JumpStart+c.JumpDuration > c.Baseline {
+			errs = append(errs, fmt.Errorf("jump factor %v must be in (0, 1000], and the jump must end (at %v) within the baseline of %v",
+				c.JumpFactor, c.JumpStart+c.JumpDuration, c.Baseline))
+		}
+	}
+	switch {
+	case c.Kill == "":
+	case !slices.Contains([]KillTarget{KillSourceLeader, KillDestinationLeader, KillDestinationFollower}, c.Kill):
+		errs = append(errs, fmt.Errorf("kill target %q is not one of source-leader, destination-leader or destination-follower", c.Kill))
+	case !c.isLocal():
+		errs = append(errs, errors.New("killing a node needs a local cluster, but endpoints are set"))
+	case !(c.KillFraction >= 0 && c.KillFraction <= 1):
+		errs = append(errs, fmt.Errorf("kill fraction is %v; it must be 0 to 1", c.KillFraction))
+	}
+	return errors.Join(errs...)
+}
+
+// getMoveGroups returns the groups of a move in a run, both numbered from 0. Moves form a ring: the
+// first len(GroupIDs) go to the next group, the following ones to the group after that, and so on.
+// Odd runs move every partition back.
+func (c *Config) getMoveGroups(moveIndex, runIndex int) (source, destination uint64) {
+	groupCount := len(c.GroupIDs)
+	source = c.GroupIDs[moveIndex%groupCount]
+	destination = c.GroupIDs[(moveIndex+1+moveIndex/groupCount%(groupCount-1))%groupCount]
+	if runIndex%2 == 1 {
+		return destination, source
+	}
+	return source, destination
+}

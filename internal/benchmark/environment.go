@@ -1,0 +1,286 @@
+package benchmark
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/localcluster"
+)
+
+const (
+	adminTimeout   = 30 * time.Second
+	catchUpTimeout = 10 * time.Minute
+
+	// A cluster has settled after settleSeconds in which its files changed by under settleBytesPerSecond.
+	settleSeconds        = 3
+	settleBytesPerSecond = 1 << 20
+	settleTimeout        = 5 * time.Minute
+)
+
+// environment is the cluster under test and a client of it.
+type environment struct {
+	config    ClusterConfig
+	directory string                // empty for an existing cluster
+	local     *localcluster.Cluster // nil for an existing cluster
+	client    *client.Client
+	// createdPartitions are dropped from an existing cluster by close.
+	createdPartitions []string
+
+	progressMutex sync.Mutex
+	progress      io.Writer
+	start         time.Time
+}
+
+// openEnvironment connects to the cluster, after starting a local one under initialProfile.
+func openEnvironment(ctx context.Context, config ClusterConfig, initialProfile string, progress io.Writer) (e *environment, err error) {
+	e = &environment{config: config, progress: progress, start: time.Now()}
+	if !config.isLocal() {
+		e.client, err = e.newClient()
+		return e, err
+	}
+	if e.directory, err = os.MkdirTemp(config.ParentDirectory, "bulkmover-"); err != nil {
+		return nil, err
+	}
+	e.printf("starting the control group and %d data groups in %s", len(config.GroupIDs), e.directory)
+	if err := e.startLocalCluster(ctx, initialProfile); err != nil {
+		return nil, errors.Join(err, e.close())
+	}
+	return e, nil
+}
+
+func (e *environment) printf(format string, arguments ...any) {
+	if e.progress == nil {
+		return
+	}
+	e.progressMutex.Lock()
+	defer e.progressMutex.Unlock()
+	_, _ = fmt.Fprintf(e.progress, "[%6.1fs] %s\n", time.Since(e.start).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func (e *environment) newClient(options ...client.Option) (*client.Client, error) {
+	if e.local != nil {
+		return client.New(e.local.GetEndpoints(), options...)
+	}
+	return client.New(e.config.Endpoints, options...)
+}
+
+func (e *environment) startLocalCluster(ctx context.Context, profile string) (err error) {
+	e.local, err = localcluster.Start(ctx, localcluster.Config{
+		Binary: e.config.Binary, Directory: e.directory, GroupCount: len(e.config.GroupIDs),
+		Profile: profile, NodeArguments: e.config.NodeArguments,
+	})
+	if err == nil {
+		e.client, err = e.newClient()
+	}
+	return err
+}
+
+// disconnect closes the client and stops a local cluster.
+func (e *environment) disconnect() (err error) {
+	if e.client != nil {
+		e.client.Close()
+	}
+	if e.local != nil {
+		err = e.local.Stop()
+	}
+	e.client, e.local = nil, nil
+	return err
+}
+
+// applyProfile restarts a local cluster under its configured profile, which also empties its caches.
+func (e *environment) applyProfile(ctx context.Context) error {
+	if e.local == nil {
+		return nil
+	}
+	if err := e.waitUntilSettled(ctx); err != nil {
+		return err
+	}
+	e.printf("restarting the nodes with profile %s", e.config.Profile)
+	if err := e.disconnect(); err != nil {
+		return err
+	}
+	return e.startLocalCluster(ctx, e.config.Profile)
+}
+
+func (e *environment) close() error {
+	var errs []error
+	if !e.config.isLocal() && !e.config.KeepData {
+		ctx, cancel := context.WithTimeout(context.Background(), adminTimeout)
+		defer cancel()
+		for _, name := range e.createdPartitions {
+			if _, err := e.client.Admin().DropPartition(ctx, &bulkmoverpb.PartitionRequest{Name: name}); err != nil {
+				errs = append(errs, fmt.Errorf("drop partition %q: %w", name, err))
+			}
+		}
+	}
+	errs = append(errs, e.disconnect())
+	if e.directory != "" && !e.config.KeepData {
+		errs = append(errs, os.RemoveAll(e.directory))
+	}
+	return errors.Join(errs...)
+}
+
+// getGroups returns the status of the configured groups by ID.
+func (e *environment) getGroups(ctx context.Context) (map[uint64]*bulkmoverpb.GroupStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	status, err := e.client.Admin().GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("get cluster status: %w", err)
+	}
+	groups := map[uint64]*bulkmoverpb.GroupStatus{}
+	for _, group := range status.Groups {
+		if slices.Contains(e.config.GroupIDs, group.Id) {
+			groups[group.Id] = group
+		}
+	}
+	if len(groups) != len(e.config.GroupIDs) {
+		return nil, fmt.Errorf("the cluster has only %d of groups %v", len(groups), e.config.GroupIDs)
+	}
+	return groups, nil
+}
+
+// waitUntilCurrent waits until every node of the configured groups is live and current.
+func (e *environment) waitUntilCurrent(ctx context.Context) error {
+	return retryUntilSuccess(ctx, catchUpTimeout, func(ctx context.Context) error {
+		groups, err := e.getGroups(ctx)
+		for _, group := range groups {
+			for _, node := range group.Nodes {
+				if !node.Current {
+					return fmt.Errorf("node %d of group %d is not current", node.Id, group.Id)
+				}
+			}
+		}
+		return err
+	})
+}
+
+// waitUntilSettled waits until compactions and deletions have stopped changing the stored files.
+func (e *environment) waitUntilSettled(ctx context.Context) error {
+	e.printf("waiting for compactions and deletions to finish")
+	if err := e.waitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	var previous int64
+	deadline := time.Now().Add(settleTimeout)
+	for quietSeconds := 0; quietSeconds < settleSeconds; {
+		if time.Now().After(deadline) {
+			e.printf("the files still change after %v; continuing", settleTimeout)
+			return nil
+		}
+		current, err := e.measureStorageActivity(ctx)
+		if err != nil {
+			return err
+		}
+		if quietSeconds++; max(current-previous, previous-current) > settleBytesPerSecond {
+			quietSeconds = 0
+		}
+		previous = current
+		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureStorageActivity returns a number of bytes that changes while files are written or removed.
+func (e *environment) measureStorageActivity(ctx context.Context) (total int64, err error) {
+	if e.local == nil {
+		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+		defer cancel()
+		groups, err := e.getGroups(ctx)
+		for _, group := range groups {
+			for _, node := range group.Nodes {
+				total += int64(node.FreeDiskBytes)
+			}
+		}
+		return total, err
+	}
+	for _, node := range e.local.GetNodes() {
+		if usage, err := readProcessUsage(node.PID); err == nil && node.Group != 0 {
+			total += 2 * int64(usage.writtenBytes) // Doubled, so that a growing file does not cancel it below.
+		}
+	}
+	err = e.visitDataFiles(func(_ string, info fs.FileInfo) error {
+		total -= info.Size()
+		return nil
+	})
+	return total, err
+}
+
+// evictDataFiles drops the files of a local cluster, and only those, from the page cache.
+func (e *environment) evictDataFiles() error {
+	if e.local == nil {
+		return nil
+	}
+	return e.visitDataFiles(func(path string, _ fs.FileInfo) error { return evictFile(path) })
+}
+
+// visitDataFiles visits the regular files of the data nodes, and skips those removed meanwhile.
+func (e *environment) visitDataFiles(visit func(path string, info fs.FileInfo) error) error {
+	for _, node := range e.local.GetNodes() {
+		if node.Group == 0 {
+			continue
+		}
+		err := filepath.Walk(node.DataDirectory, func(path string, info fs.FileInfo, err error) error {
+			if err == nil && info.Mode().IsRegular() {
+				err = visit(path, info)
+			}
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(time.Until(deadline)):
+		return nil
+	}
+}
+
+// retryUntilSuccess calls attempt until it returns nil. After timeout it returns the last error.
+func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
+	for deadline := time.Now().Add(timeout); ; {
+		err := attempt(ctx)
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		if err := sleepUntil(ctx, time.Now().Add(100*time.Millisecond)); err != nil {
+			return err
+		}
+	}
+}
+
+// runPeriodically calls function every interval on another goroutine, until stop returns.
+func runPeriodically(ctx context.Context, interval time.Duration, function func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for sleepUntil(ctx, time.Now().Add(interval)) == nil {
+			function(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}

@@ -1,0 +1,128 @@
+package benchmark
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/history"
+	"github.com/porchester-graph/bulkmover/internal/workload"
+)
+
+const (
+	historyCheckTimeout = 2 * time.Minute
+	// ballastBytes of untouched heap make the generator's garbage collections seconds apart.
+	ballastBytes = 512 << 20
+)
+
+// generator runs streams and history recorders from their addition until stop.
+type generator struct {
+	environment *environment
+	ctx         context.Context
+	cancel      context.CancelFunc
+	group       errgroup.Group
+	clients     []*client.Client
+	ballast     []byte
+	seed        uint64 // advances with each stream
+
+	mutex   sync.Mutex
+	results map[string]*workload.StreamResult // streams with one name are merged
+	history history.History
+}
+
+func newGenerator(ctx context.Context, e *environment, seed uint64) *generator {
+	g := &generator{
+		environment: e, seed: seed, ballast: make([]byte, ballastBytes),
+		results: map[string]*workload.StreamResult{}, history: history.History{Version: history.FormatVersion},
+	}
+	g.ctx, g.cancel = context.WithCancel(ctx)
+	runtime.GC()
+	return g
+}
+
+// newClient returns a client with its own connections, which stop closes.
+func (g *generator) newClient(options ...client.Option) (*client.Client, error) {
+	store, err := g.environment.newClient(options...)
+	if err == nil {
+		g.clients = append(g.clients, store)
+	}
+	return store, err
+}
+
+func (g *generator) drawSeed() uint64 {
+	g.seed = workload.DeriveSeed(g.seed, 0)
+	return g.seed
+}
+
+func (g *generator) addStream(name string, stream workload.Stream) {
+	if stream.Rate == 0 {
+		return
+	}
+	stream.Seed = g.drawSeed()
+	g.group.Go(func() error {
+		result, err := stream.Run(g.ctx)
+		if err != nil {
+			return err
+		}
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if merged := g.results[name]; merged != nil {
+			merged.Merge(result)
+		} else {
+			g.results[name] = result
+		}
+		return nil
+	})
+}
+
+// The operations that latencies are reported for, and the suffixes of stream names.
+const (
+	operationRead  = "read"
+	operationWrite = "write"
+)
+
+// addReadsAndWrites adds the streams name/read and name/write, which copy template.
+func (g *generator) addReadsAndWrites(name string, template workload.Stream, rates Rates) {
+	template.Rate = rates.Reads
+	g.addStream(name+"/"+operationRead, template)
+	template.Rate, template.IsWrite = rates.Writes, true
+	g.addStream(name+"/"+operationWrite, template)
+}
+
+// addHistory records a history through a client without retries, so that it includes refusals.
+func (g *generator) addHistory(partitionName, keyPrefix string) error {
+	store, err := g.newClient(client.WithoutRetries())
+	if err != nil {
+		return err
+	}
+	config := history.Config{Partition: partitionName, KeyPrefix: historyKeyPrefix + keyPrefix, Seed: g.drawSeed()}
+	g.group.Go(func() error {
+		recorded := history.Record(g.ctx, store, config)
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.history.Operations = append(g.history.Operations, recorded.Operations...)
+		return nil
+	})
+	return nil
+}
+
+// stop waits for the requests in flight. After it, results and history are complete. It is idempotent.
+func (g *generator) stop() error {
+	g.cancel()
+	err := g.group.Wait()
+	for _, store := range g.clients {
+		store.Close()
+	}
+	g.clients, g.ballast = nil, nil
+	return err
+}
+
+// getNextSecond returns the first whole Unix second after now, where a histogram begins.
+func getNextSecond() time.Time {
+	now := time.Now()
+	return now.Add(time.Second - time.Duration(now.Nanosecond()))
+}

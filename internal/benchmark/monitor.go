@@ -1,0 +1,183 @@
+package benchmark
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const monitorInterval = 250 * time.Millisecond
+
+// processUsage is the kernel's account of one process.
+type processUsage struct {
+	cpuSeconds, readBytes, writtenBytes, residentBytes float64
+}
+
+func readProcessUsage(pid int) (processUsage, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return processUsage{}, err
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return processUsage{}, err
+	}
+	io, err := process.IO()
+	return processUsage{stat.CPUTime(), float64(io.ReadBytes), float64(io.WriteBytes), float64(stat.ResidentMemory())}, err
+}
+
+// counter accumulates a value that rises and returns to zero when its process restarts.
+type counter struct{ total, last float64 }
+
+func (c *counter) update(value float64) {
+	if value < c.last {
+		c.last = 0
+	}
+	c.total, c.last = c.total+value-c.last, value
+}
+
+type nodeSample struct {
+	group                                  uint64
+	hasProcess                             bool
+	cpuSeconds, readBytes, writtenBytes    counter
+	receivedMoveBytes, receivedRepairBytes counter
+	logBytes                               uint64
+	peakResidentBytes                      float64 // since the previous snapshot
+}
+
+type snapshot struct {
+	time  time.Time
+	nodes map[uint64]nodeSample
+}
+
+// monitor samples the data nodes: their status, and for a local cluster their processes.
+type monitor struct {
+	environment *environment
+	stop        func()
+
+	mutex sync.Mutex
+	nodes map[uint64]nodeSample
+}
+
+func startMonitor(ctx context.Context, e *environment) *monitor {
+	m := &monitor{environment: e, nodes: map[uint64]nodeSample{}}
+	m.sampleStatus(ctx)
+	m.stop = runPeriodically(ctx, monitorInterval, func(ctx context.Context) {
+		m.sampleProcesses()
+		m.sampleStatus(ctx)
+	})
+	return m
+}
+
+// sampleStatus skips a sample that fails, since the next one includes its counts.
+func (m *monitor) sampleStatus(ctx context.Context) {
+	groups, _ := m.environment.getGroups(ctx)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, group := range groups {
+		for _, node := range group.Nodes {
+			// A node without an applied index has not reported to its current leader.
+			if !node.Live || node.AppliedIndex == 0 {
+				continue
+			}
+			sample := m.nodes[node.Id]
+			sample.group, sample.logBytes = group.Id, node.LogBytes
+			sample.receivedMoveBytes.update(float64(node.ReceivedMoveBytes))
+			sample.receivedRepairBytes.update(float64(node.ReceivedRepairBytes))
+			m.nodes[node.Id] = sample
+		}
+	}
+}
+
+func (m *monitor) sampleProcesses() {
+	if m.environment.local == nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, node := range m.environment.local.GetNodes() {
+		usage, err := readProcessUsage(node.PID)
+		if err != nil || node.Group == 0 {
+			continue
+		}
+		sample := m.nodes[node.ID]
+		sample.group, sample.hasProcess = node.Group, true
+		sample.cpuSeconds.update(usage.cpuSeconds)
+		sample.readBytes.update(usage.readBytes)
+		sample.writtenBytes.update(usage.writtenBytes)
+		sample.peakResidentBytes = max(sample.peakResidentBytes, usage.residentBytes)
+		m.nodes[node.ID] = sample
+	}
+}
+
+// takeSnapshot returns the totals so far, and starts a new period for the peaks.
+func (m *monitor) takeSnapshot() snapshot {
+	m.sampleProcesses()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	taken := snapshot{time.Now(), maps.Clone(m.nodes)}
+	for id, sample := range m.nodes {
+		sample.peakResidentBytes = 0
+		m.nodes[id] = sample
+	}
+	return taken
+}
+
+// usagePeriods holds the snapshots around the second baseline, the moves and the period after.
+type usagePeriods struct {
+	beforeBaseline, beforeMove, afterMove, atEnd snapshot
+}
+
+// measureGrowth returns a counter's growth from the start of the moves until end, and how much of that
+// exceeds its growth at the baseline's rate.
+func (u *usagePeriods) measureGrowth(id uint64, end snapshot, get func(nodeSample) counter) (total, added float64) {
+	atStart := get(u.beforeMove.nodes[id]).total
+	baselineRate := (atStart - get(u.beforeBaseline.nodes[id]).total) / u.beforeMove.time.Sub(u.beforeBaseline.time).Seconds()
+	total = get(end.nodes[id]).total - atStart
+	return total, total - baselineRate*end.time.Sub(u.beforeMove.time).Seconds()
+}
+
+func (u *usagePeriods) summarizeNodes(result *RunResult) []NodeResult {
+	var nodes []NodeResult
+	for _, id := range slices.Sorted(maps.Keys(u.atEnd.nodes)) {
+		first, last := u.beforeMove.nodes[id], u.atEnd.nodes[id]
+		outgoing, incoming := result.listMovesOfGroup(last.group)
+		if len(outgoing)+len(incoming) == 0 {
+			continue
+		}
+		node := NodeResult{
+			ID: id, Group: last.group, LogBytesBefore: first.logBytes, LogBytesAfter: last.logBytes,
+			ReceivedMoveBytes:   uint64(last.receivedMoveBytes.total - first.receivedMoveBytes.total),
+			ReceivedRepairBytes: uint64(last.receivedRepairBytes.total - first.receivedRepairBytes.total),
+		}
+		var storedBytes, logicalBytes float64
+		for _, moveIndex := range slices.Concat(outgoing, incoming) {
+			logicalBytes += float64(result.Moves[moveIndex].LogicalBytes)
+			if len(incoming) == 0 || slices.Contains(incoming, moveIndex) {
+				storedBytes += float64(result.Moves[moveIndex].StoredBytes)
+			}
+		}
+		if last.hasProcess {
+			node.Process = u.summarizeProcess(id, storedBytes, logicalBytes)
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func (u *usagePeriods) summarizeProcess(id uint64, storedBytes, logicalBytes float64) *ProcessResult {
+	written, addedWritten := u.measureGrowth(id, u.atEnd, func(s nodeSample) counter { return s.writtenBytes })
+	read, _ := u.measureGrowth(id, u.afterMove, func(s nodeSample) counter { return s.readBytes })
+	cpu, addedCPU := u.measureGrowth(id, u.afterMove, func(s nodeSample) counter { return s.cpuSeconds })
+	peak := max(u.afterMove.nodes[id].peakResidentBytes, u.atEnd.nodes[id].peakResidentBytes)
+	return &ProcessResult{
+		DiskReadBytes: uint64(read), DiskWrittenBytes: uint64(written),
+		WrittenPerStoredByte: Number(written / storedBytes), AddedWrittenPerStoredByte: Number(addedWritten / storedBytes),
+		CPUSecondsPerGB: Number(cpu / logicalBytes * 1e9), AddedCPUSecondsPerGB: Number(addedCPU / logicalBytes * 1e9),
+		PeakRSSBytes: uint64(peak), AddedRSSBytes: int64(peak - u.beforeMove.nodes[id].peakResidentBytes),
+	}
+}

@@ -1,0 +1,198 @@
+package benchmark
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+const (
+	movePollInterval   = 20 * time.Millisecond
+	moveSampleInterval = 250 * time.Millisecond
+	moveReportInterval = time.Second
+)
+
+// performMoves runs all moves at once. It calls onKillFraction once if a kill is configured, when the
+// first move has copied that fraction, and returns after that call.
+func (r *run) performMoves(ctx context.Context, onKillFraction func()) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for moveIndex := range r.result.Moves {
+		isKillPending := moveIndex == 0 && r.Kill != ""
+		group.Go(func() error {
+			return r.performMove(ctx, moveIndex, func(progress *bulkmoverpb.MoveProgress) {
+				hasReached := progress.GetTotalBytes() > 0 && float64(progress.CopiedBytes) >= r.KillFraction*float64(progress.TotalBytes)
+				if isKillPending && (hasReached || progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED) {
+					isKillPending = false
+					onKillFraction()
+				}
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*bulkmoverpb.MoveProgress)) error {
+	result := r.result.Moves[moveIndex]
+	startContext, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	start := time.Now()
+	move, err := r.client.Admin().StartMove(startContext, &bulkmoverpb.StartMoveRequest{
+		Partition: result.Partition, DestinationGroup: result.DestinationGroup,
+		Options: &bulkmoverpb.MoveOptions{MaxRate: r.MaxRate}, RequestId: fmt.Sprintf("%s-%d", result.Partition, start.UnixNano()),
+	})
+	if err != nil {
+		return fmt.Errorf("start the move of partition %q to group %d: %w", result.Partition, result.DestinationGroup, err)
+	}
+	result.ID = move.Id
+	r.printf("move %d: %s from group %d to group %d", move.Id, result.Partition, result.SourceGroup, result.DestinationGroup)
+	if err := r.waitUntilAcknowledged(ctx, result, start, onProgress); err != nil {
+		r.cancelMove(move.Id)
+		return fmt.Errorf("move %d: %w", move.Id, err)
+	}
+	result.AcknowledgedSeconds = time.Since(start).Seconds()
+	if err := r.waitUntilReplicated(ctx, result); err != nil {
+		return fmt.Errorf("move %d: %w", move.Id, err)
+	}
+	result.Seconds = time.Since(start).Seconds()
+	result.KeyCount, result.LogicalBytes = r.moving[moveIndex].GetLiveTotals()
+	result.Rate = float64(result.LogicalBytes) / 1e6 / result.Seconds
+	result.KeysPerSecond = float64(result.KeyCount) / result.Seconds
+	r.printf("move %d: complete after %.2f s at %.1f MB/s, cutover %.1f ms", move.Id, result.Seconds, result.Rate, result.CutoverMs)
+	return nil
+}
+
+// cancelMove ends an unfinished move, so that its partition can be dropped. It is best effort.
+func (r *run) cancelMove(id uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	_, _ = r.client.Admin().CancelMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
+}
+
+func (r *run) getProgress(ctx context.Context, id uint64) (*bulkmoverpb.MoveProgress, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	move, err := r.client.Admin().GetMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
+	return move.GetProgress(), err
+}
+
+func (r *run) waitUntilAcknowledged(ctx context.Context, result *MoveResult, start time.Time, onProgress func(*bulkmoverpb.MoveProgress)) error {
+	var lastSample time.Time
+	for lastReport := start; ; {
+		progress, err := r.getProgress(ctx, result.ID)
+		if err != nil {
+			return err
+		}
+		onProgress(progress)
+		isCompleted := progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED
+		sample := MoveSample{
+			Seconds: time.Since(start).Seconds(), State: strings.ToLower(strings.TrimPrefix(progress.GetState().String(), "MOVE_STATE_")),
+			CopiedBytes: progress.GetCopiedBytes(), LimitedBy: progress.GetLimitedBy(),
+		}
+		if isCompleted || time.Since(lastSample) >= moveSampleInterval {
+			result.Samples, lastSample = append(result.Samples, sample), time.Now()
+		}
+		switch {
+		case isCompleted:
+			result.CutoverMs = progress.CutoverMs
+			return nil
+		case progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_ABORTED:
+			return errors.New("aborted: " + progress.AbortReason)
+		case time.Since(lastReport) >= moveReportInterval*time.Duration(r.MoveCount):
+			lastReport = time.Now()
+			line := fmt.Sprintf("move %d: %s, %.0f of %.0f MB, %.0f MB/s", result.ID, sample.State,
+				float64(sample.CopiedBytes)/1e6, float64(progress.GetTotalBytes())/1e6, progress.GetRate()/1e6)
+			if sample.LimitedBy != "" {
+				line += ", limited by " + sample.LimitedBy
+			}
+			r.printf("%s", line)
+		}
+		if err := sleepUntil(ctx, time.Now().Add(movePollInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+// waitUntilReplicated waits until every live destination replica of a completed move is current.
+func (r *run) waitUntilReplicated(ctx context.Context, result *MoveResult) error {
+	completed := time.Now()
+	return retryUntilSuccess(ctx, catchUpTimeout, func(ctx context.Context) error {
+		progress, err := r.getProgress(ctx, result.ID)
+		if err != nil {
+			return err
+		}
+		isLagging := func(replica *bulkmoverpb.MoveProgress_Replica) bool { return replica.Live && !replica.Current }
+		if len(progress.GetReplicas()) > 0 && !slices.ContainsFunc(progress.Replicas, isLagging) {
+			return nil
+		}
+		// A completed move's report may be final. The group's status continues, but it is polled, so
+		// it counts only once it must be newer than the completion.
+		if time.Since(completed) < time.Second {
+			return errors.New("a destination replica is not current")
+		}
+		groups, err := r.getGroups(ctx)
+		if err != nil {
+			return err
+		}
+		group := groups[result.DestinationGroup]
+		if group.LeaderNodeId == 0 || slices.ContainsFunc(group.Nodes, func(node *bulkmoverpb.NodeStatus) bool { return node.Live && !node.Current }) {
+			return fmt.Errorf("group %d has no leader, or a live node that is not current", group.Id)
+		}
+		return nil
+	})
+}
+
+// killAndRestartNode kills the configured node, restarts it later and waits until it is current.
+func (r *run) killAndRestartNode(ctx context.Context) error {
+	var nodeID uint64
+	if err := retryUntilSuccess(ctx, adminTimeout, func(ctx context.Context) (err error) {
+		nodeID, err = r.findKillTarget(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := r.local.KillNode(nodeID); err != nil {
+		return err
+	}
+	kill := &KillResult{NodeID: nodeID, KilledAtSeconds: time.Since(r.moveStart).Seconds()}
+	r.printf("killed node %d (%s)", nodeID, r.Kill)
+	if err := sleepUntil(ctx, time.Now().Add(r.RestartAfter)); err != nil {
+		return err
+	}
+	if err := r.local.StartNode(nodeID); err != nil {
+		return err
+	}
+	kill.RestartedAtSeconds = time.Since(r.moveStart).Seconds()
+	r.printf("restarted node %d", nodeID)
+	if err := r.waitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	kill.CurrentAtSeconds = time.Since(r.moveStart).Seconds()
+	r.printf("node %d is current", nodeID)
+	r.result.Kill = kill
+	return nil
+}
+
+func (r *run) findKillTarget(ctx context.Context) (uint64, error) {
+	groups, err := r.getGroups(ctx)
+	if err != nil {
+		return 0, err
+	}
+	source, groupID := r.getMoveGroups(0, r.index)
+	if r.Kill == KillSourceLeader {
+		groupID = source
+	}
+	leaderID := groups[groupID].LeaderNodeId
+	for _, node := range groups[groupID].Nodes {
+		if leaderID != 0 && (node.Id == leaderID) != (r.Kill == KillDestinationFollower) {
+			return node.Id, nil
+		}
+	}
+	return 0, fmt.Errorf("group %d has no %s", groupID, r.Kill)
+}

@@ -1,0 +1,150 @@
+package benchmark
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/workload"
+)
+
+const (
+	// historyKeyPrefix begins every key of a benchmark partition that is not in its dataset.
+	historyKeyPrefix = "history/"
+
+	partitionConcurrency = 8
+	// summaryTimeout bounds the wait for the control group's report of a partition to be up to date.
+	summaryTimeout = 5 * time.Second
+)
+
+// partition is a partition of the cluster and the model of its contents.
+type partition struct {
+	*workload.Model
+	initialGroup uint64
+}
+
+func newPartition(name string, group uint64, shape workload.Shape, seed, size uint64) (partition, error) {
+	dataset, err := workload.NewDataset(name, shape, seed, size)
+	return partition{workload.NewModel(dataset), group}, err
+}
+
+// createPartition creates a partition, and accepts one that already exists in group.
+func (e *environment) createPartition(ctx context.Context, name string, group uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	_, err := e.client.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: name, Group: group})
+	if err == nil {
+		return nil
+	}
+	if existing, _ := e.getPartition(ctx, name); existing.GetGroup() == group {
+		return nil
+	}
+	return fmt.Errorf("create partition %q in group %d: %w", name, group, err)
+}
+
+func (e *environment) getPartition(ctx context.Context, name string) (*bulkmoverpb.Partition, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	reported, err := e.client.Admin().GetPartition(ctx, &bulkmoverpb.PartitionRequest{Name: name})
+	if err != nil {
+		return nil, fmt.Errorf("get partition %q: %w", name, err)
+	}
+	return reported, nil
+}
+
+// loadPartitions creates each partition that has an initial group, and loads all of them.
+func (e *environment) loadPartitions(ctx context.Context, partitions []partition) error {
+	for _, p := range partitions {
+		if p.initialGroup == 0 {
+			continue
+		}
+		if err := e.createPartition(ctx, p.Partition, p.initialGroup); err != nil {
+			return err
+		}
+		e.createdPartitions = append(e.createdPartitions, p.Partition)
+	}
+	start := time.Now()
+	var writtenBytes atomic.Uint64
+	report := func(context.Context) {
+		megabytes := float64(writtenBytes.Load()) / 1e6
+		e.printf("loaded %.0f MB into %d partitions at %.0f MB/s", megabytes, len(partitions), megabytes/time.Since(start).Seconds())
+	}
+	stopReports := runPeriodically(ctx, 5*time.Second, report)
+	err := visitPartitions(ctx, partitions, func(ctx context.Context, p partition) error { return p.Load(ctx, e.client, &writtenBytes) })
+	stopReports()
+	report(ctx)
+	return err
+}
+
+func visitPartitions(ctx context.Context, partitions []partition, visit func(context.Context, partition) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partitionConcurrency)
+	for _, p := range partitions {
+		group.Go(func() error { return visit(ctx, p) })
+	}
+	return group.Wait()
+}
+
+// verifyPartitions checks every key of each dataset and returns the wrong answers seen so far. If
+// isExclusive, no other process writes the partitions, so it checks their digests too.
+func (e *environment) verifyPartitions(ctx context.Context, partitions []partition, isExclusive bool) error {
+	e.printf("checking every key of %d partitions against the model", len(partitions))
+	errs := []error{visitPartitions(ctx, partitions, func(ctx context.Context, p partition) error {
+		summary, err := p.Verify(ctx, e.client)
+		if err != nil || !isExclusive {
+			return err
+		}
+		return e.verifyDigest(ctx, p, summary)
+	})}
+	for _, p := range partitions {
+		errs = append(errs, p.TakeViolations())
+	}
+	return errors.Join(errs...)
+}
+
+func (e *environment) verifyDigest(ctx context.Context, p partition, summary workload.Summary) error {
+	otherKeys, err := p.SummarizeOtherKeys(ctx, e.client, []byte(historyKeyPrefix))
+	if err != nil {
+		return err
+	}
+	summary.Add(otherKeys)
+	return retryUntilSuccess(ctx, summaryTimeout, func(ctx context.Context) error {
+		reported, err := e.getPartition(ctx, p.Partition)
+		if err != nil {
+			return err
+		}
+		if reported.Digest != summary.FormatDigest() || reported.KeyCount != summary.KeyCount || reported.LogicalBytes != summary.LogicalBytes {
+			return fmt.Errorf("partition %q reports digest %s, %d keys and %d bytes; the model has digest %s, %d keys and %d bytes",
+				p.Partition, reported.Digest, reported.KeyCount, reported.LogicalBytes, summary.FormatDigest(), summary.KeyCount, summary.LogicalBytes)
+		}
+		return nil
+	})
+}
+
+// verifyReplicas has the cluster rescan every replica of a partition that expectedGroup must own.
+func (e *environment) verifyReplicas(ctx context.Context, name string, expectedGroup uint64) error {
+	err := retryUntilSuccess(ctx, summaryTimeout, func(ctx context.Context) error {
+		reported, err := e.getPartition(ctx, name)
+		if err == nil && reported.Group != expectedGroup {
+			err = fmt.Errorf("partition %q is in group %d; expected group %d", name, reported.Group, expectedGroup)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	verification, err := e.client.Admin().VerifyPartition(ctx, &bulkmoverpb.PartitionRequest{Name: name})
+	if err != nil {
+		return fmt.Errorf("verify partition %q: %w", name, err)
+	}
+	if !verification.Consistent {
+		return fmt.Errorf("the replicas of partition %q are not consistent: %v", name, verification)
+	}
+	e.printf("all %d replicas of %s in group %d have digest %s", len(verification.Replicas), name, expectedGroup, verification.Digest)
+	return nil
+}

@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+var testConfig = Config{ClusterID: "tëst"}
+
+func listenOnLoopback(t testing.TB) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func startServer(t testing.TB, register func(*grpc.Server)) (address string) {
+	listener, server := listenOnLoopback(t), NewServer(testConfig)
+	register(server)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+// startFailingServer closes every connection that it accepts.
+func startFailingServer(t testing.TB) (address string) {
+	listener := listenOnLoopback(t)
+	go func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			_ = connection.Close()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func newTestPool(t testing.TB, config Config) *Pool {
+	pool := NewPool(config)
+	t.Cleanup(pool.Close)
+	return pool
+}
+
+func receiveValue[T any](t *testing.T, channel <-chan T) T {
+	t.Helper()
+	select {
+	case value := <-channel:
+		return value
+	case <-time.After(time.Minute):
+		t.Fatal("timed out waiting on a channel")
+		panic("unreachable")
+	}
+}
+
+func TestServerRefusesAnotherCluster(t *testing.T) {
+	address := startServer(t, func(server *grpc.Server) {
+		clusterpb.RegisterPeerServer(server, clusterpb.UnimplementedPeerServer{})
+		clusterpb.RegisterBulkServer(server, clusterpb.UnimplementedBulkServer{})
+		bulkmoverpb.RegisterKVServer(server, bulkmoverpb.UnimplementedKVServer{})
+	})
+	pool := newTestPool(t, Config{ClusterID: "other"})
+	connection, _ := pool.Get(address, ClassControl)
+	_, unaryErr := clusterpb.NewPeerClient(connection).Join(t.Context(), &clusterpb.JoinRequest{})
+	_, streamErr := readFile(t.Context(), pool, address)
+	for _, err := range []error{unaryErr, streamErr} {
+		if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), `"other"; this node has "tëst"`) {
+			t.Errorf("error = %v; expected a refusal that names both cluster IDs", err)
+		}
+	}
+	if _, err := bulkmoverpb.NewKVClient(connection).Get(t.Context(), &bulkmoverpb.GetRequest{}); status.Code(err) != codes.Unimplemented {
+		t.Errorf("KV.Get error = %v; expected the call to reach its handler", err)
+	}
+}
+
+func TestServerRefusesAnotherProtocolVersion(t *testing.T) {
+	ctx := metadata.NewIncomingContext(context.Background(), metadata.Pairs(protocolVersionHeader, "0", clusterIDHeader, testConfig.ClusterID))
+	err := testConfig.checkCaller(ctx, clusterpb.Peer_Join_FullMethodName)
+	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), `"0"; this node has "1"`) {
+		t.Errorf("error = %v; expected a refusal that names both versions", err)
+	}
+}
+
+func TestPoolSeparatesClasses(t *testing.T) {
+	pool, address := newTestPool(t, testConfig), startFailingServer(t)
+	connections := map[*grpc.ClientConn]bool{}
+	for range 3 * bulkConnectionCount {
+		for _, class := range []Class{ClassRaft, ClassControl, ClassBulk} {
+			connection, err := pool.Get(address, class)
+			if err != nil {
+				t.Fatal(err)
+			}
+			connections[connection] = true
+		}
+	}
+	if len(connections) != 2+bulkConnectionCount {
+		t.Errorf("the pool has %d connections; expected %d", len(connections), 2+bulkConnectionCount)
+	}
+	pool.Close()
+	if _, err := pool.Get(address, ClassRaft); !errors.Is(err, ErrClosed) {
+		t.Errorf("Get after Close: %v; expected ErrClosed", err)
+	}
+}
+
+func TestCodecRoundTripsAtPoolBoundaries(t *testing.T) {
+	for exponent := 3; exponent <= maxPoolExponent+1; exponent++ {
+		for size := 1<<exponent - 6; size <= 1<<exponent+1; size++ {
+			expected := bytes.Repeat([]byte{byte(size)}, size)
+			encoded, err := codec{}.Marshal(&clusterpb.FileFrame{Data: expected})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var decoded clusterpb.FileFrame
+			if err := (codec{}).Unmarshal(encoded, &decoded); err != nil || !bytes.Equal(decoded.Data, expected) {
+				t.Fatalf("size %d: decoded %d bytes, error %v", size, len(decoded.Data), err)
+			}
+			encoded.Free()
+		}
+	}
+}
