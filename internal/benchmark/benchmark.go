@@ -24,7 +24,7 @@ type benchmark struct {
 	others []partition
 }
 
-// Run loads the data and performs config.RunCount runs. With an error it also returns the report of
+// Run loads the data and performs config.RunCount runs; each moves the partitions back. With an error it also returns the report of
 // the runs so far, if there is one. A wrong answer or a failed move is an error; a low score is not.
 func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if err := config.Validate(); err != nil {
@@ -38,7 +38,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if config.SkipPreparation {
 		initialProfile = config.Profile
 	}
-	if b.environment, err = openEnvironment(ctx, config.ClusterConfig, initialProfile, config.Progress); err != nil {
+	if b.environment, err = openEnvironment(ctx, config.ClusterConfig, initialProfile); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, b.close()) }()
@@ -47,7 +47,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if err := b.loadPartitions(ctx, slices.Concat(b.moving, b.others)); err != nil {
 		return nil, err
 	}
-	if !config.SkipPreparation {
+	if !config.SkipPreparation && config.RunCount > 0 {
 		if err := b.applyProfile(ctx); err != nil {
 			return nil, err
 		}
@@ -75,14 +75,12 @@ func (b *benchmark) definePartitions() error {
 		errs = append(errs, err)
 		return p
 	}
-	var activeGroups []uint64
 	for moveIndex := range b.MoveCount {
-		source, destination := b.getMoveGroups(moveIndex, 0)
-		activeGroups = append(activeGroups, source, destination)
+		source, _ := b.getMoveGroups(moveIndex)
 		b.moving = append(b.moving, define(fmt.Sprintf("moving-%d", moveIndex+1), source, b.Shape, b.Size))
 	}
-	for _, group := range slices.Compact(slices.Sorted(slices.Values(activeGroups))) {
-		for i := range otherPartitionCount {
+	for _, group := range b.GroupIDs {
+		for i := 0; i < otherPartitionCount && b.OtherSize > 0; i++ {
 			name := fmt.Sprintf("group-%d-other-%d", group, i+1)
 			b.others = append(b.others, define(name, group, workload.ShapeSmall, b.OtherSize/otherPartitionCount))
 		}

@@ -3,10 +3,11 @@ package benchmark
 import (
 	"errors"
 	"fmt"
-	"io"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/workload"
 )
 
@@ -31,8 +32,15 @@ type ClusterConfig struct {
 	Binary          string   `json:"-"`
 	ParentDirectory string   `json:"-"`
 	NodeArguments   []string `json:"node_arguments,omitempty"`
-	// KeepData keeps the local directory, or the partitions of an existing cluster, at the end.
+	// Seed determines the data, and the names of the partitions and of a kept directory.
+	Seed uint64 `json:"seed"`
+	// KeepData keeps the local directory, or the partitions of an existing cluster, at the end. A later
+	// benchmark with the same seed uses them instead of loading.
 	KeepData bool `json:"-"`
+	// SettleTimeout bounds each wait for compactions and deletions to finish.
+	SettleTimeout time.Duration `json:"settle_timeout_ns"`
+	// OnStep receives one line of text per step, from any goroutine.
+	OnStep func(line string) `json:"-"`
 }
 
 // Rates are requests per second.
@@ -44,7 +52,6 @@ type Rates struct {
 // Config describes a move benchmark.
 type Config struct {
 	ClusterConfig
-	Seed  uint64         `json:"seed"`
 	Shape workload.Shape `json:"shape"`
 	// Size is the logical size of each moving partition, and OtherSize that of a group's other partitions.
 	Size      uint64 `json:"size_bytes"`
@@ -58,10 +65,11 @@ type Config struct {
 	Baseline time.Duration `json:"baseline_ns"`
 	After    time.Duration `json:"after_ns"`
 
-	// OtherRates apply to each group's other partitions. MovingRates are shared by the partitions that
-	// leave one group.
-	OtherRates  Rates `json:"other_rates"`
-	MovingRates Rates `json:"moving_rates"`
+	// OtherRates are the mean over the groups' other partitions; the share of the Nth group is
+	// proportional to N^-Skew. MovingRates are shared by the partitions that leave one group.
+	Skew        float64 `json:"skew"`
+	OtherRates  Rates   `json:"other_rates"`
+	MovingRates Rates   `json:"moving_rates"`
 	// OverwriteRate adds uniform writes of this many bytes per second to each moving partition.
 	OverwriteRate uint64 `json:"overwrite_rate"`
 	// IsIdle turns off all traffic, including the probe and the history.
@@ -81,8 +89,8 @@ type Config struct {
 	// SkipPreparation omits the restart, the wait for compactions, the page cache eviction and the
 	// roofline. It makes a run quick, and its figures unrepresentative.
 	SkipPreparation bool `json:"skip_preparation"`
-	// Progress receives one line per step.
-	Progress io.Writer `json:"-"`
+	// OnMoveProgress receives every report of a move, from any goroutine.
+	OnMoveProgress func(*bulkmoverpb.Move) `json:"-"`
 }
 
 // ListGroupIDs returns the IDs 1 to groupCount.
@@ -121,6 +129,27 @@ func (r Rates) validate() error {
 
 func (r Rates) scale(factor float64) Rates { return Rates{r.Reads * factor, r.Writes * factor} }
 
+func validateSkew(skew float64) error {
+	if !(skew >= 0 && skew <= 10) {
+		return fmt.Errorf("skew is %v; it must be 0 to 10", skew)
+	}
+	return nil
+}
+
+// computeShares returns count fractions that sum to 1, of which the Nth is proportional to N^-skew.
+func computeShares(count int, skew float64) []float64 {
+	shares := make([]float64, count)
+	var total float64
+	for index := range shares {
+		shares[index] = math.Pow(float64(index+1), -skew)
+		total += shares[index]
+	}
+	for index := range shares {
+		shares[index] /= total
+	}
+	return shares
+}
+
 func validateSeconds(name string, duration, minimum time.Duration) error {
 	if duration < minimum || duration%time.Second != 0 {
 		return fmt.Errorf("%s is %v; it must be a whole number of seconds, at least %v", name, duration, minimum)
@@ -135,11 +164,13 @@ func (c *Config) Validate() error {
 	errs := []error{
 		c.validate(2), c.Shape.Validate(), c.OtherRates.validate(), c.MovingRates.validate(),
 		validateSeconds("warm-up", c.Warmup, 0), validateSeconds("baseline", c.Baseline, time.Second),
-		validateSeconds("after", c.After, 0),
+		validateSeconds("after", c.After, 0), validateSkew(c.Skew),
 	}
-	if c.Size == 0 || c.OtherSize < otherPartitionCount || c.MoveCount < 1 || c.RunCount < 1 {
-		errs = append(errs, fmt.Errorf("size %d, other size %d, move count %d and run count %d must all be positive",
-			c.Size, c.OtherSize, c.MoveCount, c.RunCount))
+	if c.Size == 0 || c.MoveCount < 1 {
+		errs = append(errs, fmt.Errorf("size %d and move count %d must be positive", c.Size, c.MoveCount))
+	}
+	if c.RunCount < 0 || c.RunCount == 0 && !c.KeepData {
+		errs = append(errs, fmt.Errorf("run count is %d; it must be positive, or 0 to load data that is kept", c.RunCount))
 	}
 	if c.hasJump() {
 		errs = append(errs, validateSeconds("jump start", c.JumpStart, 0), validateSeconds("jump duration", c.JumpDuration, time.Second))
@@ -160,15 +191,13 @@ func (c *Config) Validate() error {
 	return errors.Join(errs...)
 }
 
-// getMoveGroups returns the groups of a move in a run, both numbered from 0. Moves form a ring: the
-// first len(GroupIDs) go to the next group, the following ones to the group after that, and so on.
-// Odd runs move every partition back.
-func (c *Config) getMoveGroups(moveIndex, runIndex int) (source, destination uint64) {
+// getMoveGroups returns the two groups between which a partition moves, where it starts first. If there
+// are enough groups, no two moves share one. Otherwise the moves form a ring: the first len(GroupIDs)
+// go to the next group, the following ones to the group after that, and so on.
+func (c *Config) getMoveGroups(moveIndex int) (first, second uint64) {
 	groupCount := len(c.GroupIDs)
-	source = c.GroupIDs[moveIndex%groupCount]
-	destination = c.GroupIDs[(moveIndex+1+moveIndex/groupCount%(groupCount-1))%groupCount]
-	if runIndex%2 == 1 {
-		return destination, source
+	if 2*c.MoveCount <= groupCount {
+		return c.GroupIDs[2*moveIndex], c.GroupIDs[2*moveIndex+1]
 	}
-	return source, destination
+	return c.GroupIDs[moveIndex%groupCount], c.GroupIDs[(moveIndex+1+moveIndex/groupCount%(groupCount-1))%groupCount]
 }

@@ -1,10 +1,10 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,7 +24,6 @@ const (
 	// A cluster has settled after settleSeconds in which its files changed by under settleBytesPerSecond.
 	settleSeconds        = 3
 	settleBytesPerSecond = 1 << 20
-	settleTimeout        = 5 * time.Minute
 )
 
 // environment is the cluster under test and a client of it.
@@ -34,24 +33,22 @@ type environment struct {
 	local     *localcluster.Cluster // nil for an existing cluster
 	client    *client.Client
 	// createdPartitions are dropped from an existing cluster by close.
-	createdPartitions []string
-
-	progressMutex sync.Mutex
-	progress      io.Writer
-	start         time.Time
+	createdPartitions []partition
 }
 
 // openEnvironment connects to the cluster, after starting a local one under initialProfile.
-func openEnvironment(ctx context.Context, config ClusterConfig, initialProfile string, progress io.Writer) (e *environment, err error) {
-	e = &environment{config: config, progress: progress, start: time.Now()}
+func openEnvironment(ctx context.Context, config ClusterConfig, initialProfile string) (e *environment, err error) {
+	e = &environment{config: config}
 	if !config.isLocal() {
 		e.client, err = e.newClient()
 		return e, err
 	}
-	if e.directory, err = os.MkdirTemp(config.ParentDirectory, "bulkmover-"); err != nil {
+	if config.KeepData {
+		e.directory = filepath.Join(cmp.Or(config.ParentDirectory, os.TempDir()), fmt.Sprintf("bulkmover-bench-%d", config.Seed))
+	} else if e.directory, err = os.MkdirTemp(config.ParentDirectory, "bulkmover-"); err != nil {
 		return nil, err
 	}
-	e.printf("starting the control group and %d data groups in %s", len(config.GroupIDs), e.directory)
+	e.printf("Starting %d nodes in %s", replicaCount*(len(config.GroupIDs)+1), e.directory)
 	if err := e.startLocalCluster(ctx, initialProfile); err != nil {
 		return nil, errors.Join(err, e.close())
 	}
@@ -59,12 +56,9 @@ func openEnvironment(ctx context.Context, config ClusterConfig, initialProfile s
 }
 
 func (e *environment) printf(format string, arguments ...any) {
-	if e.progress == nil {
-		return
+	if e.config.OnStep != nil {
+		e.config.OnStep(fmt.Sprintf(format, arguments...))
 	}
-	e.progressMutex.Lock()
-	defer e.progressMutex.Unlock()
-	_, _ = fmt.Fprintf(e.progress, "[%6.1fs] %s\n", time.Since(e.start).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 func (e *environment) newClient(options ...client.Option) (*client.Client, error) {
@@ -78,6 +72,7 @@ func (e *environment) startLocalCluster(ctx context.Context, profile string) (er
 	e.local, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: e.config.Binary, Directory: e.directory, GroupCount: len(e.config.GroupIDs),
 		Profile: profile, NodeArguments: e.config.NodeArguments,
+		OnNodeExit: func(_ uint64, err error) { e.printf("%v", err) },
 	})
 	if err == nil {
 		e.client, err = e.newClient()
@@ -105,7 +100,7 @@ func (e *environment) applyProfile(ctx context.Context) error {
 	if err := e.waitUntilSettled(ctx); err != nil {
 		return err
 	}
-	e.printf("restarting the nodes with profile %s", e.config.Profile)
+	e.printf("Restarting the nodes with profile %s", e.config.Profile)
 	if err := e.disconnect(); err != nil {
 		return err
 	}
@@ -117,11 +112,7 @@ func (e *environment) close() error {
 	if !e.config.isLocal() && !e.config.KeepData {
 		ctx, cancel := context.WithTimeout(context.Background(), adminTimeout)
 		defer cancel()
-		for _, name := range e.createdPartitions {
-			if _, err := e.client.Admin().DropPartition(ctx, &bulkmoverpb.PartitionRequest{Name: name}); err != nil {
-				errs = append(errs, fmt.Errorf("drop partition %q: %w", name, err))
-			}
-		}
+		errs = append(errs, visitPartitions(ctx, e.createdPartitions, e.dropPartition))
 	}
 	errs = append(errs, e.disconnect())
 	if e.directory != "" && !e.config.KeepData {
@@ -167,15 +158,15 @@ func (e *environment) waitUntilCurrent(ctx context.Context) error {
 
 // waitUntilSettled waits until compactions and deletions have stopped changing the stored files.
 func (e *environment) waitUntilSettled(ctx context.Context) error {
-	e.printf("waiting for compactions and deletions to finish")
+	e.printf("Waiting for compactions and deletions to finish")
 	if err := e.waitUntilCurrent(ctx); err != nil {
 		return err
 	}
 	var previous int64
-	deadline := time.Now().Add(settleTimeout)
+	deadline := time.Now().Add(e.config.SettleTimeout)
 	for quietSeconds := 0; quietSeconds < settleSeconds; {
 		if time.Now().After(deadline) {
-			e.printf("the files still change after %v; continuing", settleTimeout)
+			e.printf("The files still change after %v; continuing", e.config.SettleTimeout)
 			return nil
 		}
 		current, err := e.measureStorageActivity(ctx)
@@ -196,8 +187,6 @@ func (e *environment) waitUntilSettled(ctx context.Context) error {
 // measureStorageActivity returns a number of bytes that changes while files are written or removed.
 func (e *environment) measureStorageActivity(ctx context.Context) (total int64, err error) {
 	if e.local == nil {
-		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
-		defer cancel()
 		groups, err := e.getGroups(ctx)
 		for _, group := range groups {
 			for _, node := range group.Nodes {

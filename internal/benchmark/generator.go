@@ -2,6 +2,7 @@ package benchmark
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"sync"
 	"time"
@@ -93,13 +94,10 @@ func (g *generator) addReadsAndWrites(name string, template workload.Stream, rat
 	g.addStream(name+"/"+operationWrite, template)
 }
 
-// addHistory records a history through a client without retries, so that it includes refusals.
-func (g *generator) addHistory(partitionName, keyPrefix string) error {
-	store, err := g.newClient(client.WithoutRetries())
-	if err != nil {
-		return err
-	}
-	config := history.Config{Partition: partitionName, KeyPrefix: historyKeyPrefix + keyPrefix, Seed: g.drawSeed()}
+// addHistory records a history on keys that recorders with the same start share. A store without
+// retries makes it include refusals.
+func (g *generator) addHistory(store history.Store, partitionName string, start time.Time) {
+	config := history.Config{Partition: partitionName, KeyPrefix: fmt.Sprintf("%s%d/", historyKeyPrefix, start.Unix()), Seed: g.drawSeed()}
 	g.group.Go(func() error {
 		recorded := history.Record(g.ctx, store, config)
 		g.mutex.Lock()
@@ -107,7 +105,6 @@ func (g *generator) addHistory(partitionName, keyPrefix string) error {
 		g.history.Operations = append(g.history.Operations, recorded.Operations...)
 		return nil
 	})
-	return nil
 }
 
 // stop waits for the requests in flight. After it, results and history are complete. It is idempotent.

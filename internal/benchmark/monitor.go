@@ -10,7 +10,10 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-const monitorInterval = 250 * time.Millisecond
+const (
+	processSampleInterval = 250 * time.Millisecond
+	statusSampleInterval  = time.Second
+)
 
 // processUsage is the kernel's account of one process.
 type processUsage struct {
@@ -66,10 +69,12 @@ type monitor struct {
 func startMonitor(ctx context.Context, e *environment) *monitor {
 	m := &monitor{environment: e, nodes: map[uint64]nodeSample{}}
 	m.sampleStatus(ctx)
-	m.stop = runPeriodically(ctx, monitorInterval, func(ctx context.Context) {
-		m.sampleProcesses()
-		m.sampleStatus(ctx)
-	})
+	stopProcesses := runPeriodically(ctx, processSampleInterval, func(context.Context) { m.sampleProcesses() })
+	stopStatus := runPeriodically(ctx, statusSampleInterval, m.sampleStatus)
+	m.stop = func() {
+		stopProcesses()
+		stopStatus()
+	}
 	return m
 }
 

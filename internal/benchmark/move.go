@@ -16,7 +16,6 @@ import (
 const (
 	movePollInterval   = 20 * time.Millisecond
 	moveSampleInterval = 250 * time.Millisecond
-	moveReportInterval = time.Second
 )
 
 // performMoves runs all moves at once. It calls onKillFraction once if a kill is configured, when the
@@ -45,13 +44,13 @@ func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*b
 	start := time.Now()
 	move, err := r.client.Admin().StartMove(startContext, &bulkmoverpb.StartMoveRequest{
 		Partition: result.Partition, DestinationGroup: result.DestinationGroup,
-		Options: &bulkmoverpb.MoveOptions{MaxRate: r.MaxRate}, RequestId: fmt.Sprintf("%s-%d", result.Partition, start.UnixNano()),
+		Options: &bulkmoverpb.MoveOptions{MaxRate: r.MaxRate},
 	})
 	if err != nil {
 		return fmt.Errorf("start the move of partition %q to group %d: %w", result.Partition, result.DestinationGroup, err)
 	}
 	result.ID = move.Id
-	r.printf("move %d: %s from group %d to group %d", move.Id, result.Partition, result.SourceGroup, result.DestinationGroup)
+	r.printf("Move %d: %s from group %d to group %d", move.Id, result.Partition, result.SourceGroup, result.DestinationGroup)
 	if err := r.waitUntilAcknowledged(ctx, result, start, onProgress); err != nil {
 		r.cancelMove(move.Id)
 		return fmt.Errorf("move %d: %w", move.Id, err)
@@ -64,7 +63,7 @@ func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*b
 	result.KeyCount, result.LogicalBytes = r.moving[moveIndex].GetLiveTotals()
 	result.Rate = float64(result.LogicalBytes) / 1e6 / result.Seconds
 	result.KeysPerSecond = float64(result.KeyCount) / result.Seconds
-	r.printf("move %d: complete after %.2f s at %.1f MB/s, cutover %.1f ms", move.Id, result.Seconds, result.Rate, result.CutoverMs)
+	r.printf("Move %d: complete after %.2f s at %.1f MB/s, cutover %.1f ms", move.Id, result.Seconds, result.Rate, result.CutoverMs)
 	return nil
 }
 
@@ -75,20 +74,23 @@ func (r *run) cancelMove(id uint64) {
 	_, _ = r.client.Admin().CancelMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
 }
 
-func (r *run) getProgress(ctx context.Context, id uint64) (*bulkmoverpb.MoveProgress, error) {
+func (r *run) getMove(ctx context.Context, id uint64) (*bulkmoverpb.Move, error) {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	move, err := r.client.Admin().GetMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
-	return move.GetProgress(), err
+	return r.client.Admin().GetMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
 }
 
 func (r *run) waitUntilAcknowledged(ctx context.Context, result *MoveResult, start time.Time, onProgress func(*bulkmoverpb.MoveProgress)) error {
 	var lastSample time.Time
-	for lastReport := start; ; {
-		progress, err := r.getProgress(ctx, result.ID)
+	for {
+		move, err := r.getMove(ctx, result.ID)
 		if err != nil {
 			return err
 		}
+		if r.OnMoveProgress != nil {
+			r.OnMoveProgress(move)
+		}
+		progress := move.GetProgress()
 		onProgress(progress)
 		isCompleted := progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED
 		sample := MoveSample{
@@ -104,16 +106,8 @@ func (r *run) waitUntilAcknowledged(ctx context.Context, result *MoveResult, sta
 			return nil
 		case progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_ABORTED:
 			return errors.New("aborted: " + progress.AbortReason)
-		case time.Since(lastReport) >= moveReportInterval*time.Duration(r.MoveCount):
-			lastReport = time.Now()
-			line := fmt.Sprintf("move %d: %s, %.0f of %.0f MB, %.0f MB/s", result.ID, sample.State,
-				float64(sample.CopiedBytes)/1e6, float64(progress.GetTotalBytes())/1e6, progress.GetRate()/1e6)
-			if sample.LimitedBy != "" {
-				line += ", limited by " + sample.LimitedBy
-			}
-			r.printf("%s", line)
 		}
-		if err := sleepUntil(ctx, time.Now().Add(movePollInterval)); err != nil {
+		if err := sleepUntil(ctx, time.Now().Add(min(movePollInterval*time.Duration(r.MoveCount), moveSampleInterval))); err != nil {
 			return err
 		}
 	}
@@ -123,12 +117,12 @@ func (r *run) waitUntilAcknowledged(ctx context.Context, result *MoveResult, sta
 func (r *run) waitUntilReplicated(ctx context.Context, result *MoveResult) error {
 	completed := time.Now()
 	return retryUntilSuccess(ctx, catchUpTimeout, func(ctx context.Context) error {
-		progress, err := r.getProgress(ctx, result.ID)
+		move, err := r.getMove(ctx, result.ID)
 		if err != nil {
 			return err
 		}
 		isLagging := func(replica *bulkmoverpb.MoveProgress_Replica) bool { return replica.Live && !replica.Current }
-		if len(progress.GetReplicas()) > 0 && !slices.ContainsFunc(progress.Replicas, isLagging) {
+		if replicas := move.GetProgress().GetReplicas(); len(replicas) > 0 && !slices.ContainsFunc(replicas, isLagging) {
 			return nil
 		}
 		// A completed move's report may be final. The group's status continues, but it is polled, so
@@ -161,7 +155,7 @@ func (r *run) killAndRestartNode(ctx context.Context) error {
 		return err
 	}
 	kill := &KillResult{NodeID: nodeID, KilledAtSeconds: time.Since(r.moveStart).Seconds()}
-	r.printf("killed node %d (%s)", nodeID, r.Kill)
+	r.printf("Killed node %d (%s)", nodeID, r.Kill)
 	if err := sleepUntil(ctx, time.Now().Add(r.RestartAfter)); err != nil {
 		return err
 	}
@@ -169,12 +163,12 @@ func (r *run) killAndRestartNode(ctx context.Context) error {
 		return err
 	}
 	kill.RestartedAtSeconds = time.Since(r.moveStart).Seconds()
-	r.printf("restarted node %d", nodeID)
+	r.printf("Restarted node %d", nodeID)
 	if err := r.waitUntilCurrent(ctx); err != nil {
 		return err
 	}
 	kill.CurrentAtSeconds = time.Since(r.moveStart).Seconds()
-	r.printf("node %d is current", nodeID)
+	r.printf("Node %d is current", nodeID)
 	r.result.Kill = kill
 	return nil
 }
@@ -184,9 +178,9 @@ func (r *run) findKillTarget(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	source, groupID := r.getMoveGroups(0, r.index)
+	groupID := r.result.Moves[0].DestinationGroup
 	if r.Kill == KillSourceLeader {
-		groupID = source
+		groupID = r.result.Moves[0].SourceGroup
 	}
 	leaderID := groups[groupID].LeaderNodeId
 	for _, node := range groups[groupID].Nodes {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/workload"
 )
 
@@ -17,7 +18,7 @@ const (
 	// historyKeyPrefix begins every key of a benchmark partition that is not in its dataset.
 	historyKeyPrefix = "history/"
 
-	partitionConcurrency = 8
+	partitionConcurrency = 16
 	// summaryTimeout bounds the wait for the control group's report of a partition to be up to date.
 	summaryTimeout = 5 * time.Second
 )
@@ -33,18 +34,29 @@ func newPartition(name string, group uint64, shape workload.Shape, seed, size ui
 	return partition{workload.NewModel(dataset), group}, err
 }
 
-// createPartition creates a partition, and accepts one that already exists in group.
-func (e *environment) createPartition(ctx context.Context, name string, group uint64) error {
+// createPartition accepts a partition that another shard or an earlier benchmark has created.
+func (e *environment) createPartition(ctx context.Context, p partition) error {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	_, err := e.client.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: name, Group: group})
+	_, err := e.client.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: p.Partition, Group: p.initialGroup})
 	if err == nil {
 		return nil
 	}
-	if existing, _ := e.getPartition(ctx, name); existing.GetGroup() == group {
+	if _, getError := e.getPartition(ctx, p.Partition); getError == nil {
 		return nil
 	}
-	return fmt.Errorf("create partition %q in group %d: %w", name, group, err)
+	return fmt.Errorf("create partition %q in group %d: %w", p.Partition, p.initialGroup, err)
+}
+
+// dropPartition retries, because a cancelled move takes time to abort.
+func (e *environment) dropPartition(ctx context.Context, p partition) error {
+	return retryUntilSuccess(ctx, summaryTimeout, func(ctx context.Context) error {
+		_, err := e.client.Admin().DropPartition(ctx, &bulkmoverpb.PartitionRequest{Name: p.Partition})
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return fmt.Errorf("drop partition %q: %w", p.Partition, err)
+		}
+		return nil
+	})
 }
 
 func (e *environment) getPartition(ctx context.Context, name string) (*bulkmoverpb.Partition, error) {
@@ -57,28 +69,40 @@ func (e *environment) getPartition(ctx context.Context, name string) (*bulkmover
 	return reported, nil
 }
 
-// loadPartitions creates each partition that has an initial group, and loads all of them.
+// loadPartitions creates and loads the partitions, or scans those that hold their data already.
 func (e *environment) loadPartitions(ctx context.Context, partitions []partition) error {
-	for _, p := range partitions {
-		if p.initialGroup == 0 {
-			continue
-		}
-		if err := e.createPartition(ctx, p.Partition, p.initialGroup); err != nil {
+	if _, err := e.getGroups(ctx); err != nil {
+		return err
+	}
+	e.createdPartitions = partitions
+	start := time.Now()
+	var writtenBytes, reusedCount atomic.Uint64
+	describeLoad := func() string {
+		megabytes := float64(writtenBytes.Load()) / 1e6
+		return fmt.Sprintf("%.0f MB at %.0f MB/s", megabytes, megabytes/time.Since(start).Seconds())
+	}
+	stopReports := runPeriodically(ctx, 5*time.Second, func(context.Context) { e.printf("Loading: %s", describeLoad()) })
+	err := visitPartitions(ctx, partitions, func(ctx context.Context, p partition) error {
+		if err := e.createPartition(ctx, p); err != nil {
 			return err
 		}
-		e.createdPartitions = append(e.createdPartitions, p.Partition)
-	}
-	start := time.Now()
-	var writtenBytes atomic.Uint64
-	report := func(context.Context) {
-		megabytes := float64(writtenBytes.Load()) / 1e6
-		e.printf("loaded %.0f MB into %d partitions at %.0f MB/s", megabytes, len(partitions), megabytes/time.Since(start).Seconds())
-	}
-	stopReports := runPeriodically(ctx, 5*time.Second, report)
-	err := visitPartitions(ctx, partitions, func(ctx context.Context, p partition) error { return p.Load(ctx, e.client, &writtenBytes) })
+		if isLoaded, err := p.Resume(ctx, e.client); isLoaded || err != nil {
+			reusedCount.Add(1)
+			return err
+		}
+		return p.Load(ctx, e.client, &writtenBytes)
+	})
 	stopReports()
-	report(ctx)
-	return err
+	if err != nil {
+		return err
+	}
+	if count := reusedCount.Load(); count > 0 {
+		e.printf("Reusing the data of %d partitions", count)
+	}
+	if writtenBytes.Load() > 0 {
+		e.printf("Loaded %s", describeLoad())
+	}
+	return nil
 }
 
 func visitPartitions(ctx context.Context, partitions []partition, visit func(context.Context, partition) error) error {
@@ -93,14 +117,19 @@ func visitPartitions(ctx context.Context, partitions []partition, visit func(con
 // verifyPartitions checks every key of each dataset and returns the wrong answers seen so far. If
 // isExclusive, no other process writes the partitions, so it checks their digests too.
 func (e *environment) verifyPartitions(ctx context.Context, partitions []partition, isExclusive bool) error {
-	e.printf("checking every key of %d partitions against the model", len(partitions))
-	errs := []error{visitPartitions(ctx, partitions, func(ctx context.Context, p partition) error {
+	e.printf("Checking every key of %d partitions against the model", len(partitions))
+	err := visitPartitions(ctx, partitions, func(ctx context.Context, p partition) error {
 		summary, err := p.Verify(ctx, e.client)
 		if err != nil || !isExclusive {
 			return err
 		}
 		return e.verifyDigest(ctx, p, summary)
-	})}
+	})
+	return errors.Join(err, takeViolations(partitions))
+}
+
+func takeViolations(partitions []partition) error {
+	var errs []error
 	for _, p := range partitions {
 		errs = append(errs, p.TakeViolations())
 	}
@@ -145,6 +174,6 @@ func (e *environment) verifyReplicas(ctx context.Context, name string, expectedG
 	if !verification.Consistent {
 		return fmt.Errorf("the replicas of partition %q are not consistent: %v", name, verification)
 	}
-	e.printf("all %d replicas of %s in group %d have digest %s", len(verification.Replicas), name, expectedGroup, verification.Digest)
+	e.printf("All %d replicas of %s in group %d have digest %s", len(verification.Replicas), name, expectedGroup, verification.Digest)
 	return nil
 }

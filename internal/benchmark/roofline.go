@@ -45,7 +45,7 @@ func (b *benchmark) measureRoofline(ctx context.Context) (*Roofline, error) {
 	blockCount := int64(min(b.Size, maxCopyFileBytes)/copyBlockBytes + 1)
 	duration, err := measureFileCopy(ctx, b.directory, blockCount)
 	if err != nil {
-		b.printf("no roofline: %v", err)
+		b.printf("No roofline: %v", err)
 		return nil, ctx.Err()
 	}
 	megabytes := float64(blockCount*copyBlockBytes) / 1e6

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/workload"
 )
 
@@ -28,6 +29,9 @@ func formatMovingStream(moveIndex int) string {
 
 // performRun returns a result if the measurement finished, even if a later check failed.
 func (b *benchmark) performRun(ctx context.Context, index int, roofline *Roofline) (*RunResult, error) {
+	if b.RunCount > 1 {
+		b.printf("Run %d of %d", index+1, b.RunCount)
+	}
 	if !b.SkipPreparation {
 		if err := b.waitUntilSettled(ctx); err != nil {
 			return nil, err
@@ -38,27 +42,28 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 	}
 	r := &run{benchmark: b, index: index, result: &RunResult{Number: index + 1}}
 	for moveIndex, p := range b.moving {
-		source, destination := b.getMoveGroups(moveIndex, index)
 		reported, err := b.getPartition(ctx, p.Partition)
 		if err != nil {
 			return nil, err
+		}
+		source := reported.Group
+		first, destination := b.getMoveGroups(moveIndex)
+		if source == destination {
+			destination = first
 		}
 		r.result.Moves = append(r.result.Moves, &MoveResult{
 			Partition: p.Partition, SourceGroup: source, DestinationGroup: destination, SourceStoredBytes: reported.StoredBytes,
 		})
 	}
-	traffic := newGenerator(ctx, b.environment, workload.DeriveSeed(^b.Seed, uint64(index)))
 	r.moveStart = getNextSecond().Add(b.Warmup + 2*b.Baseline)
+	traffic := newGenerator(ctx, b.environment, workload.DeriveSeed(^b.Seed, uint64(index)))
 	err := r.startTraffic(traffic)
 	if err == nil {
 		err = r.measurePeriods(ctx)
 	}
 	trafficEnd := time.Now()
 	if err = errors.Join(err, traffic.stop()); err != nil {
-		for _, p := range slices.Concat(b.moving, b.others) {
-			err = errors.Join(err, p.TakeViolations())
-		}
-		return nil, err
+		return nil, errors.Join(err, takeViolations(slices.Concat(b.moving, b.others)))
 	}
 	r.result.Streams = traffic.results
 	for moveIndex, move := range r.result.Moves {
@@ -70,7 +75,6 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 		r.result.CheckFailure = err.Error()
 	}
 	r.result.computeScore(&b.Config, roofline)
-	b.printf("run %d: %.1f MB/s, score %.1f", index+1, r.result.Rate, r.result.Score)
 	return r.result, err
 }
 
@@ -78,44 +82,34 @@ func (r *run) startTraffic(traffic *generator) error {
 	if r.IsIdle {
 		return nil
 	}
-	for _, p := range r.others {
-		store, err := traffic.newClient()
-		if err != nil {
-			return err
-		}
-		template := workload.Stream{Store: store, Model: p.Model}
+	// Separate connections keep the overwrites from queueing ahead of the measured requests.
+	otherStore, otherError := traffic.newClient()
+	movingStore, movingError := traffic.newClient()
+	overwriteStore, overwriteError := traffic.newClient()
+	historyStore, historyError := traffic.newClient(client.WithoutRetries())
+	if err := errors.Join(otherError, movingError, overwriteError, historyError); err != nil {
+		return err
+	}
+	shares := computeShares(len(r.GroupIDs), r.Skew)
+	for index, p := range r.others {
+		template := workload.Stream{Store: otherStore, Model: p.Model}
 		if _, incoming := r.result.listMovesOfGroup(p.initialGroup); len(incoming) > 0 && r.hasJump() {
 			template.GetRateFactor = r.getJumpFactor
 		}
-		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template, r.OtherRates.scale(1.0/otherPartitionCount))
+		factor := shares[index/otherPartitionCount] * float64(len(r.GroupIDs)) / otherPartitionCount
+		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template, r.OtherRates.scale(factor))
 	}
-	for moveIndex := range r.moving {
-		if err := r.startMovingTraffic(traffic, moveIndex); err != nil {
-			return err
-		}
+	for moveIndex, p := range r.moving {
+		name := formatMovingStream(moveIndex)
+		outgoing, _ := r.result.listMovesOfGroup(r.result.Moves[moveIndex].SourceGroup)
+		traffic.addReadsAndWrites(name, workload.Stream{Store: movingStore, Model: p.Model}, r.MovingRates.scale(1/float64(len(outgoing))))
+		traffic.addStream(name+"/probe", workload.NewProbe(movingStore, p.Model, 0))
+		traffic.addStream(name+"/overwrite", workload.Stream{
+			Store: overwriteStore, Model: p.Model, IsWrite: true, IsUniform: true, Rate: float64(r.OverwriteRate) / r.Shape.GetMeanRecordBytes(),
+		})
+		traffic.addHistory(historyStore, p.Partition, r.moveStart)
 	}
 	return nil
-}
-
-func (r *run) startMovingTraffic(traffic *generator, moveIndex int) error {
-	model, name := r.moving[moveIndex].Model, formatMovingStream(moveIndex)
-	store, err := traffic.newClient()
-	if err != nil {
-		return err
-	}
-	outgoing, _ := r.result.listMovesOfGroup(r.result.Moves[moveIndex].SourceGroup)
-	traffic.addReadsAndWrites(name, workload.Stream{Store: store, Model: model}, r.MovingRates.scale(1/float64(len(outgoing))))
-	traffic.addStream(name+"/probe", workload.NewProbe(store, model, 0))
-	if r.OverwriteRate > 0 {
-		// Separate connections keep its bytes from queueing ahead of the measured requests.
-		if store, err = traffic.newClient(); err != nil {
-			return err
-		}
-		traffic.addStream(name+"/overwrite", workload.Stream{
-			Store: store, Model: model, IsWrite: true, IsUniform: true, Rate: float64(r.OverwriteRate) / r.Shape.GetMeanRecordBytes(),
-		})
-	}
-	return traffic.addHistory(model.Partition, fmt.Sprintf("%d/", r.index))
 }
 
 func (r *run) getJumpFactor(now time.Time) float64 {
@@ -131,7 +125,7 @@ func (r *run) getJumpFactor(now time.Time) float64 {
 
 // measurePeriods waits through the baselines, performs the moves and waits through the period after.
 func (r *run) measurePeriods(ctx context.Context) error {
-	r.printf("run %d of %d: measuring two baselines of %v", r.index+1, r.RunCount, r.Baseline)
+	r.printf("Sending traffic; the move starts in %v", r.Warmup+2*r.Baseline)
 	monitor := startMonitor(ctx, r.environment)
 	defer monitor.stop()
 	if err := sleepUntil(ctx, r.moveStart.Add(-r.Baseline)); err != nil {
@@ -157,7 +151,7 @@ func (r *run) measurePeriods(ctx context.Context) error {
 	moveEnd := getNextSecond()
 	r.result.MoveStartSecond, r.result.MoveEndSecond = r.moveStart.Unix(), moveEnd.Unix()
 
-	r.printf("measuring the %v after the move", r.After)
+	r.printf("Sending traffic for another %v", r.After)
 	if err := sleepUntil(ctx, moveEnd.Add(r.After)); err != nil {
 		return err
 	}
@@ -178,17 +172,22 @@ func (r *run) measurePeriods(ctx context.Context) error {
 }
 
 // checkAnswers checks the history, every key and digest, and the replicas of the moved partitions.
+// Only the last run scans the other partitions, which still hold the effects of all runs.
 func (r *run) checkAnswers(ctx context.Context, traffic *generator) error {
 	var errs []error
 	if !r.IsIdle {
 		r.result.HistoryOutcomes = traffic.history.CountOutcomes()
-		r.printf("checking that %d operations on contended keys are linearizable", len(traffic.history.Operations))
+		r.printf("Checking that %d operations on contended keys are linearizable", len(traffic.history.Operations))
 		if err := traffic.history.Check(historyCheckTimeout, 0); err != nil {
 			r.result.FailedHistory = &traffic.history
 			errs = append(errs, err)
 		}
 	}
-	errs = append(errs, r.verifyPartitions(ctx, slices.Concat(r.moving, r.others), true), r.waitUntilCurrent(ctx))
+	scanned := r.moving
+	if r.index == r.RunCount-1 {
+		scanned = slices.Concat(r.moving, r.others)
+	}
+	errs = append(errs, r.verifyPartitions(ctx, scanned, true), takeViolations(r.others), r.waitUntilCurrent(ctx))
 	var replicas errgroup.Group
 	for _, move := range r.result.Moves {
 		replicas.Go(func() error { return r.verifyReplicas(ctx, move.Partition, move.DestinationGroup) })

@@ -82,6 +82,17 @@ func (r *RunResult) computeScore(config *Config, roofline *Roofline) {
 	}
 }
 
+// CountRequests returns the number of requests of all streams, and how many of them failed.
+func (r *RunResult) CountRequests() (requestCount, failureCount uint64) {
+	for _, stream := range r.Streams {
+		for _, histogram := range stream.Latencies {
+			requestCount += histogram.GetCount()
+			failureCount += histogram.FailureCount
+		}
+	}
+	return requestCount, failureCount
+}
+
 func computeSendDelayP99(streams map[string]*workload.StreamResult) Number {
 	var delays workload.Histogram
 	for _, stream := range streams {

@@ -17,8 +17,8 @@ import (
 
 func newTestConfig() Config {
 	return Config{
-		ClusterConfig: ClusterConfig{Profile: profileNative, GroupIDs: ListGroupIDs(2)},
-		Seed:          1, Shape: workload.ShapeBlobs, Size: 4e6, OtherSize: 1e5, MoveCount: 1, RunCount: 1,
+		ClusterConfig: ClusterConfig{Profile: profileNative, GroupIDs: ListGroupIDs(2), Seed: 1},
+		Shape:         workload.ShapeBlobs, Size: 4e6, OtherSize: 1e5, MoveCount: 1, RunCount: 1,
 		Baseline: 10 * time.Second, After: 10 * time.Second,
 		OtherRates: Rates{Reads: 200, Writes: 50}, MovingRates: Rates{Reads: 200, Writes: 50},
 	}
@@ -108,7 +108,7 @@ func TestReportRendersWithFailedRequests(t *testing.T) {
 		run.computeScore(&report.Config, nil)
 		report.addRun(run)
 	}
-	if text := report.FormatText(); !strings.Contains(text, "median score 70.0 MB/s (runs: 70.0, 0.0, 80.0); median rate 80.0") {
+	if text := report.FormatText(); !strings.Contains(text, "median rate 80.0 MB/s; scores of the runs: 70.0, 0.0, 80.0\nscore 70.0 MB/s\n") {
 		t.Errorf("the text lacks the medians:\n%s", text)
 	}
 	var decoded Report
@@ -133,12 +133,12 @@ func TestReportRendersWithFailedRequests(t *testing.T) {
 
 func TestRingHasTwoMovesOutOfAndIntoEachGroup(t *testing.T) {
 	for groupCount := 2; groupCount <= 5; groupCount++ {
-		config := Config{ClusterConfig: ClusterConfig{GroupIDs: ListGroupIDs(groupCount)}}
+		config := Config{ClusterConfig: ClusterConfig{GroupIDs: ListGroupIDs(groupCount)}, MoveCount: 2 * groupCount}
 		run := &RunResult{}
 		for moveIndex := range 2 * groupCount {
-			source, destination := config.getMoveGroups(moveIndex, 0)
-			if nextSource, nextDestination := config.getMoveGroups(moveIndex, 1); source == destination || nextSource != destination || nextDestination != source {
-				t.Errorf("move %d goes from %d to %d, then from %d to %d", moveIndex, source, destination, nextSource, nextDestination)
+			source, destination := config.getMoveGroups(moveIndex)
+			if source == destination {
+				t.Errorf("move %d goes from group %d to itself", moveIndex, source)
 			}
 			run.Moves = append(run.Moves, &MoveResult{SourceGroup: source, DestinationGroup: destination})
 		}
@@ -158,7 +158,7 @@ func TestValidateNamesTheInvalidSetting(t *testing.T) {
 		"groups are []":   func(c *Config) { c.GroupIDs = nil },
 		"baseline is 1.5": func(c *Config) { c.Baseline = 1500 * time.Millisecond },
 		"NaN reads/s":     func(c *Config) { c.OtherRates.Reads = math.NaN() },
-		"run count 0":     func(c *Config) { c.RunCount = 0 },
+		"run count is 0":  func(c *Config) { c.RunCount = 0 },
 		"jump must end":   func(c *Config) { c.JumpFactor, c.JumpDuration = 3, time.Minute },
 		"local cluster":   func(c *Config) { c.Kill, c.Endpoints = KillSourceLeader, []string{"unused:1"} },
 		"kill fraction":   func(c *Config) { c.Kill, c.KillFraction = KillSourceLeader, 2 },
@@ -187,12 +187,12 @@ func TestMergeTrafficChecksTheJointHistory(t *testing.T) {
 		setLatency(run, "group-1/read", 0, 10, uint32(1000*(index+1)))
 		operation.Outcome, operation.CallTime, operation.ReturnTime = history.OutcomeOK, int64(10*index), int64(10*index+1)
 		return &TrafficReport{
-			Version: reportVersion, Config: TrafficConfig{ShardCount: 2, Duration: 10 * time.Second}, ShardIndexes: []int{index},
+			Version: reportVersion, Config: TrafficConfig{ClusterConfig: ClusterConfig{GroupIDs: ListGroupIDs(1)}, ShardCount: 2, Duration: 10 * time.Second}, ShardIndexes: []int{index},
 			Streams: run.Streams, History: &history.History{Version: history.FormatVersion, Operations: []history.Operation{operation}},
 		}
 	}
 	writer := newShard(0, history.Operation{Kind: history.KindPut, Value: "a"})
-	merged, err := MergeTraffic([]*TrafficReport{writer, newShard(1, history.Operation{Kind: history.KindGet, Value: "a"})}, 0)
+	merged, err := MergeTraffic([]*TrafficReport{writer, newShard(1, history.Operation{Kind: history.KindGet, Value: "a"})}, MergeOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -205,7 +205,7 @@ func TestMergeTrafficChecksTheJointHistory(t *testing.T) {
 		"hold shards [0 0]":    {writer, writer},
 		"not a traffic report": {writer, {Version: reportVersion}},
 	} {
-		if _, err := MergeTraffic(reports, 0); err == nil || !strings.Contains(err.Error(), expectedText) {
+		if _, err := MergeTraffic(reports, MergeOptions{}); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("MergeTraffic returned %v; expected an error with %q", err, expectedText)
 		}
 	}

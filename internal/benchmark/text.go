@@ -63,11 +63,13 @@ func (r *Report) FormatText() string {
 		for _, reason := range run.ZeroScoreReasons {
 			b.addLine("score is 0 because %s", reason)
 		}
+		b.addLine("the moves ran in Unix seconds %v", Interval{run.MoveStartSecond, run.MoveEndSecond})
 		b.addMoves(run)
 		b.addLatencies(run)
 		b.addNodes(run)
 	}
-	b.addLine("\nmedian score %.1f MB/s (runs: %s); median rate %.1f MB/s", r.MedianScore, strings.Join(scores, ", "), r.MedianRate)
+	b.addLine("\nmedian rate %.1f MB/s; scores of the runs: %s", r.MedianRate, strings.Join(scores, ", "))
+	b.addLine("score %.1f MB/s", r.MedianScore)
 	return b.finish()
 }
 
@@ -125,12 +127,19 @@ func (b *textBuilder) addNodes(run *RunResult) {
 // FormatText returns the report as a table.
 func (r *TrafficReport) FormatText() string {
 	b := newTextBuilder()
-	b.addLine("seed %d, %d of %d shards, %v", r.Config.Seed, len(r.ShardIndexes), r.Config.ShardCount, r.Config.Duration)
+	b.addLine("seed %d, %d of %d shards, %v from Unix second %d", r.Config.Seed, len(r.ShardIndexes), r.Config.ShardCount, r.Config.Duration, r.Config.StartSecond)
 	b.addLine("\nstream\tsuccessful/s\tfailed\tp50 ms\tp99 ms\tp99.9 ms")
 	for _, s := range r.Summaries {
 		b.addLine("%s\t%.0f\t%d\t%v\t%v\t%v", s.Name, s.SuccessRate, s.FailureCount, s.P50Ms, s.P99Ms, s.P999Ms)
 	}
-	b.addLine("generator send delay p99 %v ms; history outcomes %v", r.SendDelayP99Ms, r.History.CountOutcomes())
+	for _, comparison := range r.Comparisons {
+		b.addLine("\nseconds %v\tbaseline p99 ms\tp99 ms\tratio\tfailed", comparison.Interval)
+		for _, s := range comparison.Streams {
+			b.addLine("%s\t%v\t%v\t%v\t%d", s.Name, s.BaselineP99Ms, s.P99Ms, s.Ratio, s.FailureCount)
+		}
+		b.addLine("highest ratio in seconds %v: %v (%s)", comparison.Interval, comparison.Highest.Ratio, comparison.Highest.Name)
+	}
+	b.addLine("\ngenerator send delay p99 %v ms; history outcomes %v", r.SendDelayP99Ms, r.History.CountOutcomes())
 	b.addStreamErrors(r.Streams)
 	switch {
 	case r.CheckFailure != "":

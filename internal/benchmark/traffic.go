@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"math"
-	"slices"
+	"iter"
 	"strings"
 	"time"
 
@@ -19,14 +16,10 @@ import (
 // TrafficConfig describes traffic without a move. Sizes and rates are totals over all shards.
 type TrafficConfig struct {
 	ClusterConfig
-	Seed  uint64         `json:"seed"`
 	Shape workload.Shape `json:"shape"`
 	// Size is the logical size of the data that is loaded into each partition.
-	Size uint64 `json:"size_bytes"`
-	// Partitions names existing partitions, which keep the data afterwards. If it is empty, each group
-	// gets PartitionsPerGroup new ones.
-	Partitions         []string `json:"partitions,omitempty"`
-	PartitionsPerGroup int      `json:"partitions_per_group"`
+	Size               uint64 `json:"size_bytes"`
+	PartitionsPerGroup int    `json:"partitions_per_group"`
 	// Rates are divided among the partitions: the share of the Nth is proportional to N^-Skew.
 	Rates Rates   `json:"rates"`
 	Skew  float64 `json:"skew"`
@@ -39,8 +32,7 @@ type TrafficConfig struct {
 	ShardIndex int `json:"-"`
 	ShardCount int `json:"shard_count"`
 	// StartSecond, unless it is 0, is the Unix second at which the measurement starts.
-	StartSecond int64     `json:"start_unix_second"`
-	Progress    io.Writer `json:"-"`
+	StartSecond int64 `json:"start_unix_second"`
 }
 
 // TrafficReport is the result of one shard, or of several merged ones.
@@ -52,7 +44,9 @@ type TrafficReport struct {
 	Summaries    []TrafficSummary `json:"summaries"`
 	// SendDelayP99Ms is the generator's own share of the latencies.
 	SendDelayP99Ms Number `json:"send_delay_p99_ms"`
-	// Streams hold only the measured seconds.
+	// Comparisons are set by a merge with intervals.
+	Comparisons []IntervalComparison `json:"comparisons,omitempty"`
+	// Streams include the warm-up.
 	Streams map[string]*workload.StreamResult `json:"streams"`
 	History *history.History                  `json:"history"`
 }
@@ -70,23 +64,22 @@ type TrafficSummary struct {
 // Validate returns an error that names each invalid setting.
 func (c *TrafficConfig) Validate() error {
 	errs := []error{
-		c.validate(1), c.Shape.Validate(), c.Rates.validate(),
+		c.validate(1), c.Shape.Validate(), c.Rates.validate(), validateSkew(c.Skew),
 		validateSeconds("warm-up", c.Warmup, 0), validateSeconds("duration", c.Duration, time.Second),
 	}
 	if c.Size == 0 || c.PartitionsPerGroup < 1 || c.ConnectionCount < 1 {
 		errs = append(errs, fmt.Errorf("size %d, partitions per group %d and connection count %d must all be positive", c.Size, c.PartitionsPerGroup, c.ConnectionCount))
 	}
-	if !(c.Skew >= 0 && c.Skew <= 10) {
-		errs = append(errs, fmt.Errorf("skew is %v; it must be 0 to 10", c.Skew))
-	}
 	if c.ShardIndex < 0 || c.ShardIndex >= c.ShardCount {
 		errs = append(errs, fmt.Errorf("shard index is %d; it must be at least 0 and below the shard count, %d", c.ShardIndex, c.ShardCount))
 	}
-	if c.isLocal() && (c.ShardCount > 1 || len(c.Partitions) > 0) {
-		errs = append(errs, errors.New("shards and existing partitions need endpoints"))
+	if c.ShardCount > 1 && (c.isLocal() || c.StartSecond == 0) {
+		errs = append(errs, fmt.Errorf("shard count is %d; several shards need endpoints and a start time", c.ShardCount))
 	}
 	return errors.Join(errs...)
 }
+
+func (c *TrafficConfig) getEndSecond() int64 { return c.StartSecond + int64(c.Duration/time.Second) }
 
 func (c *TrafficConfig) getShardSeed() uint64 {
 	return workload.DeriveSeed(c.Seed, uint64(c.ShardIndex))
@@ -96,17 +89,12 @@ func (c *TrafficConfig) getShardSeed() uint64 {
 func (c *TrafficConfig) definePartitions() ([]partition, error) {
 	var partitions []partition
 	var errs []error
-	define := func(name string, group uint64) {
-		seed := workload.DeriveSeed(c.getShardSeed(), uint64(len(partitions)))
-		p, err := newPartition(name, group, c.Shape, seed, c.Size/uint64(c.ShardCount))
-		partitions, errs = append(partitions, p), append(errs, err)
-	}
-	for _, name := range c.Partitions {
-		define(name, 0)
-	}
-	for i := 0; i < c.PartitionsPerGroup && len(c.Partitions) == 0; i++ {
+	for i := range c.PartitionsPerGroup {
 		for _, group := range c.GroupIDs {
-			define(fmt.Sprintf("traffic-%d-group-%d-%d", c.Seed, group, i+1), group)
+			name := fmt.Sprintf("traffic-%d-group-%d-%d", c.Seed, group, i+1)
+			seed := workload.DeriveSeed(c.getShardSeed(), uint64(len(partitions)))
+			p, err := newPartition(name, group, c.Shape, seed, c.Size/uint64(c.ShardCount))
+			partitions, errs = append(partitions, p), append(errs, err)
 		}
 	}
 	return partitions, errors.Join(errs...)
@@ -123,7 +111,7 @@ func RunTraffic(ctx context.Context, config TrafficConfig) (report *TrafficRepor
 		return nil, err
 	}
 	config.KeepData = config.KeepData || config.ShardCount > 1
-	e, err := openEnvironment(ctx, config.ClusterConfig, profileNative, config.Progress)
+	e, err := openEnvironment(ctx, config.ClusterConfig, profileNative)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +127,7 @@ func RunTraffic(ctx context.Context, config TrafficConfig) (report *TrafficRepor
 	if report, err = measureTraffic(ctx, e, config, partitions); err != nil {
 		return nil, err
 	}
-	if err := e.verifyPartitions(ctx, partitions, config.ShardCount == 1 && len(config.Partitions) == 0); err != nil {
+	if err := e.verifyPartitions(ctx, partitions, config.ShardCount == 1); err != nil {
 		report.CheckFailure = err.Error()
 	}
 	return report, report.finish(0)
@@ -156,100 +144,64 @@ func measureTraffic(ctx context.Context, e *environment, config TrafficConfig, p
 			return nil, err
 		}
 	}
-	e.printf("running traffic for %v, after a warm-up of %v", config.Duration, config.Warmup)
+	e.printf("Running traffic for %v, after a warm-up of %v", config.Duration, config.Warmup)
 	traffic := newGenerator(ctx, e, ^config.getShardSeed())
-	err := startSkewedTraffic(traffic, config, partitions)
+	err := startSkewedTraffic(traffic, config, partitions, start)
 	if err == nil {
 		err = sleepUntil(ctx, start.Add(config.Duration))
 	}
 	if err := errors.Join(err, traffic.stop()); err != nil {
 		return nil, err
 	}
-	for _, stream := range traffic.results {
-		maps.DeleteFunc(stream.Latencies, func(second int64, _ *workload.Histogram) bool {
-			return second < start.Unix() || second >= start.Add(config.Duration).Unix()
-		})
-	}
+	config.StartSecond = start.Unix()
 	return &TrafficReport{
 		Version: reportVersion, Config: config, ShardIndexes: []int{config.ShardIndex}, Streams: traffic.results, History: &traffic.history,
 	}, nil
 }
 
-func startSkewedTraffic(traffic *generator, config TrafficConfig, partitions []partition) error {
-	store, err := traffic.newClient(client.WithConnections(config.ConnectionCount))
-	if err != nil {
+func startSkewedTraffic(traffic *generator, config TrafficConfig, partitions []partition, start time.Time) error {
+	store, storeError := traffic.newClient(client.WithConnections(config.ConnectionCount))
+	historyStore, historyError := traffic.newClient(client.WithoutRetries(), client.WithConnections(1))
+	if err := errors.Join(storeError, historyError); err != nil {
 		return err
 	}
-	getWeight := func(index int) float64 { return math.Pow(float64(index+1), -config.Skew) }
-	var totalWeight float64
-	for index := range partitions {
-		totalWeight += getWeight(index)
+	for index, share := range computeShares(len(partitions), config.Skew) {
+		p := partitions[index]
+		template := workload.Stream{Store: store, Model: p.Model}
+		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template, config.Rates.scale(share/float64(config.ShardCount)))
 	}
-	for index, p := range partitions {
-		name := formatGroupStream(p.initialGroup)
-		if p.initialGroup == 0 {
-			name = "partition-" + p.Partition
-		}
-		share := getWeight(index) / totalWeight / float64(config.ShardCount)
-		traffic.addReadsAndWrites(name, workload.Stream{Store: store, Model: p.Model}, config.Rates.scale(share))
-	}
-	return traffic.addHistory(partitions[0].Partition, fmt.Sprintf("%d/", config.Seed))
+	traffic.addHistory(historyStore, partitions[0].Partition, start)
+	return nil
 }
 
-// MergeTraffic combines the reports of all shards of one run, and checks their joint history.
-// clockSkew bounds the difference between their clocks. If a check fails, it returns the report with
-// the error.
-func MergeTraffic(reports []*TrafficReport, clockSkew time.Duration) (*TrafficReport, error) {
-	if len(reports) == 0 {
-		return nil, errors.New("there is no report to merge")
-	}
-	config := reports[0].Config
-	merged := &TrafficReport{Version: reportVersion, Config: config, Streams: map[string]*workload.StreamResult{}}
-	var histories []*history.History
-	for i, report := range reports {
-		if report.Version != reportVersion || report.History == nil || slices.Contains(slices.Collect(maps.Values(report.Streams)), nil) {
-			return nil, fmt.Errorf("input %d is not a traffic report of version %d", i+1, reportVersion)
-		}
-		if c := report.Config; c.Seed != config.Seed || c.Duration != config.Duration || c.ShardCount != config.ShardCount {
-			return nil, fmt.Errorf("input %d has seed %d, duration %v and shard count %d; input 1 has %d, %v and %d",
-				i+1, c.Seed, c.Duration, c.ShardCount, config.Seed, config.Duration, config.ShardCount)
-		}
-		merged.ShardIndexes = append(merged.ShardIndexes, report.ShardIndexes...)
-		merged.CheckFailure = strings.TrimSpace(merged.CheckFailure + "\n" + report.CheckFailure)
-		histories = append(histories, report.History)
-		for name, stream := range report.Streams {
-			if merged.Streams[name] == nil {
-				merged.Streams[name] = &workload.StreamResult{}
+// iterateTimelines yields the totals all/read and all/write, and then the streams in order of group.
+func (r *TrafficReport) iterateTimelines() iter.Seq2[string, workload.Timeline] {
+	names := []string{"all/" + operationRead, "all/" + operationWrite}
+	timelines := map[string]workload.Timeline{names[0]: {}, names[1]: {}}
+	for _, group := range r.Config.GroupIDs {
+		for _, operation := range []string{operationRead, operationWrite} {
+			name := formatGroupStream(group) + "/" + operation
+			if stream := r.Streams[name]; stream != nil {
+				timelines["all/"+operation].Merge(stream.Latencies)
+				if len(r.Config.GroupIDs) > 1 {
+					names, timelines[name] = append(names, name), stream.Latencies
+				}
 			}
-			merged.Streams[name].Merge(stream)
 		}
 	}
-	slices.Sort(merged.ShardIndexes)
-	if len(merged.ShardIndexes) != config.ShardCount || len(slices.Compact(slices.Clone(merged.ShardIndexes))) != config.ShardCount {
-		return nil, fmt.Errorf("the inputs hold shards %v; expected each of %d shards once", merged.ShardIndexes, config.ShardCount)
+	return func(yield func(string, workload.Timeline) bool) {
+		for _, name := range names {
+			if !yield(name, timelines[name]) {
+				return
+			}
+		}
 	}
-	var err error
-	if merged.History, err = history.Merge(histories...); err != nil {
-		return nil, err
-	}
-	return merged, merged.finish(clockSkew)
 }
 
 // finish computes the summaries, checks the history if it is complete, and returns any check failure.
 func (r *TrafficReport) finish(clockSkew time.Duration) error {
-	totals := map[string]*workload.Histogram{}
-	for name, stream := range r.Streams {
-		for _, totalName := range []string{name, "all/" + name[strings.LastIndex(name, "/")+1:]} {
-			if totals[totalName] == nil {
-				totals[totalName] = &workload.Histogram{}
-			}
-			for _, histogram := range stream.Latencies {
-				totals[totalName].Merge(histogram)
-			}
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(totals)) {
-		total := totals[name]
+	for name, timeline := range r.iterateTimelines() {
+		total := timeline.SumRange(r.Config.StartSecond, r.Config.getEndSecond())
 		r.Summaries = append(r.Summaries, TrafficSummary{
 			Name: name, SuccessRate: float64(total.GetCount()-total.FailureCount) / r.Config.Duration.Seconds(), FailureCount: total.FailureCount,
 			P50Ms: Number(total.GetQuantile(0.5)), P99Ms: Number(total.GetQuantile(0.99)), P999Ms: Number(total.GetQuantile(0.999)),

@@ -3,7 +3,7 @@
 //
 // A Dataset defines each record as a pure function of a seed, a key index and a generation, so only
 // keys that traffic has written take memory. One Model owns all writes to its Dataset's keys: call
-// Load, then run traffic, then stop the traffic and call Verify. Nothing here is durable.
+// Load or Resume, then run traffic, then stop the traffic and call Verify. Nothing here is durable.
 package workload
 
 import (

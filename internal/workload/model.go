@@ -68,7 +68,11 @@ type writeID struct {
 
 // NewModel returns the model of dataset as Load leaves it.
 func NewModel(dataset *Dataset) *Model {
-	return &Model{Dataset: dataset}
+	m := &Model{Dataset: dataset}
+	for i := range m.shards {
+		m.shards[i].keys, m.shards[i].successors = map[uint64]keyState{}, map[writeID]uint32{}
+	}
+	return m
 }
 
 // GetLiveTotals returns the number of live keys, and their key and value bytes.
@@ -109,13 +113,20 @@ func (m *Model) lockKey(index uint64) (*modelShard, keyState) {
 	return shard, state
 }
 
+// adoptValue makes value the confirmed state of the key at index, if traffic could have written it. It
+// overwrites *scratch.
+func (m *Model) adoptValue(index uint64, value []byte, scratch *[]byte) {
+	if generation, isValid := m.parseValue(index, value, scratch); isValid && generation >= firstTrafficGeneration {
+		shard, _ := m.lockKey(index)
+		defer shard.mutex.Unlock()
+		shard.keys[index] = keyState{nextGeneration: generation + 1, highestConfirmed: generation}
+	}
+}
+
 // beginWrite allocates the generation of a write that is about to be sent.
 func (m *Model) beginWrite(index uint64) writeID {
 	shard, state := m.lockKey(index)
 	defer shard.mutex.Unlock()
-	if shard.keys == nil {
-		shard.keys, shard.successors = map[uint64]keyState{}, map[writeID]uint32{}
-	}
 	id := writeID{index, state.nextGeneration}
 	state.nextGeneration++
 	shard.keys[index], shard.successors[id] = state, successorUnresolved

@@ -47,11 +47,36 @@ func (s *Summary) addRecord(key, value []byte, scratch *[]byte) {
 // Verify scans the dataset's key range, checks every key, present or absent, and returns the summary
 // of the records. Wrong answers go to TakeViolations. No write may be in flight.
 func (m *Model) Verify(ctx context.Context, store Store) (Summary, error) {
+	return m.scanDataset(ctx, store, false)
+}
+
+// Resume replaces Load if the store holds the dataset from an earlier process, and reports whether it
+// does. It accepts any generation that traffic could have written, and checks the rest as Verify does.
+func (m *Model) Resume(ctx context.Context, store Store) (bool, error) {
+	page, err := scanPage(ctx, store, &bulkmoverpb.ScanRequest{
+		Partition: m.Partition, StartKey: m.appendKey(nil, 0), EndKey: m.appendKey(nil, m.KeyCount), Limit: 1,
+	})
+	if err != nil || len(page.Records) == 0 {
+		return false, err
+	}
+	summary, err := m.scanDataset(ctx, store, true)
+	if err != nil {
+		return true, err
+	}
+	m.liveKeyCount.Store(int64(summary.KeyCount))
+	m.liveBytes.Store(int64(summary.LogicalBytes))
+	if err := m.TakeViolations(); err != nil {
+		return true, fmt.Errorf("the existing data has another shape or size, or its load was interrupted: %w", err)
+	}
+	return true, nil
+}
+
+func (m *Model) scanDataset(ctx context.Context, store Store, isResuming bool) (Summary, error) {
 	var mutex sync.Mutex
 	var total Summary
 	span := uint64(scanSpanBytes / m.Shape.GetMeanRecordBytes())
 	err := m.visitSpans(ctx, span, scanConcurrency, func(ctx context.Context, start, end uint64) error {
-		summary, err := m.verifySpan(ctx, store, start, end)
+		summary, err := m.verifySpan(ctx, store, start, end, isResuming)
 		mutex.Lock()
 		defer mutex.Unlock()
 		total.Add(summary)
@@ -60,7 +85,7 @@ func (m *Model) Verify(ctx context.Context, store Store) (Summary, error) {
 	return total, err
 }
 
-func (m *Model) verifySpan(ctx context.Context, store Store, start, end uint64) (Summary, error) {
+func (m *Model) verifySpan(ctx context.Context, store Store, start, end uint64, isResuming bool) (Summary, error) {
 	var summary Summary
 	var scratch []byte
 	next := start
@@ -77,6 +102,9 @@ func (m *Model) verifySpan(ctx context.Context, store Store, start, end uint64) 
 			return
 		}
 		checkAbsentUntil(index)
+		if isResuming {
+			m.adoptValue(index, value, &scratch)
+		}
 		m.checkRead(index, m.beginRead(index), value, true, &scratch)
 		next++
 	})
@@ -106,13 +134,9 @@ func (m *Model) SummarizeOtherKeys(ctx context.Context, store Store, allowedPref
 
 func scanRange(ctx context.Context, store Store, partition string, start, end []byte, visit func(key, value []byte)) error {
 	for {
-		var page *bulkmoverpb.ScanResponse
-		err := retryBulkRequest(ctx, func(ctx context.Context) (err error) {
-			page, err = store.Scan(ctx, &bulkmoverpb.ScanRequest{Partition: partition, StartKey: start, EndKey: end})
-			return err
-		})
+		page, err := scanPage(ctx, store, &bulkmoverpb.ScanRequest{Partition: partition, StartKey: start, EndKey: end})
 		if err != nil {
-			return fmt.Errorf("scan partition %q from key %x: %w", partition, start, err)
+			return err
 		}
 		for _, record := range page.Records {
 			visit(record.Key, record.Value)
@@ -125,4 +149,15 @@ func scanRange(ctx context.Context, store Store, partition string, start, end []
 		}
 		start = page.NextKey
 	}
+}
+
+func scanPage(ctx context.Context, store Store, request *bulkmoverpb.ScanRequest) (page *bulkmoverpb.ScanResponse, err error) {
+	err = retryBulkRequest(ctx, func(ctx context.Context) (err error) {
+		page, err = store.Scan(ctx, request)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("scan partition %q from key %x: %w", request.Partition, request.StartKey, err)
+	}
+	return page, nil
 }
