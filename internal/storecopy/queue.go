@@ -133,11 +133,12 @@ func (c *Copy) getRequiredIndex() uint64 {
 	return c.requiredIndex
 }
 
-// isIdle reports whether no known command can need a staged file.
+// isIdle reports whether no known command can need an old staged file. A repair replaces the queued
+// commands, and could not stage its own files if theirs filled the staging area.
 func (c *Copy) isIdle() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.queue) == 0 && c.GetStore() != nil
+	return c.isRepairing.Load() || len(c.queue) == 0 && c.GetStore() != nil
 }
 
 // getProgress returns the log indexes, at most enqueuedIndex, through which the copy has applied
