@@ -50,7 +50,7 @@ type copyState struct {
 	// rateLimitedUntil is when the bytes exported so far are within the operator's rate limit.
 	rateLimitedUntil   time.Time
 	repairPauseStartAt time.Time
-	// allBlockedSince is zero unless every replica is live and none can apply.
+	// allBlockedSince is zero unless a majority is live and no replica can apply.
 	allBlockedSince time.Time
 }
 
@@ -327,12 +327,13 @@ func (m *Mover) detectLostFile() {
 	if incoming := m.destination.latest.Partition.GetIncoming(); incoming.GetId() == m.move.Spec.Id && incoming.Failure != "" {
 		m.abort("the destination gave the move up: %s", incoming.Failure)
 	}
-	canAnyApply := slices.ContainsFunc(m.destination.latest.Members, func(member *clusterpb.Member) bool {
-		replica := m.destination.watcher.Find(member.NodeId)
-		return member.Voter && (!replica.IsLive || replica.Report.State != nil && !replica.Report.WaitingForFile)
-	})
+	// A replica that is down is not waited for: one that was wiped cannot rejoin while the others lag.
+	canApply := func(replica *transfer.WatchedReplica) bool {
+		return replica.GetState() != nil && !replica.Report.WaitingForFile
+	}
 	switch {
-	case canAnyApply:
+	case slices.ContainsFunc(m.destination.watcher.Replicas, canApply),
+		!m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return replica.IsLive }):
 		m.copy.allBlockedSince = time.Time{}
 	case m.copy.allBlockedSince.IsZero():
 		m.copy.allBlockedSince = m.calls.Now
