@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+// partitionShape sets the modelled sizes. Even keys are large and odd keys are small.
+type partitionShape struct {
+	keyCount                           int
+	largeRecordBytes, smallRecordBytes uint64
+	// maxSplitBytes is the size of the ranges of an imprecise SplitRange; 0 if all are precise.
+	maxSplitBytes uint64
+}
+
+func (p partitionShape) getRecordBytes(key int) uint64 {
+	if key%2 == 0 {
+		return p.largeRecordBytes
+	}
+	return p.smallRecordBytes
+}
+
+// getInitialValue leaves every other small key absent. Written values stay below 1<<32.
+func (p partitionShape) getInitialValue(key int) uint64 {
+	if key%4 == 3 {
+		return 0
+	}
+	return 1<<32 + uint64(key)
+}
+
+// revision is a key's value from a version or a log index on.
+type revision struct{ since, value uint64 }
+
+// keyHistory is in order of since. The key is absent before its first revision.
+type keyHistory []revision
+
+func (h keyHistory) countThrough(position uint64) int {
+	return sort.Search(len(h), func(i int) bool { return h[i].since > position })
+}
+
+func (h keyHistory) getValueAt(position uint64) uint64 {
+	if count := h.countThrough(position); count > 0 {
+		return h[count-1].value
+	}
+	return 0
+}
+
+// hasValueSince reports whether the key had value at position or was given it later.
+func (h keyHistory) hasValueSince(position, value uint64) bool {
+	return h.getValueAt(position) == value || slices.ContainsFunc(h[h.countThrough(position):], func(later revision) bool { return later.value == value })
+}
+
+// partitionModel is the partition as one sequential register, independent of groups, stores and digests.
+type partitionModel struct {
+	partitionShape
+	name string
+	// version counts the committed writes, and histories holds each key's values by version.
+	version   uint64
+	histories []keyHistory
+	// versions maps each committed write to its version, and refused holds those that must not commit.
+	versions map[*clusterpb.Write]uint64
+	refused  map[*clusterpb.Write]bool
+
+	// owner is the group that serves the partition or, in a cutover, served it last.
+	owner *group
+	epoch uint64
+	// moves is in order of ID.
+	moves []*moveRecord
+
+	// lastAcknowledgedAt is 0 until a write is acknowledged.
+	lastAcknowledgedAt, longestWriteGap time.Duration
+}
+
+func (s *simulation) createPartition(shape partitionShape, owner *group) {
+	shape.maxSplitBytes = cmp.Or(shape.maxSplitBytes, transfer.ChunkBytes)
+	model := &partitionModel{
+		partitionShape: shape, name: fmt.Sprintf("p%d", len(s.models)), owner: owner,
+		versions: map[*clusterpb.Write]uint64{}, refused: map[*clusterpb.Write]bool{},
+	}
+	for key := range shape.keyCount {
+		model.histories = append(model.histories, keyHistory{{0, shape.getInitialValue(key)}})
+	}
+	s.models = append(s.models, model)
+	create := &clusterpb.CreatePartition{Partition: model.name, Id: s.allocateID()}
+	owner.getLeader().proposeCommand(&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{CreatePartition: create}}, func(proto.Message, error) {})
+}
+
+func (s *simulation) findModel(name string) *partitionModel {
+	return s.models[slices.IndexFunc(s.models, func(model *partitionModel) bool { return model.name == name })]
+}
+
+func (s *simulation) recordCommittedWrite(model *partitionModel, write *clusterpb.Write) {
+	if model.refused[write] || model.versions[write] != 0 {
+		s.failf("the write {%v} committed after it was refused, or twice", write)
+	}
+	model.version++
+	model.versions[write] = model.version
+	for _, written := range decodeWrite(write) {
+		model.histories[written.key] = append(model.histories[written.key], revision{model.version, written.value})
+	}
+}
+
+// checkAgainstModel requires that the keys in [start, end) of local hold their values at its version,
+// and that this is at least minVersion.
+func (s *store) checkAgainstModel(occasion string, minVersion uint64, start, end int) {
+	version := s.state.Summary.Version
+	if version < minVersion || version > s.model.version {
+		s.failf("%s: %s is at version %d, expected %d to %d", occasion, s.model.name, version, minVersion, s.model.version)
+	}
+	for key := start; key < end; key++ {
+		if expected := s.model.histories[key].getValueAt(version); s.values[key] != expected || !s.isIngested[key] {
+			s.failf("%s: key %d of %s is %d (ingested: %t) at version %d, expected %d",
+				occasion, key, s.model.name, s.values[key], s.isIngested[key], version, expected)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+// The fault lasts for the whole move, which needs 8 s without it.
+func TestMoveCompletesAroundOneFaultyNode(t *testing.T) {
+	faults := map[string]nodeFault{
+		"down":   func(n *node) func() { n.crashProcess(true); return n.startProcess },
+		"paused": func(n *node) func() { n.pauseProcess(); return n.resumeProcess },
+		"slow transfer": func(n *node) func() {
+			n.rateDivisor = 100
+			return func() { n.rateDivisor = 1 }
+		},
+		"slow apply": func(n *node) func() {
+			n.applyDelay = 100 * time.Millisecond
+			return func() { n.applyDelay = 0 }
+		},
+		"cut off from its group": func(n *node) func() { return n.cutLinks([]*node{n}, n.group.nodes, true) },
+	}
+	for _, name := range listKeys(faults) {
+		for position := range 2 * groupSize {
+			t.Run(fmt.Sprintf("%s/node %d", name, position), func(t *testing.T) {
+				s := runScenario(t, newConfig(uint64(position), 100), 20*time.Millisecond, func(s *simulation) {
+					move, g := s.startFirstMove(&bulkmoverpb.MoveOptions{}), s.nodes[position].group
+					s.waitForCopiedBytes(move, 1)
+					victim := append([]*node{g.getLeader()}, g.listFollowers()...)[position%groupSize]
+					undo := faults[name](victim)
+					s.waitUntil("the coverage is full", time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().Coverage) })
+					// The cutover waits for a live destination replica, however slowly it receives.
+					if victim.rateDivisor > 1 && g == move.destination {
+						undo()
+					}
+					s.waitForCommit(move, time.Minute)
+					undo()
+				})
+				if gap := s.models[0].longestWriteGap; gap >= maxWriteGap {
+					t.Errorf("no write was acknowledged for %s; the limit is %s", gap, maxWriteGap)
+				}
+			})
+		}
+	}
+}
+
+func TestMaxRateLimitsTheCopy(t *testing.T) {
+	const maxRate = 20e6
+	config := newConfig(1, 1000)
+	config.partitions[0].largeRecordBytes = 1e6
+	runScenario(t, config, requestInterval, func(s *simulation) {
+		startedAt := s.now
+		s.waitForCommit(s.startFirstMove(&bulkmoverpb.MoveOptions{MaxRate: maxRate}), time.Hour)
+		if rate := 1e9 / (s.now - startedAt).Seconds(); rate > 1.01*maxRate || rate < 0.9*maxRate {
+			s.failf("the move ran at %.0f bytes per second, expected %.0f", rate, maxRate)
+		}
+	})
+}
+
+func TestReverseMoveSendsOnlyChanges(t *testing.T) {
+	runScenario(t, newConfig(1, 30), requestInterval, func(s *simulation) {
+		first := s.startFirstMove(&bulkmoverpb.MoveOptions{KeepSourceMs: 3_600_000})
+		s.waitForCommit(first, time.Minute)
+		// More writes than the change index holds without the move's retention.
+		s.runFor(30 * time.Second)
+		chunkCount := s.counts["chunk exported"]
+		s.waitForCommit(s.startMove(first.model, first.source, &bulkmoverpb.MoveOptions{}, first.spec.Id), time.Minute)
+		if count := s.counts["chunk exported"] - chunkCount; count > 0 {
+			s.failf("the reverse move exported %d chunks", count)
+		}
+	})
+}
+
+// The only holders of a committed file lose it, and the third replica, wiped, cannot rejoin meanwhile.
+func TestMoveAbortsWhenAFileIsLostEverywhere(t *testing.T) {
+	runScenario(t, newConfig(1, 30), requestInterval, func(s *simulation) {
+		held := s.holdCalls(func(_ *node, request proto.Message) bool {
+			return len(asCommand(request).GetIngest().GetTransfer().GetChunks()) > 0
+		})
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.runFor(3 * time.Second)
+		for _, n := range move.destination.nodes {
+			clear(n.staging)
+		}
+		restart := move.destination.listFollowers()[0].wipeDisk()
+		s.interceptCall = nil
+		deliverCalls(*held)
+		s.runFor(time.Second)
+		restart()
+		s.waitForAbort(move, "a staged file is lost")
+	})
+}
+
+// The source is gone for good, one destination replica is destroyed, and the others lose power.
+func TestCompletedMoveSurvivesTheLossOfAMinority(t *testing.T) {
+	for position := range groupSize {
+		runScenario(t, newConfig(uint64(position), 8), requestInterval, func(s *simulation) {
+			move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+			s.waitForCommand(&s.onCommit, cutoverCommands["MarkDelivered"])
+			move.destination.nodes[position].wipeDisk()
+			for _, n := range s.nodes {
+				n.crashProcess(true)
+			}
+			for _, n := range move.destination.nodes {
+				n.startProcess()
+			}
+			readCount := s.counts["read served"]
+			s.waitUntil("the destination serves reads", 5*time.Second, func() bool { return s.counts["read served"] > readCount+10 })
+			s.requireEvents("wipe", "unflushed state lost")
+			for _, n := range move.source.nodes {
+				n.startProcess()
+			}
+		})
+	}
+}

@@ -1,0 +1,156 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+const (
+	availableDiskBytes = 1 << 50
+	// maxServerWait stands for a wait that only the caller's cancellation ends.
+	maxServerWait = 30 * time.Second
+)
+
+var errCopyUnavailable = bulkmoverpb.NewUnavailable("the copy is under repair, waiting for a file or removed")
+
+// handleRequest models the Peer service, and a client's write as a Command.
+func (n *node) handleRequest(c *call, respond responder) {
+	if n.appliedIndex == 0 {
+		respond(nil, errNotLeader)
+		return
+	}
+	switch request := c.request.(type) {
+	case *clusterpb.Command:
+		if err := n.admitWrite(request.GetWrite()); err != nil {
+			respond(nil, err)
+			return
+		}
+		n.proposeCommand(request, respond)
+	case *clusterpb.GetOutgoingMoveRequest:
+		respond(&clusterpb.GetOutgoingMoveResponse{Move: n.catalog.GetMove(request.MoveId)}, nil)
+	case *clusterpb.WatchStoreRequest:
+		n.watchStore(request, respond)
+	case *clusterpb.SplitRangeRequest:
+		n.readCopy(request.StoreId, 1, respond, func(local *store) {
+			respond(&clusterpb.SplitRangeResponse{Ranges: local.splitRange(request.Range)}, nil)
+		})
+	case *clusterpb.ExportRequest:
+		n.readCopy(request.StoreId, request.MinIndex, respond, func(local *store) { n.exportFile(local, request, respond) })
+	case *clusterpb.ReleaseExportRequest:
+		n.releaseExport(request.File)
+		respond(&bulkmoverpb.Empty{}, nil)
+	case *clusterpb.StageFileRequest:
+		if n.isDiskLow {
+			respond(nil, errDiskLow)
+			return
+		}
+		n.stageFile(request, func() bool { return c.isCancelled }, func(err error) { respond(&bulkmoverpb.Empty{}, err) })
+	default:
+		n.failf("no peer method takes a %T", request)
+	}
+}
+
+// admitWrite accepts nil. It leaves the lifecycle to the check at apply, which must suffice.
+func (n *node) admitWrite(write *clusterpb.Write) error {
+	if write == nil {
+		return nil
+	}
+	if len(n.log) > logCapFactor*n.logRetention {
+		n.counts["write refused at the log cap"]++
+		return errCopyUnavailable
+	}
+	if owned, err := n.catalog.ResolveRead(write.Partition); err == nil && n.copies[owned.StoreID].isLagging() {
+		return errCopyUnavailable
+	}
+	return nil
+}
+
+// readCopy calls read once the copy has applied index, or responds with a refusal.
+func (n *node) readCopy(storeID, index uint64, respond responder, read func(*store)) {
+	local := n.copies[storeID]
+	n.runWhen(maxServerWait, func() bool { return local == nil || local.hasApplied(index) || local.isLagging() || local.isRemoved }, func() {
+		if local.hasApplied(index) {
+			read(local.store)
+		} else {
+			respond(nil, errCopyUnavailable)
+		}
+	})
+}
+
+func (n *node) exportFile(local *store, request *clusterpb.ExportRequest, respond responder) {
+	response, err := local.exportTransfer(request)
+	files := response.GetTransfer().ListStagedFiles()
+	if len(files) == 0 {
+		respond(response, err)
+		return
+	}
+	n.exportCount++
+	n.runAfter(min(getDuration(files[0].Size, n.getRate(n.exportCount)), maxServerWait), func() {
+		n.exportCount--
+		n.holdExport(files[0])
+		respond(response, nil)
+	})
+}
+
+func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responder) {
+	getStoreID := func() uint64 { return cmp.Or(request.StoreId, n.catalog.GetPartition(request.Partition).GetStoreId()) }
+	watched := n.copies[getStoreID()]
+	hasAdvanced := func() bool { return watched != nil && (watched.hasApplied(request.AfterIndex+1) || watched.isRemoved) }
+	n.runWhen(time.Duration(request.WaitMs)*time.Millisecond, hasAdvanced, func() {
+		report := &clusterpb.StoreReport{
+			CatalogIndex: n.appliedIndex, Members: n.members, Partition: n.catalog.GetPartition(request.Partition),
+			AvailableDiskBytes: availableDiskBytes, DiskLow: n.isDiskLow,
+		}
+		storeID := cmp.Or(request.StoreId, report.Partition.GetStoreId())
+		report.Store = n.catalog.GetStore(storeID)
+		if n.leader != nil {
+			report.LeaderNodeId = n.leader.id
+		}
+		if local := n.copies[storeID]; local != nil {
+			state := local.store.state
+			report.WaitingForFile, report.CopiedBytes, report.StoredBytes = local.isWaitingForFile, state.Summary.LogicalBytes, state.Summary.LogicalBytes
+			if local.hasApplied(1) {
+				report.State = state
+			}
+		}
+		respond(report, nil)
+	})
+}
+
+// readPartition models replica.Replica.Read. It passes the store to read, or fails without a call.
+func (n *node) readPartition(name string, read func(*store)) {
+	n.waitForReadIndex(func(err error) {
+		if err != nil {
+			return
+		}
+		owned, err := n.catalog.ResolveRead(name)
+		if err != nil {
+			return
+		}
+		n.readCopy(owned.StoreID, owned.LastIndex, func(proto.Message, error) {}, func(local *store) {
+			if after, err := n.catalog.ResolveRead(name); err == nil && after.StoreID == owned.StoreID && after.Epoch == owned.Epoch {
+				read(local)
+			}
+		})
+	})
+}
+
+// getLeader returns the node that leads in the highest term, or nil.
+func (g *group) getLeader() *node {
+	leaders := g.listLeaders()
+	if len(leaders) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(leaders, func(a, b *node) int { return cmp.Compare(a.term, b.term) })
+}
+
+// listLeaders returns the nodes that consider themselves the leader.
+func (g *group) listLeaders() []*node {
+	return slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return !n.isLeader() })
+}

@@ -1,0 +1,197 @@
+// Package simulation runs the real catalog, mover, resolver, repair and transfer state machines over
+// modelled Raft groups, stores, staging areas and a modelled network.
+//
+// A run uses one goroutine and a virtual clock, and is a function of its configuration. Records have
+// modelled sizes and no content, so terabytes move in seconds. An oracle checks every commit, apply,
+// read and acknowledgement. Only tests use the package; see journal/simulation.md.
+package simulation
+
+import (
+	"cmp"
+	"container/heap"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+const groupSize = 3
+
+var startTime = time.Unix(1_800_000_000, 0)
+
+type config struct {
+	seed       uint64
+	groupCount int
+	// Partition i is created in group i modulo groupCount.
+	partitions []partitionShape
+	// bytesPerSecond is the rate at which a node exports, and at which it downloads.
+	bytesPerSecond float64
+	// logRetention, changeIndexLimit and retainedChangeIndexLimit count log entries.
+	logRetention, changeIndexLimit, retainedChangeIndexLimit int
+	// trace, if set, receives one line for each call, commit and fault.
+	trace io.Writer
+}
+
+type event struct {
+	at       time.Duration
+	sequence uint64
+	run      func()
+}
+
+type eventQueue []*event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(x any)   { *q = append(*q, x.(*event)) }
+
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
+}
+
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+type simulation struct {
+	config
+	random       *rand.Rand
+	now          time.Duration
+	events       eventQueue
+	lastSequence uint64
+
+	groups         []*group
+	nodes          []*node
+	nodesByAddress map[string]*node
+	models         []*partitionModel
+	network        network
+	// files holds the content of every exported file. A node can read only those that it holds.
+	files map[fileID][]record
+	// lastID is the latest ID given to a partition, move, replica or written value.
+	lastID uint64
+
+	// counts holds how often each fault and each noteworthy outcome occurred.
+	counts map[string]int
+	// peakLogLength and peakStagingBytes are the maxima over all nodes.
+	peakLogLength    int
+	peakStagingBytes uint64
+
+	// onAppend and onCommit, if set, see each command that a leader appends and a group commits.
+	onAppend, onCommit func(*group, *clusterpb.Command)
+	// interceptCall, if set, may return true to take a request over; deliver then sends it on.
+	interceptCall func(to *node, request proto.Message, deliver func()) bool
+}
+
+// violation is the panic value that ends a run.
+type violation string
+
+// runSimulation starts a cluster with the configured partitions, runs scenario, and returns the first
+// violation or panic.
+func runSimulation(config config, scenario func(*simulation)) (s *simulation, err error) {
+	s = &simulation{
+		config: config, random: rand.New(rand.NewPCG(config.seed, 0)),
+		nodesByAddress: map[string]*node{}, files: map[fileID][]record{}, counts: map[string]int{},
+	}
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("seed %d at %s: %s", s.seed, s.now, cause)
+		default:
+			err = fmt.Errorf("seed %d at %s: panic: %v\n%s", s.seed, s.now, cause, debug.Stack())
+		}
+	}()
+	for range config.groupCount {
+		s.addGroup()
+	}
+	s.waitUntil("every group has a leader", 10*time.Second, func() bool {
+		return !slices.ContainsFunc(s.groups, func(g *group) bool { return g.getLeader() == nil })
+	})
+	for index, shape := range config.partitions {
+		s.createPartition(shape, s.groups[index%len(s.groups)])
+	}
+	s.runFor(100 * time.Millisecond)
+	scenario(s)
+	return s, nil
+}
+
+func (s *simulation) schedule(delay time.Duration, run func()) {
+	s.lastSequence++
+	heap.Push(&s.events, &event{at: s.now + delay, sequence: s.lastSequence, run: run})
+}
+
+// runUntil runs events until isDone holds after one, and returns false if timeout passes first.
+func (s *simulation) runUntil(timeout time.Duration, isDone func() bool) bool {
+	deadline := s.now + timeout
+	for !isDone() {
+		if len(s.events) == 0 || s.events[0].at > deadline {
+			s.now = deadline
+			return false
+		}
+		next := heap.Pop(&s.events).(*event)
+		s.now = next.at
+		next.run()
+	}
+	return true
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	s.runUntil(duration, func() bool { return false })
+}
+
+func (s *simulation) waitUntil(description string, timeout time.Duration, isDone func() bool) {
+	if !s.runUntil(timeout, isDone) {
+		s.failf("timeout of %s while waiting until %s\n%s", timeout, description, s.describeCluster())
+	}
+}
+
+func (s *simulation) failf(format string, arguments ...any) {
+	panic(violation(fmt.Sprintf(format, arguments...)))
+}
+
+func (s *simulation) tracef(format string, arguments ...any) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%.4f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// countEvent counts one occurrence of name at subject.
+func (s *simulation) countEvent(name string, subject any) {
+	s.counts[name]++
+	s.tracef("%s: %v", name, subject)
+}
+
+func (s *simulation) getTime() time.Time { return startTime.Add(s.now) }
+
+func (s *simulation) allocateID() uint64 {
+	s.lastID++
+	return s.lastID
+}
+
+func (s *simulation) drawChance(probability float64) bool {
+	return probability > 0 && s.random.Float64() < probability
+}
+
+func (s *simulation) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(s.random.Int64N(int64(high-low)+1))
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// listKeys returns the keys in order, because the order of a map iteration is not seeded.
+func listKeys[K cmp.Ordered, V any](elements map[K]V) []K {
+	if len(elements) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(elements))
+}

@@ -1,0 +1,219 @@
+package simulation
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// The limits are those of packages staging, storecopy and transfer.
+const (
+	maxUnappliedBytes   = 1 << 30
+	maxAppliedBytes     = 512 << 20
+	appliedRetention    = 10 * time.Second
+	unappliedRetention  = 60 * time.Second
+	unreadExportTimeout = 5 * time.Second
+	downloadIdleTimeout = 5 * time.Second
+	// downloadStepDuration is how often a download notices faults and its share of the rate.
+	downloadStepDuration = 200 * time.Millisecond
+)
+
+var (
+	errFileNotHeld = errors.New("the peer does not hold the file")
+	errStagingFull = errors.New("the staging area is full")
+	errDiskLow     = errors.New("the disk is below its margin")
+	errCancelled   = errors.New("the download was cancelled")
+)
+
+type stagedFileID struct {
+	storeID uint64
+	file    fileID
+}
+
+type stagedFile struct {
+	sizeBytes            uint64
+	isApplied, isCorrupt bool
+	retainedSince        time.Duration
+}
+
+type exportedFile struct {
+	referenceCount int
+	expiresAt      time.Duration
+}
+
+// download is a file in transit. followers are the calls that wait for the same file.
+type download struct {
+	sizeBytes uint64
+	followers []func()
+}
+
+func (n *node) getRate(operationCount int) float64 {
+	return n.bytesPerSecond / n.rateDivisor / float64(operationCount)
+}
+
+func getDuration(byteCount uint64, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
+}
+
+func (n *node) holdExport(file *clusterpb.File) {
+	held := n.exports[getFileID(file)]
+	if held == nil {
+		held = &exportedFile{}
+		n.exports[getFileID(file)] = held
+	}
+	held.referenceCount, held.expiresAt = held.referenceCount+1, n.now+unreadExportTimeout
+}
+
+func (n *node) releaseExport(file *clusterpb.File) {
+	if held := n.exports[getFileID(file)]; held != nil {
+		if held.referenceCount--; held.referenceCount == 0 {
+			delete(n.exports, getFileID(file))
+		}
+	}
+}
+
+func (n *node) getUnappliedBytes(storeID uint64) (sizeBytes uint64) {
+	for id, file := range n.staging {
+		if id.storeID == storeID && !file.isApplied {
+			sizeBytes += file.sizeBytes
+		}
+	}
+	for id, running := range n.downloads {
+		if id.storeID == storeID {
+			sizeBytes += running.sizeBytes
+		}
+	}
+	return sizeBytes
+}
+
+// stageFile models storecopy.Set.StageFile. Concurrent calls for one file share a download.
+func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func() bool, respond func(error)) {
+	id := stagedFileID{request.StoreId, getFileID(request.File)}
+	if running := n.downloads[id]; running != nil {
+		running.followers = append(running.followers, func() { n.stageFile(request, isCancelled, respond) })
+		return
+	}
+	if held := n.staging[id]; held != nil && !held.isCorrupt {
+		held.isApplied, held.retainedSince = false, n.now
+		respond(nil)
+		return
+	}
+	delete(n.staging, id)
+	if n.getUnappliedBytes(id.storeID)+request.File.Size > maxUnappliedBytes {
+		n.counts["staging full"]++
+		respond(errStagingFull)
+		return
+	}
+	started := &download{sizeBytes: request.File.Size}
+	n.downloads[id] = started
+	n.downloadFile(request, isCancelled, func(err error) {
+		delete(n.downloads, id)
+		if err == nil {
+			n.staging[id], n.everStaged[id] = &stagedFile{sizeBytes: request.File.Size, retainedSince: n.now}, true
+		}
+		respond(err)
+		for _, retry := range started.followers {
+			retry()
+		}
+	})
+}
+
+func (n *node) downloadFile(request *clusterpb.StageFileRequest, isCancelled func() bool, respond func(error)) {
+	peer, id := n.nodesByAddress[request.Address], getFileID(request.File)
+	remainingBytes, progressAt := request.File.Size, n.now
+	// server is nil until the peer has opened the file.
+	var server *process
+	var step func()
+	n.downloadCount++
+	finish := func(err error) {
+		n.downloadCount--
+		respond(err)
+	}
+	step = func() {
+		isReachable := n.canReach(peer)
+		if server == nil && isReachable {
+			if staged := peer.staging[stagedFileID{request.StoreId, id}]; peer.exports[id] == nil && (staged == nil || staged.isCorrupt) {
+				finish(errFileNotHeld)
+				return
+			}
+			server = peer.process
+		}
+		switch {
+		case remainingBytes == 0:
+			finish(nil)
+		case isCancelled():
+			finish(errCancelled)
+		case peer.process == nil && !peer.hasLostPower, isReachable && peer.process != server, n.now-progressAt > downloadIdleTimeout:
+			finish(errConnectionLost)
+		case !isReachable:
+			n.runAfter(downloadStepDuration, step)
+		default:
+			rate := n.getRate(n.downloadCount)
+			byteCount := min(remainingBytes, uint64(rate*downloadStepDuration.Seconds())+1)
+			remainingBytes, progressAt, n.receivedBytes = remainingBytes-byteCount, n.now, n.receivedBytes+byteCount
+			if held := peer.exports[id]; held != nil {
+				held.expiresAt = n.now + unreadExportTimeout
+			}
+			n.runAfter(getDuration(byteCount, rate), step)
+		}
+	}
+	n.runAfter(n.drawDuration(2*minLatency, 2*maxLatency), step)
+}
+
+// markApplied starts the short retention of the files of an applied transfer.
+func (n *node) markApplied(storeID uint64, transfer *clusterpb.Transfer) {
+	for _, file := range transfer.ListStagedFiles() {
+		if held := n.staging[stagedFileID{storeID, getFileID(file)}]; held != nil && !held.isApplied {
+			held.isApplied, held.retainedSince = true, n.now
+		}
+	}
+}
+
+// listStagedFiles returns the files, oldest first.
+func (n *node) listStagedFiles() (ids []stagedFileID) {
+	for id := range n.staging {
+		ids = append(ids, id)
+	}
+	slices.SortFunc(ids, func(a, b stagedFileID) int {
+		return cmp.Or(cmp.Compare(n.staging[a].retainedSince, n.staging[b].retainedSince),
+			cmp.Compare(a.file.low, b.file.low), cmp.Compare(a.storeID, b.storeID))
+	})
+	return ids
+}
+
+// collectFiles removes expired exports and staged files and, if the catalog is current, orphaned stores.
+func (n *node) collectFiles() {
+	for id, held := range n.exports {
+		if n.now >= held.expiresAt {
+			delete(n.exports, id)
+		}
+	}
+	var totalBytes, appliedBytes uint64
+	for _, file := range n.staging {
+		if totalBytes += file.sizeBytes; file.isApplied {
+			appliedBytes += file.sizeBytes
+		}
+	}
+	n.peakStagingBytes = max(n.peakStagingBytes, totalBytes)
+	isCatalogCurrent := n.isCatalogCurrent()
+	for _, id := range n.listStagedFiles() {
+		file, local := n.staging[id], n.copies[id.storeID]
+		switch age := n.now - file.retainedSince; {
+		case file.isApplied && (age >= appliedRetention || appliedBytes > maxAppliedBytes):
+			appliedBytes -= file.sizeBytes
+			delete(n.staging, id)
+		case isCatalogCurrent && (local == nil || age >= unappliedRetention && local.isIdle()):
+			delete(n.staging, id)
+		}
+	}
+	if isCatalogCurrent && n.appliedIndex >= n.leader.commitIndex {
+		for id := range n.stores {
+			if n.copies[id] == nil {
+				delete(n.stores, id)
+			}
+		}
+	}
+}
