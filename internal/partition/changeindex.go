@@ -3,6 +3,7 @@ package partition
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -75,7 +76,7 @@ func (r changeRecord) visitKeys(visit func(key []byte, valueBytes int)) error {
 	for remainder := r.entries; len(remainder) > 0; {
 		keyBytes, keyWidth := binary.Uvarint(remainder)
 		valueBytes, valueWidth := binary.Uvarint(remainder[max(keyWidth, 0):])
-		if keyWidth <= 0 || valueWidth <= 0 || keyBytes > uint64(len(remainder)-keyWidth-valueWidth) {
+		if keyWidth <= 0 || valueWidth <= 0 || keyBytes > uint64(len(remainder)-keyWidth-valueWidth) || valueBytes > math.MaxInt32 {
 			return fmt.Errorf("%w: change record %d is malformed %d bytes before its end", ErrDamaged, r.index, len(remainder))
 		}
 		remainder = remainder[keyWidth+valueWidth:]

@@ -3,6 +3,7 @@ package partition
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,18 @@ import (
 
 // retryDelay separates the attempts of a failing flush, compaction or manifest write.
 const retryDelay = 100 * time.Millisecond
+
+// Pebble exports no error values for these conditions. Tests cover both messages.
+const (
+	// emptyFlushMessage accompanies the successful flush of an empty memtable.
+	emptyFlushMessage   = "pebble: empty table"
+	sizeMismatchMessage = "object size mismatch"
+)
+
+// isDamagedDirectory reports whether pebble.Open failed because a file is missing or truncated.
+func isDamagedDirectory(err error) bool {
+	return errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), sizeMismatchMessage)
+}
 
 // IsDamaged reports whether a read or a compaction has found corrupt or missing data.
 func (s *Store) IsDamaged() bool { return s.isDamaged.Load() }
@@ -47,11 +60,15 @@ func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 			if errors.Is(err, pebble.ErrCancelledCompaction) {
 				return
 			}
+			if err = s.classifyError(err); s.IsDamaged() {
+				time.Sleep(retryDelay) // Pebble retries at once, and fails before it creates a file.
+				return
+			}
 			fs.hasFailed.Store(true)
-			s.logger.Warn("background work failed and will be retried", "error", s.classifyError(err))
+			s.logger.Warn("background work failed and will be retried", "error", err)
 		},
 		FlushEnd: func(info pebble.FlushInfo) {
-			if info.Err != nil {
+			if info.Err != nil && info.Err.Error() != emptyFlushMessage {
 				select {
 				case s.flushErrors <- info.Err:
 				default:

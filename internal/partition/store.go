@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -74,7 +73,7 @@ func (s *Store) openDatabase() error {
 	database, err := pebble.Open(s.directory, options)
 	if err != nil {
 		scheduler.Unregister()
-		if errors.Is(err, fs.ErrNotExist) {
+		if isDamagedDirectory(err) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		return s.classifyError(err)

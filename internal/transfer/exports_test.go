@@ -17,11 +17,12 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 )
 
-// exportFixture has a store that was created at index 10, with a 64 KiB record at each of 11 to 20.
+// exportFixture has a store with change index floor 10 and a 64 KiB record at each of 11 to 20.
 type exportFixture struct {
 	*Exports
 	t     *testing.T
@@ -42,7 +43,9 @@ func runExportTest(t *testing.T, test func(t *testing.T, f *exportFixture)) {
 		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(mutation.Value)
 		writes = append(writes, partition.IndexedWrite{Index: index, Write: &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{mutation}}})
 	}
-	createErr := store.Create(10)
+	// A repair sets the change index floor.
+	peer := &clusterpb.StoreState{AppliedIndex: 10, Summary: &clusterpb.Summary{}, Coverage: keyrange.NewFull()}
+	createErr := errors.Join(store.Create(1), store.BeginRepair(10), store.FinishRepair(peer))
 	if _, err := store.ApplyWrites(writes); errors.Join(createErr, err) != nil {
 		t.Fatal(createErr, err)
 	}
