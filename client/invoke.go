@@ -50,7 +50,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	if !ok {
 		return newCallError(bulkmoverpb.NewInvalid("method %s is not part of the KV, Directory or Admin service", method), false, nil)
 	}
-	partition, err := validateRequest(request)
+	partition, err := bulkmoverpb.ValidateRequest(request)
 	if err != nil {
 		return newCallError(err, false, nil)
 	}
@@ -72,71 +72,4 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 // NewStream always fails: the services have only unary methods.
 func (c *Client) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method %s: the client routes only unary calls", method)
-}
-
-// validateRequest checks the limits of request. It returns the partition that a KV request is
-// routed by, and an empty name for a request to the control group.
-func validateRequest(request any) (partition string, err error) {
-	switch request := request.(type) {
-	case *bulkmoverpb.GetRequest:
-		partition, err = request.GetPartition(), bulkmoverpb.ValidateRecord(request.GetKey(), nil)
-	case *bulkmoverpb.MultiGetRequest:
-		partition, err = request.GetPartition(), validateKeys(request.GetKeys())
-	case *bulkmoverpb.ScanRequest:
-		partition, err = request.GetPartition(), validateScanBounds(request)
-	case *bulkmoverpb.PutRequest:
-		partition, err = request.GetPartition(), bulkmoverpb.ValidateRecord(request.GetKey(), request.GetValue())
-	case *bulkmoverpb.DeleteRequest:
-		partition, err = request.GetPartition(), bulkmoverpb.ValidateRecord(request.GetKey(), nil)
-	case *bulkmoverpb.CompareAndSwapRequest:
-		partition, err = request.GetPartition(), bulkmoverpb.ValidateRecord(request.GetKey(), request.GetValue())
-		if err == nil {
-			err = bulkmoverpb.ValidateRecord(request.GetKey(), request.GetExpectedValue())
-		}
-	case *bulkmoverpb.BatchRequest:
-		partition, err = request.GetPartition(), bulkmoverpb.ValidateMutations(request.GetMutations())
-	case *bulkmoverpb.CreatePartitionRequest:
-		return "", bulkmoverpb.ValidatePartitionName(request.GetName())
-	case *bulkmoverpb.PartitionRequest:
-		return "", bulkmoverpb.ValidatePartitionName(request.GetName())
-	case *bulkmoverpb.LookupRequest:
-		return "", bulkmoverpb.ValidatePartitionName(request.GetPartition())
-	case *bulkmoverpb.StartMoveRequest:
-		if request.GetReversesMoveId() != 0 {
-			return "", nil
-		}
-		return "", bulkmoverpb.ValidatePartitionName(request.GetPartition())
-	default:
-		return "", nil
-	}
-	if err != nil {
-		return "", err
-	}
-	return partition, bulkmoverpb.ValidatePartitionName(partition)
-}
-
-func validateKeys(keys [][]byte) error {
-	if len(keys) > bulkmoverpb.MaxBatchKeys {
-		return bulkmoverpb.NewInvalid("MultiGet has %d keys; the limit is %d", len(keys), bulkmoverpb.MaxBatchKeys)
-	}
-	totalBytes := 0
-	for _, key := range keys {
-		if err := bulkmoverpb.ValidateRecord(key, nil); err != nil {
-			return err
-		}
-		totalBytes += len(key)
-	}
-	if totalBytes > bulkmoverpb.MaxBatchBytes {
-		return bulkmoverpb.NewInvalid("MultiGet keys are %d bytes; the limit is %d", totalBytes, bulkmoverpb.MaxBatchBytes)
-	}
-	return nil
-}
-
-func validateScanBounds(request *bulkmoverpb.ScanRequest) error {
-	// The successor of the longest key, which can start a page, is one byte longer.
-	const maxBoundBytes = bulkmoverpb.MaxKeyBytes + 1
-	if size := max(len(request.GetStartKey()), len(request.GetEndKey()), len(request.GetPrefix())); size > maxBoundBytes {
-		return bulkmoverpb.NewInvalid("scan bound is %d bytes; the limit is %d", size, maxBoundBytes)
-	}
-	return nil
 }

@@ -304,10 +304,8 @@ type ReplicaStatus struct {
 	// By replica ID.
 	Witnesses map[uint64]*Witness `protobuf:"bytes,10,rep,name=witnesses,proto3" json:"witnesses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Disk use and transfer counters.
-	Node *bulkmoverpb.NodeStatus `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
-	// The sender's foreground latency over its baseline, and the signal with that ratio.
-	LatencyRatio  float64 `protobuf:"fixed64,12,opt,name=latency_ratio,json=latencyRatio,proto3" json:"latency_ratio,omitempty"`
-	LatencySignal string  `protobuf:"bytes,13,opt,name=latency_signal,json=latencySignal,proto3" json:"latency_signal,omitempty"`
+	Node   *bulkmoverpb.NodeStatus `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
+	Pacing *PacingReport           `protobuf:"bytes,12,opt,name=pacing,proto3" json:"pacing,omitempty"`
 	// The last entry of the sender's log.
 	LastLogTerm   uint64 `protobuf:"varint,14,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
 	LastLogIndex  uint64 `protobuf:"varint,15,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
@@ -422,18 +420,11 @@ func (x *ReplicaStatus) GetNode() *bulkmoverpb.NodeStatus {
 	return nil
 }
 
-func (x *ReplicaStatus) GetLatencyRatio() float64 {
+func (x *ReplicaStatus) GetPacing() *PacingReport {
 	if x != nil {
-		return x.LatencyRatio
+		return x.Pacing
 	}
-	return 0
-}
-
-func (x *ReplicaStatus) GetLatencySignal() string {
-	if x != nil {
-		return x.LatencySignal
-	}
-	return ""
+	return nil
 }
 
 func (x *ReplicaStatus) GetLastLogTerm() uint64 {
@@ -450,6 +441,79 @@ func (x *ReplicaStatus) GetLastLogIndex() uint64 {
 	return 0
 }
 
+// PacingReport connects the pacing controllers of a group.
+type PacingReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slow requests that the sender has served, in seconds of its allowance for them. It only rises.
+	PressureSeconds float64 `protobuf:"fixed64,1,opt,name=pressure_seconds,json=pressureSeconds,proto3" json:"pressure_seconds,omitempty"`
+	// The kind of request that was slow most recently.
+	Signal string `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Whether the sender asks every member to hold bulk work, so that it can measure its baseline.
+	Probing bool `protobuf:"varint,3,opt,name=probing,proto3" json:"probing,omitempty"`
+	// Whether the sender is doing enough bulk work to affect the foreground.
+	Busy          bool `protobuf:"varint,4,opt,name=busy,proto3" json:"busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PacingReport) Reset() {
+	*x = PacingReport{}
+	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PacingReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PacingReport) ProtoMessage() {}
+
+func (x *PacingReport) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PacingReport.ProtoReflect.Descriptor instead.
+func (*PacingReport) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PacingReport) GetPressureSeconds() float64 {
+	if x != nil {
+		return x.PressureSeconds
+	}
+	return 0
+}
+
+func (x *PacingReport) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
+}
+
+func (x *PacingReport) GetProbing() bool {
+	if x != nil {
+		return x.Probing
+	}
+	return false
+}
+
+func (x *PacingReport) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
+}
+
 // ReplicaMetadata is stored with the Raft log, and is lost with it.
 type ReplicaMetadata struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -463,7 +527,7 @@ type ReplicaMetadata struct {
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +539,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +552,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaMetadata) GetFormatVersion() uint32 {
@@ -529,7 +593,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +605,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +618,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JoinRequest) GetNodeId() uint64 {
@@ -584,7 +648,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +660,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +673,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProposeResponse) GetIndex() uint64 {
@@ -643,7 +707,7 @@ type GetGroupStatusRequest struct {
 
 func (x *GetGroupStatusRequest) Reset() {
 	*x = GetGroupStatusRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +719,7 @@ func (x *GetGroupStatusRequest) String() string {
 func (*GetGroupStatusRequest) ProtoMessage() {}
 
 func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +732,7 @@ func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetGroupStatusRequest) GetControl() *GroupAddress {
@@ -688,7 +752,7 @@ type DescribePartitionsRequest struct {
 
 func (x *DescribePartitionsRequest) Reset() {
 	*x = DescribePartitionsRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +764,7 @@ func (x *DescribePartitionsRequest) String() string {
 func (*DescribePartitionsRequest) ProtoMessage() {}
 
 func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +777,7 @@ func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribePartitionsRequest) GetPartition() string {
@@ -734,7 +798,7 @@ type GetOutgoingMoveRequest struct {
 
 func (x *GetOutgoingMoveRequest) Reset() {
 	*x = GetOutgoingMoveRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +810,7 @@ func (x *GetOutgoingMoveRequest) String() string {
 func (*GetOutgoingMoveRequest) ProtoMessage() {}
 
 func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +823,7 @@ func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveRequest.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetOutgoingMoveRequest) GetMoveId() uint64 {
@@ -788,7 +852,7 @@ type GetOutgoingMoveResponse struct {
 
 func (x *GetOutgoingMoveResponse) Reset() {
 	*x = GetOutgoingMoveResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +864,7 @@ func (x *GetOutgoingMoveResponse) String() string {
 func (*GetOutgoingMoveResponse) ProtoMessage() {}
 
 func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +877,7 @@ func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveResponse.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOutgoingMoveResponse) GetMove() *OutgoingMove {
@@ -841,7 +905,7 @@ type VerifyStoreRequest struct {
 
 func (x *VerifyStoreRequest) Reset() {
 	*x = VerifyStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +917,7 @@ func (x *VerifyStoreRequest) String() string {
 func (*VerifyStoreRequest) ProtoMessage() {}
 
 func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +930,7 @@ func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreRequest.ProtoReflect.Descriptor instead.
 func (*VerifyStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VerifyStoreRequest) GetStoreId() uint64 {
@@ -893,7 +957,7 @@ type VerifyStoreResponse struct {
 
 func (x *VerifyStoreResponse) Reset() {
 	*x = VerifyStoreResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +969,7 @@ func (x *VerifyStoreResponse) String() string {
 func (*VerifyStoreResponse) ProtoMessage() {}
 
 func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +982,7 @@ func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreResponse.ProtoReflect.Descriptor instead.
 func (*VerifyStoreResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VerifyStoreResponse) GetMaintained() *Summary {
@@ -949,7 +1013,7 @@ type WatchStoreRequest struct {
 
 func (x *WatchStoreRequest) Reset() {
 	*x = WatchStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1025,7 @@ func (x *WatchStoreRequest) String() string {
 func (*WatchStoreRequest) ProtoMessage() {}
 
 func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1038,7 @@ func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchStoreRequest.ProtoReflect.Descriptor instead.
 func (*WatchStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchStoreRequest) GetPartition() string {
@@ -1030,7 +1094,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1106,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1119,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreReport) GetCatalogIndex() uint64 {
@@ -1152,7 +1216,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1228,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1241,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitRangeRequest) GetStoreId() uint64 {
@@ -1204,7 +1268,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1280,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1293,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRangeResponse) GetRanges() []*KeyRange {
@@ -1258,7 +1322,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1334,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1347,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportRequest) GetStoreId() uint64 {
@@ -1368,7 +1432,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1444,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1457,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportResponse) GetTransfer() *Transfer {
@@ -1419,7 +1483,7 @@ type ReleaseExportRequest struct {
 
 func (x *ReleaseExportRequest) Reset() {
 	*x = ReleaseExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1495,7 @@ func (x *ReleaseExportRequest) String() string {
 func (*ReleaseExportRequest) ProtoMessage() {}
 
 func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1508,7 @@ func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseExportRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseExportRequest) GetFile() *File {
@@ -1468,7 +1532,7 @@ type StageFileRequest struct {
 
 func (x *StageFileRequest) Reset() {
 	*x = StageFileRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1544,7 @@ func (x *StageFileRequest) String() string {
 func (*StageFileRequest) ProtoMessage() {}
 
 func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1557,7 @@ func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageFileRequest.ProtoReflect.Descriptor instead.
 func (*StageFileRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StageFileRequest) GetStoreId() uint64 {
@@ -1539,7 +1603,7 @@ type ApplyRepairRequest struct {
 
 func (x *ApplyRepairRequest) Reset() {
 	*x = ApplyRepairRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1615,7 @@ func (x *ApplyRepairRequest) String() string {
 func (*ApplyRepairRequest) ProtoMessage() {}
 
 func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1628,7 @@ func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRepairRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRepairRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ApplyRepairRequest) GetKind() isApplyRepairRequest_Kind {
@@ -1636,7 +1700,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1712,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1725,7 @@ func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest_Changes.ProtoReflect.Descriptor instead.
 func (*ExportRequest_Changes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18, 0}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ExportRequest_Changes) GetFrom() uint64 {
@@ -1695,7 +1759,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1f\n" +
 	"\vmatch_index\x18\x03 \x01(\x04R\n" +
-	"matchIndex\"\xde\x05\n" +
+	"matchIndex\"\xce\x05\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -1709,14 +1773,18 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x11lagging_store_ids\x18\t \x03(\x04R\x0flaggingStoreIds\x12P\n" +
 	"\twitnesses\x18\n" +
 	" \x03(\v22.bulkmover.cluster.v1.ReplicaStatus.WitnessesEntryR\twitnesses\x12,\n" +
-	"\x04node\x18\v \x01(\v2\x18.bulkmover.v1.NodeStatusR\x04node\x12#\n" +
-	"\rlatency_ratio\x18\f \x01(\x01R\flatencyRatio\x12%\n" +
-	"\x0elatency_signal\x18\r \x01(\tR\rlatencySignal\x12\"\n" +
+	"\x04node\x18\v \x01(\v2\x18.bulkmover.v1.NodeStatusR\x04node\x12:\n" +
+	"\x06pacing\x18\f \x01(\v2\".bulkmover.cluster.v1.PacingReportR\x06pacing\x12\"\n" +
 	"\rlast_log_term\x18\x0e \x01(\x04R\vlastLogTerm\x12$\n" +
 	"\x0elast_log_index\x18\x0f \x01(\x04R\flastLogIndex\x1a[\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"\xc2\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"\x7f\n" +
+	"\fPacingReport\x12)\n" +
+	"\x10pressure_seconds\x18\x01 \x01(\x01R\x0fpressureSeconds\x12\x16\n" +
+	"\x06signal\x18\x02 \x01(\tR\x06signal\x12\x18\n" +
+	"\aprobing\x18\x03 \x01(\bR\aprobing\x12\x12\n" +
+	"\x04busy\x18\x04 \x01(\bR\x04busy\"\xc2\x02\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1844,7 +1912,7 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                              // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                          // 1: bulkmover.cluster.v1.RaftBatch
@@ -1852,115 +1920,117 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*FileFrame)(nil),                          // 3: bulkmover.cluster.v1.FileFrame
 	(*Witness)(nil),                            // 4: bulkmover.cluster.v1.Witness
 	(*ReplicaStatus)(nil),                      // 5: bulkmover.cluster.v1.ReplicaStatus
-	(*ReplicaMetadata)(nil),                    // 6: bulkmover.cluster.v1.ReplicaMetadata
-	(*JoinRequest)(nil),                        // 7: bulkmover.cluster.v1.JoinRequest
-	(*ProposeResponse)(nil),                    // 8: bulkmover.cluster.v1.ProposeResponse
-	(*GetGroupStatusRequest)(nil),              // 9: bulkmover.cluster.v1.GetGroupStatusRequest
-	(*DescribePartitionsRequest)(nil),          // 10: bulkmover.cluster.v1.DescribePartitionsRequest
-	(*GetOutgoingMoveRequest)(nil),             // 11: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*GetOutgoingMoveResponse)(nil),            // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*VerifyStoreRequest)(nil),                 // 13: bulkmover.cluster.v1.VerifyStoreRequest
-	(*VerifyStoreResponse)(nil),                // 14: bulkmover.cluster.v1.VerifyStoreResponse
-	(*WatchStoreRequest)(nil),                  // 15: bulkmover.cluster.v1.WatchStoreRequest
-	(*StoreReport)(nil),                        // 16: bulkmover.cluster.v1.StoreReport
-	(*SplitRangeRequest)(nil),                  // 17: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),                 // 18: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),                      // 19: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),                     // 20: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),               // 21: bulkmover.cluster.v1.ReleaseExportRequest
-	(*StageFileRequest)(nil),                   // 22: bulkmover.cluster.v1.StageFileRequest
-	(*ApplyRepairRequest)(nil),                 // 23: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                                        // 24: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
-	nil,                                        // 25: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
-	(*ExportRequest_Changes)(nil),              // 26: bulkmover.cluster.v1.ExportRequest.Changes
-	(*File)(nil),                               // 27: bulkmover.cluster.v1.File
-	(*Member)(nil),                             // 28: bulkmover.cluster.v1.Member
-	(*bulkmoverpb.NodeStatus)(nil),             // 29: bulkmover.v1.NodeStatus
-	(*GroupAddress)(nil),                       // 30: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),                       // 31: bulkmover.cluster.v1.OutgoingMove
-	(*bulkmoverpb.MoveProgress)(nil),           // 32: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                            // 33: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),                    // 34: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),                        // 35: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                         // 36: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                           // 37: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                           // 38: bulkmover.cluster.v1.Transfer
-	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 39: bulkmover.v1.RemoveNodeRequest
-	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 40: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                            // 41: bulkmover.cluster.v1.Command
-	(*bulkmoverpb.Empty)(nil),                  // 42: bulkmover.v1.Empty
-	(*bulkmoverpb.GroupStatus)(nil),            // 43: bulkmover.v1.GroupStatus
-	(*bulkmoverpb.ListPartitionsResponse)(nil), // 44: bulkmover.v1.ListPartitionsResponse
+	(*PacingReport)(nil),                       // 6: bulkmover.cluster.v1.PacingReport
+	(*ReplicaMetadata)(nil),                    // 7: bulkmover.cluster.v1.ReplicaMetadata
+	(*JoinRequest)(nil),                        // 8: bulkmover.cluster.v1.JoinRequest
+	(*ProposeResponse)(nil),                    // 9: bulkmover.cluster.v1.ProposeResponse
+	(*GetGroupStatusRequest)(nil),              // 10: bulkmover.cluster.v1.GetGroupStatusRequest
+	(*DescribePartitionsRequest)(nil),          // 11: bulkmover.cluster.v1.DescribePartitionsRequest
+	(*GetOutgoingMoveRequest)(nil),             // 12: bulkmover.cluster.v1.GetOutgoingMoveRequest
+	(*GetOutgoingMoveResponse)(nil),            // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*VerifyStoreRequest)(nil),                 // 14: bulkmover.cluster.v1.VerifyStoreRequest
+	(*VerifyStoreResponse)(nil),                // 15: bulkmover.cluster.v1.VerifyStoreResponse
+	(*WatchStoreRequest)(nil),                  // 16: bulkmover.cluster.v1.WatchStoreRequest
+	(*StoreReport)(nil),                        // 17: bulkmover.cluster.v1.StoreReport
+	(*SplitRangeRequest)(nil),                  // 18: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),                 // 19: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),                      // 20: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),                     // 21: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),               // 22: bulkmover.cluster.v1.ReleaseExportRequest
+	(*StageFileRequest)(nil),                   // 23: bulkmover.cluster.v1.StageFileRequest
+	(*ApplyRepairRequest)(nil),                 // 24: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                                        // 25: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
+	nil,                                        // 26: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
+	(*ExportRequest_Changes)(nil),              // 27: bulkmover.cluster.v1.ExportRequest.Changes
+	(*File)(nil),                               // 28: bulkmover.cluster.v1.File
+	(*Member)(nil),                             // 29: bulkmover.cluster.v1.Member
+	(*bulkmoverpb.NodeStatus)(nil),             // 30: bulkmover.v1.NodeStatus
+	(*GroupAddress)(nil),                       // 31: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),                       // 32: bulkmover.cluster.v1.OutgoingMove
+	(*bulkmoverpb.MoveProgress)(nil),           // 33: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                            // 34: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),                    // 35: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),                        // 36: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                         // 37: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                           // 38: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                           // 39: bulkmover.cluster.v1.Transfer
+	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 40: bulkmover.v1.RemoveNodeRequest
+	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 41: bulkmover.v1.TransferLeaderRequest
+	(*Command)(nil),                            // 42: bulkmover.cluster.v1.Command
+	(*bulkmoverpb.Empty)(nil),                  // 43: bulkmover.v1.Empty
+	(*bulkmoverpb.GroupStatus)(nil),            // 44: bulkmover.v1.GroupStatus
+	(*bulkmoverpb.ListPartitionsResponse)(nil), // 45: bulkmover.v1.ListPartitionsResponse
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	27, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	28, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
 	0,  // 1: bulkmover.cluster.v1.ReadFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	28, // 2: bulkmover.cluster.v1.ReplicaStatus.founders:type_name -> bulkmover.cluster.v1.Member
-	28, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	24, // 4: bulkmover.cluster.v1.ReplicaStatus.witnesses:type_name -> bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
-	29, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
-	28, // 6: bulkmover.cluster.v1.ReplicaMetadata.founders:type_name -> bulkmover.cluster.v1.Member
-	25, // 7: bulkmover.cluster.v1.ReplicaMetadata.witnesses:type_name -> bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
-	30, // 8: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	31, // 9: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	32, // 10: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	33, // 11: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	33, // 12: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	28, // 13: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	34, // 14: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	35, // 15: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	36, // 16: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	37, // 17: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	37, // 18: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	37, // 19: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	26, // 20: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 21: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	38, // 22: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	36, // 23: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	27, // 24: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	27, // 25: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	0,  // 26: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	38, // 27: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	36, // 28: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	4,  // 29: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	4,  // 30: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	1,  // 31: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 32: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	5,  // 33: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	7,  // 34: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	39, // 35: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	40, // 36: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	41, // 37: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	9,  // 38: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	10, // 39: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	11, // 40: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	13, // 41: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	15, // 42: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	17, // 43: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	19, // 44: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	21, // 45: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	22, // 46: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	42, // 47: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 48: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	5,  // 49: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	42, // 50: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	42, // 51: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	42, // 52: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	8,  // 53: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	43, // 54: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	44, // 55: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	12, // 56: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	14, // 57: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	16, // 58: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	18, // 59: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	20, // 60: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
-	42, // 61: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	42, // 62: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
-	47, // [47:63] is the sub-list for method output_type
-	31, // [31:47] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	29, // 2: bulkmover.cluster.v1.ReplicaStatus.founders:type_name -> bulkmover.cluster.v1.Member
+	29, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	25, // 4: bulkmover.cluster.v1.ReplicaStatus.witnesses:type_name -> bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
+	30, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	6,  // 6: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
+	29, // 7: bulkmover.cluster.v1.ReplicaMetadata.founders:type_name -> bulkmover.cluster.v1.Member
+	26, // 8: bulkmover.cluster.v1.ReplicaMetadata.witnesses:type_name -> bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
+	31, // 9: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	32, // 10: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	33, // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	34, // 12: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	34, // 13: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	29, // 14: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	35, // 15: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	36, // 16: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	37, // 17: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	38, // 18: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	38, // 19: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	38, // 20: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	27, // 21: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 22: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	39, // 23: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	37, // 24: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	28, // 25: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	28, // 26: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	0,  // 27: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	39, // 28: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	37, // 29: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	4,  // 30: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
+	4,  // 31: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
+	1,  // 32: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
+	2,  // 33: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	5,  // 34: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
+	8,  // 35: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
+	40, // 36: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	41, // 37: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	42, // 38: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	10, // 39: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	11, // 40: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	12, // 41: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	14, // 42: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	16, // 43: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 44: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	20, // 45: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	22, // 46: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	23, // 47: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	43, // 48: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 49: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	5,  // 50: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	43, // 51: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	43, // 52: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	43, // 53: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	9,  // 54: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	44, // 55: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	45, // 56: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	13, // 57: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	15, // 58: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	17, // 59: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	19, // 60: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	21, // 61: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
+	43, // 62: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	43, // 63: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
+	48, // [48:64] is the sub-list for method output_type
+	32, // [32:48] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -1970,11 +2040,11 @@ func file_clusterpb_peer_proto_init() {
 	}
 	file_clusterpb_catalog_proto_init()
 	file_clusterpb_store_proto_init()
-	file_clusterpb_peer_proto_msgTypes[18].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[19].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
 	}
-	file_clusterpb_peer_proto_msgTypes[22].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[23].OneofWrappers = []any{
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
@@ -1985,7 +2055,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

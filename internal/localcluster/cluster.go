@@ -244,7 +244,7 @@ func (c *Cluster) writeDescriptionLocked() error {
 	if !c.isReady {
 		return nil
 	}
-	return writeJSON(filepath.Join(c.config.Directory, DescriptionFile), struct {
+	return durablefs.WriteJSON(vfs.Default, filepath.Join(c.config.Directory, DescriptionFile), struct {
 		FormatVersion int      `json:"format_version"`
 		ClusterID     string   `json:"cluster_id"`
 		Endpoints     []string `json:"endpoints"`

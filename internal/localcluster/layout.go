@@ -121,25 +121,5 @@ func (c *Cluster) loadLayout() error {
 
 func (c *Cluster) saveLayout() error {
 	slices.SortFunc(c.layout.Nodes, func(a, b layoutNode) int { return cmp.Compare(a.ID, b.ID) })
-	return writeJSON(filepath.Join(c.config.Directory, layoutFile), c.layout)
-}
-
-// writeJSON replaces the file at path atomically and durably.
-func writeJSON(path string, value any) error {
-	content, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	file, err := os.Create(path + ".tmp")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(content, '\n'))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return durablefs.SyncDirectory(vfs.Default, filepath.Dir(path))
+	return durablefs.WriteJSON(vfs.Default, filepath.Join(c.config.Directory, layoutFile), c.layout)
 }

@@ -2,35 +2,244 @@ package pacing
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/histogram"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
-// deletionBytesPerSecond paces the removal of files.
-const deletionBytesPerSecond = 1 << 30
+const (
+	controlInterval = 100 * time.Millisecond
+	// A peer's report is ignored after reportLifetime.
+	reportLifetime = time.Second
+	// A node is busy above this usage, and for settleDuration afterwards.
+	busyBytesPerSecond = 3 * minBytesPerSecond
+	settleDuration     = 200 * time.Millisecond
+	// A probe holds the group's bulk work until probeIntervals of baseline are measured.
+	probeIntervals = 12
+	probeTimeout   = 3 * time.Second
+	// A probe also follows when the excess pressure reaches probeExcessSeconds: the cause may not be
+	// bulk work.
+	probeExcessSeconds = 20
+	minProbeSpacing    = 5 * time.Second
+	// deletionBytesPerSecond paces the removal of files, which moves no data.
+	deletionBytesPerSecond = 1 << 30
+)
 
-// Budget is the one limit on a node's bulk work.
-type Budget struct {
-	mutex sync.Mutex
-	// nextDeletionAt is when the bytes deleted so far are within the rate.
-	nextDeletionAt time.Time
+// Signal is a kind of foreground request.
+type Signal int
+
+// The signals that the controller protects.
+const (
+	ReadLatency Signal = iota
+	WriteLatency
+	signalCount
+)
+
+func (s Signal) String() string { return [...]string{"read latency", "write latency"}[s] }
+
+// Config configures a Budget.
+type Config struct {
+	// FixedBytesPerSecond replaces the controller if it is not 0. A fixed rate is steadier, but is
+	// wrong whenever the hardware or the traffic differs from what it was chosen for. Use it to
+	// measure the controller, or where latency does not matter. See journal/pacing.md.
+	FixedBytesPerSecond uint64
+	Logger              *slog.Logger
 }
 
-// NewPacer returns the pacer for transfer or verification work of the job with jobID.
-func (b *Budget) NewPacer(_ uint64, _ clusterpb.Priority) Pacer { return Unlimited{} }
+// Budget is the one limit on a node's bulk work. It is safe for concurrent use.
+//
+// The node that serves a group's requests counts the slow ones, and every member lowers its rate in
+// proportion, because a request waits for the followers too.
+type Budget struct {
+	config              Config
+	transfers, deletion *bucket
+
+	latencyMutex sync.Mutex
+	// latencies holds the current interval.
+	latencies [signalCount]*histogram.Histogram
+
+	mutex      sync.Mutex
+	monitors   [signalCount]monitor
+	controller controller
+	// report is replaced, never modified.
+	report *clusterpb.PacingReport
+	peers  map[uint64]peerReport
+	// peerPressureSeconds has been reported by peers since the last step.
+	peerPressureSeconds float64
+	// signal was the latest source of pressure, here or at a peer. limit is GetLimit's result.
+	signal, limit string
+	// busyAt and groupBusyAt are when this node, and any member, was last busy.
+	busyAt, groupBusyAt time.Time
+	// excessSeconds is the pressure beyond the allowance since the last probe.
+	excessSeconds  float64
+	probeStartedAt time.Time
+	// probeIntervalsLeft is 0 unless this node is probing.
+	probeIntervalsLeft int
+}
+
+type peerReport struct {
+	*clusterpb.PacingReport
+	receivedAt time.Time
+}
+
+// NewBudget returns a budget whose rate is constant until Run is called.
+func NewBudget(config Config) *Budget {
+	b := &Budget{
+		config: config, transfers: newBucket(initialBytesPerSecond), deletion: newBucket(deletionBytesPerSecond),
+		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(),
+		report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{},
+	}
+	if config.FixedBytesPerSecond > 0 {
+		b.transfers.setRate(float64(config.FixedBytesPerSecond))
+	}
+	return b
+}
+
+// NewPacer returns the pacer for one file, export or scan of the job with jobID.
+func (b *Budget) NewPacer(jobID uint64, priority clusterpb.Priority) Pacer {
+	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
+		return Unlimited{}
+	}
+	return b.transfers.newStream(jobID, priority)
+}
 
 // NewDeletionPacer returns the pacer for the removal of files.
-func (b *Budget) NewDeletionPacer() Pacer { return deletionPacer{b} }
+func (b *Budget) NewDeletionPacer() Pacer {
+	return b.deletion.newStream(0, clusterpb.Priority_PRIORITY_MOVE)
+}
 
-type deletionPacer struct{ budget *Budget }
+// RecordLatency counts a foreground request that this node served.
+func (b *Budget) RecordLatency(signal Signal, latency time.Duration) {
+	b.latencyMutex.Lock()
+	defer b.latencyMutex.Unlock()
+	b.latencies[signal].Record(latency)
+}
 
-func (p deletionPacer) Wait(ctx context.Context, byteCount int) error {
-	p.budget.mutex.Lock()
-	delay := max(time.Until(p.budget.nextDeletionAt), 0)
-	p.budget.nextDeletionAt = time.Now().Add(delay + time.Duration(byteCount)*time.Second/deletionBytesPerSecond)
-	p.budget.mutex.Unlock()
-	return notify.Sleep(ctx, delay)
+// GetReport returns what this node tells the other members. The caller must not modify it.
+func (b *Budget) GetReport() *clusterpb.PacingReport {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.report
+}
+
+// ObservePeer takes another member's report, which may be nil or older than the previous one.
+func (b *Budget) ObservePeer(nodeID uint64, report *clusterpb.PacingReport) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	previous, now := b.peers[nodeID], time.Now()
+	if now.Sub(previous.receivedAt) < reportLifetime {
+		increase := report.GetPressureSeconds() - previous.GetPressureSeconds()
+		if increase < 0 {
+			return
+		}
+		if increase > 0 {
+			b.peerPressureSeconds, b.signal = b.peerPressureSeconds+increase, report.Signal
+		}
+	}
+	b.peers[nodeID] = peerReport{report, now}
+}
+
+// GetLimit returns the signal that limits this node's bulk work, or "".
+func (b *Budget) GetLimit() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.limit
+}
+
+// GetRate returns the controller's rate in bytes per second.
+func (b *Budget) GetRate() float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.controller.bytesPerSecond
+}
+
+// Run adjusts the rate until ctx ends.
+func (b *Budget) Run(ctx context.Context) {
+	if b.config.FixedBytesPerSecond > 0 {
+		return
+	}
+	_ = notify.RunPeriodically(ctx, controlInterval, func() error {
+		b.step(time.Now())
+		return nil
+	})
+}
+
+func (b *Budget) step(now time.Time) {
+	b.latencyMutex.Lock()
+	intervals := b.latencies
+	b.latencies = [signalCount]*histogram.Histogram{{}, {}}
+	b.latencyMutex.Unlock()
+	usedBytesPerSecond := float64(b.transfers.takeUsage()) / controlInterval.Seconds()
+
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if usedBytesPerSecond > busyBytesPerSecond {
+		b.busyAt, b.groupBusyAt = now, now
+	}
+	isGroupProbing := false
+	for nodeID, peer := range b.peers {
+		if now.Sub(peer.receivedAt) > reportLifetime {
+			delete(b.peers, nodeID)
+		} else if isGroupProbing = isGroupProbing || peer.GetProbing(); peer.GetBusy() {
+			b.groupBusyAt = now
+		}
+	}
+	pressureSeconds := b.measurePressure(intervals, now)
+	b.report = &clusterpb.PacingReport{
+		PressureSeconds: b.report.PressureSeconds + pressureSeconds, Signal: b.signal,
+		Probing: b.probeIntervalsLeft > 0, Busy: now.Sub(b.busyAt) < settleDuration,
+	}
+	pressureSeconds, b.peerPressureSeconds = pressureSeconds+b.peerPressureSeconds, 0
+	if isGroupProbing || b.report.Probing {
+		b.transfers.setRate(minBytesPerSecond)
+		b.limit = "measuring baseline latency"
+		return
+	}
+	b.controller.step(usedBytesPerSecond, pressureSeconds)
+	b.transfers.setRate(b.controller.bytesPerSecond)
+	if b.limit = ""; b.controller.usage > 0.85*b.controller.bytesPerSecond && b.controller.growth < maxGrowth {
+		b.limit = b.signal
+	}
+	if b.report.Busy {
+		b.config.Logger.Debug("pacing", "rate_mb", int(b.controller.bytesPerSecond/1e6), "used_mb", int(usedBytesPerSecond/1e6),
+			"pressure_seconds", pressureSeconds, "signal", b.signal, "growth", b.controller.growth,
+			"slow_read_ms", b.monitors[ReadLatency].slowMs, "slow_write_ms", b.monitors[WriteLatency].slowMs)
+	}
+}
+
+// measurePressure adds an interval to the baselines if the group did no bulk work in it, and otherwise
+// returns its pressure. It starts and ends this node's probes.
+func (b *Budget) measurePressure(intervals [signalCount]*histogram.Histogram, now time.Time) (pressureSeconds float64) {
+	isQuiet := now.Sub(b.groupBusyAt) >= controlInterval
+	needsProbe := b.excessSeconds > probeExcessSeconds
+	for signal, interval := range intervals {
+		monitor := &b.monitors[signal]
+		monitor.observeTraffic(interval)
+		if isQuiet {
+			monitor.addBaseline(interval, now)
+			continue
+		}
+		needsProbe = needsProbe || monitor.needsBaseline(now)
+		if pressure := monitor.getPressure(interval); pressure > pressureSeconds {
+			pressureSeconds, b.signal = pressure, Signal(signal).String()
+		}
+	}
+	b.excessSeconds = max(0, b.excessSeconds+min(pressureSeconds, maxCut/gain)-controlInterval.Seconds())
+	switch {
+	case b.probeIntervalsLeft > 0 && now.Sub(b.probeStartedAt) > probeTimeout:
+		b.probeIntervalsLeft = 0
+	case b.probeIntervalsLeft > 0 && isQuiet:
+		b.probeIntervalsLeft--
+	case needsProbe && !isQuiet && now.Sub(b.probeStartedAt) > minProbeSpacing:
+		b.probeIntervalsLeft, b.probeStartedAt, b.excessSeconds = probeIntervals, now, 0
+		for signal := range b.monitors {
+			b.monitors[signal].discardBaseline()
+		}
+		b.config.Logger.Debug("pacing probe")
+	}
+	return pressureSeconds
 }

@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -16,6 +16,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
@@ -36,7 +37,9 @@ type peer struct {
 	isCurrent bool
 	// previousIndex is this replica's applied index when the previous exchange began.
 	previousIndex uint64
-	lastError     string
+	// earlierIndex is the peer's applied index in the answer before the latest.
+	earlierIndex uint64
+	lastError    string
 }
 
 // peerSet is what a replica knows of its group outside the log: each member's address and status,
@@ -44,6 +47,7 @@ type peer struct {
 type peerSet struct {
 	nodeID, group uint64
 	pool          *transport.Pool
+	budget        *pacing.Budget
 	logger        *slog.Logger
 
 	mutex sync.RWMutex
@@ -62,7 +66,7 @@ func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
 		metadata.Witnesses = map[uint64]*clusterpb.Witness{}
 	}
 	p := &peerSet{
-		nodeID: config.NodeID, group: config.Group, pool: config.Pool, logger: config.Logger,
+		nodeID: config.NodeID, group: config.Group, pool: config.Pool, budget: config.Budget, logger: config.Logger,
 		metadata: metadata, addresses: map[uint64]string{}, peers: map[uint64]*peer{},
 	}
 	var seeds []*clusterpb.Member
@@ -131,6 +135,12 @@ func (p *peerSet) isLagging(nodeID, storeID uint64) bool {
 	return known.isLive && slices.Contains(known.status.LaggingStoreIds, storeID)
 }
 
+// hasReached reports whether nodeID is live and had applied at most index one exchange ago.
+func (p *peerSet) hasReached(nodeID, index uint64) bool {
+	known := p.getPeer(nodeID)
+	return known.isLive && index >= known.earlierIndex
+}
+
 // findHolder returns a live member whose copy of a store is not lagging, or 0.
 func (p *peerSet) findHolder(storeID uint64) uint64 {
 	members, _ := p.getMembers()
@@ -194,6 +204,7 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 		answer.AppliedIndex > 0 && answer.Node.GetAppliedIndex() >= known.previousIndex
 	known.previousIndex = own.AppliedIndex
 	if err == nil {
+		known.earlierIndex = cmp.Or(known.status, answer).AppliedIndex
 		known.status, known.lastError = answer, ""
 	} else if code := status.Code(err); known.lastError != err.Error() && (code == codes.InvalidArgument || code == codes.FailedPrecondition) {
 		known.lastError = err.Error()
@@ -207,6 +218,7 @@ func (p *peerSet) absorbStatus(other *clusterpb.ReplicaStatus) error {
 		return bulkmoverpb.NewInvalid("node %d is in group %d and node %d is in group %d", other.NodeId, other.Group, p.nodeID, p.group)
 	}
 	p.observeMembers(other.Members, other.AppliedIndex)
+	p.budget.ObservePeer(other.NodeId, other.Pacing)
 	for replicaID, witness := range other.Witnesses {
 		p.recordWitness(replicaID, witness)
 	}
@@ -259,7 +271,7 @@ func (p *peerSet) updateMetadata(update func(*clusterpb.ReplicaMetadata)) {
 // ExchangeStatus answers another member's status with this replica's.
 func (r *Replica) ExchangeStatus(other *clusterpb.ReplicaStatus) (*clusterpb.ReplicaStatus, error) {
 	if err := r.peers.absorbStatus(other); err != nil {
-		return nil, fmt.Errorf("exchange status: %w", err)
+		return nil, err
 	}
 	return r.GetStatus(), nil
 }

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
 )
 
 // GetStatus returns what the replica tells its peers.
@@ -16,7 +20,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	status := &clusterpb.ReplicaStatus{
 		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, Founders: metadata.Founders, Witnesses: metadata.Witnesses,
 		Members: members, LeaderNodeId: r.GetLeadership().NodeID, AppliedIndex: appliedIndex,
-		DurableIndex: copies.DurableIndex, LaggingStoreIds: copies.LaggingIDs,
+		DurableIndex: copies.DurableIndex, LaggingStoreIds: copies.LaggingIDs, Pacing: r.config.Budget.GetReport(),
 		Node: &bulkmoverpb.NodeStatus{
 			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
 			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
@@ -61,6 +65,21 @@ func (r *Replica) IsCatalogCurrent() bool {
 	if leader.IsLeader {
 		return r.appliedTerm == leader.Term
 	}
-	known := r.peers.getPeer(leader.NodeID)
-	return known.isLive && r.appliedTerm == leader.Term && r.appliedIndex >= known.status.AppliedIndex
+	return r.appliedTerm == leader.Term && r.peers.hasReached(leader.NodeID, r.appliedIndex)
+}
+
+// CheckCurrent returns why the group could not rely on this replica if another failed, or nil.
+func (r *Replica) CheckCurrent() error {
+	leader, own := r.GetLeadership(), r.GetStatus()
+	switch {
+	case leader.NodeID == 0:
+		return errors.New("the group has no leader that this node knows of")
+	case !catalog.FindMember(own.Members, r.config.NodeID).GetVoter():
+		return errors.New("the node is not a voter yet")
+	case len(own.LaggingStoreIds) > 0:
+		return fmt.Errorf("%d partitions are under repair or waiting for a file", len(own.LaggingStoreIds))
+	case !leader.IsLeader && !r.peers.hasReached(leader.NodeID, own.Node.AppliedIndex):
+		return errors.New("the node has not applied the leader's recent entries")
+	}
+	return nil
 }

@@ -1,0 +1,71 @@
+package bulkmoverpb
+
+// ValidateRequest checks the limits of request. It returns the partition that a KV request is
+// routed by, and an empty name for a request to the control group.
+func ValidateRequest(request any) (partition string, err error) {
+	switch request := request.(type) {
+	case *GetRequest:
+		partition, err = request.GetPartition(), ValidateRecord(request.GetKey(), nil)
+	case *MultiGetRequest:
+		partition, err = request.GetPartition(), validateKeys(request.GetKeys())
+	case *ScanRequest:
+		partition, err = request.GetPartition(), validateScanBounds(request)
+	case *PutRequest:
+		partition, err = request.GetPartition(), ValidateRecord(request.GetKey(), request.GetValue())
+	case *DeleteRequest:
+		partition, err = request.GetPartition(), ValidateRecord(request.GetKey(), nil)
+	case *CompareAndSwapRequest:
+		partition, err = request.GetPartition(), ValidateRecord(request.GetKey(), request.GetValue())
+		if err == nil {
+			err = ValidateRecord(request.GetKey(), request.GetExpectedValue())
+		}
+		if request.GetExpectedAbsent() && len(request.GetExpectedValue()) > 0 {
+			err = NewInvalid("CompareAndSwap has both expected_absent and an expected_value")
+		}
+	case *BatchRequest:
+		partition, err = request.GetPartition(), ValidateMutations(request.GetMutations())
+	case *CreatePartitionRequest:
+		return "", ValidatePartitionName(request.GetName())
+	case *PartitionRequest:
+		return "", ValidatePartitionName(request.GetName())
+	case *LookupRequest:
+		return "", ValidatePartitionName(request.GetPartition())
+	case *StartMoveRequest:
+		if request.GetReversesMoveId() != 0 {
+			return "", nil
+		}
+		return "", ValidatePartitionName(request.GetPartition())
+	default:
+		return "", nil
+	}
+	if err != nil {
+		return "", err
+	}
+	return partition, ValidatePartitionName(partition)
+}
+
+func validateKeys(keys [][]byte) error {
+	if len(keys) > MaxBatchKeys {
+		return NewInvalid("MultiGet has %d keys; the limit is %d", len(keys), MaxBatchKeys)
+	}
+	totalBytes := 0
+	for _, key := range keys {
+		if err := ValidateRecord(key, nil); err != nil {
+			return err
+		}
+		totalBytes += len(key)
+	}
+	if totalBytes > MaxBatchBytes {
+		return NewInvalid("MultiGet keys are %d bytes; the limit is %d", totalBytes, MaxBatchBytes)
+	}
+	return nil
+}
+
+func validateScanBounds(request *ScanRequest) error {
+	// The successor of the longest key, which can start a page, is one byte longer.
+	const maxBoundBytes = MaxKeyBytes + 1
+	if size := max(len(request.GetStartKey()), len(request.GetEndKey()), len(request.GetPrefix())); size > maxBoundBytes {
+		return NewInvalid("scan bound is %d bytes; the limit is %d", size, maxBoundBytes)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/porchester-graph/bulkmover/internal/node"
+)
+
+func init() { registerCommand(newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	config := node.Config{CacheBytes: node.DefaultCacheBytes, LogRetentionBytes: node.DefaultLogRetentionBytes}
+	var peers []string
+	var logLevel slog.Level
+	cmd := &cobra.Command{
+		Use:   "node --cluster-id NAME --id N --group G --peers ID=HOST:PORT,... --control HOST:PORT,... --data-directory DIR",
+		Short: "Run one node, or change a group's nodes",
+		Long: `Run one replica of one group until SIGINT or SIGTERM, which hand over its leadership first.
+
+A new group forms once all of its --peers are up. A node with an empty or old disk needs the same
+command line and no other step: it catches up before it votes or answers.`,
+		Example: `  bulkmover node --cluster-id graph --id 4 --group 1 --data-directory /var/lib/bulkmover \
+    --peers 4=127.0.0.1:7011,5=127.0.0.1:7012,6=127.0.0.1:7013 --control 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for _, text := range peers {
+				peer, err := parseNodeAddress("--peers", text)
+				if err != nil {
+					return err
+				}
+				if config.Peers = append(config.Peers, peer); peer.Id == config.ID && config.ListenAddress == "" {
+					config.ListenAddress = peer.Address
+				}
+			}
+			if err := config.Validate(); err != nil {
+				return newUsageError("%w", err)
+			}
+			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})).With("node", config.ID)
+			slog.SetDefault(config.Logger)
+			return node.Run(cmd.Context(), config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.ClusterID, "cluster-id", "", "the name that every node of the cluster shares")
+	flags.Uint64Var(&config.ID, "id", 0, "the node's ID, unique in the cluster")
+	flags.Uint64Var(&config.Group, "group", 0, "the node's group; 0 is the control group")
+	flags.StringSliceVar(&peers, "peers", nil, "the group's nodes, this one included, as `ID=HOST:PORT,...`")
+	flags.StringSliceVar(&config.ControlAddresses, "control", nil, "the control group's nodes, as `HOST:PORT,...`")
+	flags.StringVar(&config.DataDirectory, "data-directory", "", "the directory for the log, the stores and staged files")
+	flags.StringVar(&config.ListenAddress, "listen", "", "the gRPC address (default: this node's address in --peers)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "the HTTP address for health checks (default: none)")
+	flags.Var(newSizeValue(&config.CacheBytes), "cache-size", "the block cache that the node's partitions share")
+	flags.Var(newSizeValue(&config.LogRetentionBytes), "log-retention", "the Raft log kept for a lagging follower; past it the follower is repaired")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", node.DefaultElectionTimeout, "raise it for distant sites; the write gap rises with it")
+	flags.IntVar(&config.MaxMovesPerGroup, "max-moves-per-group", 2, "control nodes: the moves that run at once out of, and into, one group")
+	flags.IntVar(&config.MaxMoves, "max-moves", 128, "control nodes: the moves that run at once in the cluster")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.Var(newSizeValue(&config.MaxChunkBytes), "chunk-size", "for tests: a lower limit on the size of a transfer's files")
+	flags.Var(newSizeValue(&config.FixedBulkRate), "fixed-bulk-rate", "for benchmarks: a constant rate in place of the pacing controller")
+	flags.StringVar(&config.Profile, "profile", "", "for benchmarks: emulate the disk, network and cores of native, reference or slow")
+	flags.StringVar(&config.FaultFile, "fault-file", "", "for tests: apply the faults that this file lists")
+	cmd.AddCommand(newNodeSubcommands()...)
+	return cmd
+}

@@ -1,0 +1,119 @@
+package mover
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/replica"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+// Supervisor runs the movers and resolvers of a replica while it leads.
+type Supervisor struct {
+	replica *replica.Replica
+	config  Config
+	execute transfer.Executor
+	logger  *slog.Logger
+
+	// mutex guards movers, and is held during each Step of one.
+	mutex  sync.Mutex
+	movers map[uint64]*Mover
+}
+
+// NewSupervisor returns a supervisor that has not started.
+func NewSupervisor(local *replica.Replica, config Config, execute transfer.Executor, logger *slog.Logger) *Supervisor {
+	return &Supervisor{replica: local, config: config, execute: execute, logger: logger, movers: map[uint64]*Mover{}}
+}
+
+// GetProgress returns the report of the running mover of move id, or nil.
+func (s *Supervisor) GetProgress(id uint64) *bulkmoverpb.MoveProgress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if running := s.movers[id]; running != nil {
+		return running.GetProgress()
+	}
+	return nil
+}
+
+// Run returns once ctx has ended and every mover has stopped.
+func (s *Supervisor) Run(ctx context.Context) {
+	for s.replica.GetChangeSignal().WaitUntil(ctx, func() bool { return s.replica.GetLeadership().IsLeader }) == nil && ctx.Err() == nil {
+		s.runTerm(ctx, s.replica.GetLeadership())
+	}
+}
+
+// runTerm starts a worker for each move that needs one, until the leadership changes.
+func (s *Supervisor) runTerm(ctx context.Context, leadership replica.Leadership) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// running has the move IDs that have a worker. A group is never both ends of one move.
+	var running sync.Map
+	startOnce := func(id uint64, run func()) {
+		if _, isRunning := running.LoadOrStore(id, true); !isRunning {
+			workers.Go(func() {
+				defer running.Delete(id)
+				run()
+			})
+		}
+	}
+	_ = s.replica.GetChangeSignal().WaitUntil(ctx, func() bool {
+		if !leadership.IsLeader || s.replica.GetLeadership() != leadership {
+			return true
+		}
+		s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+			for _, id := range current.ListUnfinishedMoves() {
+				startOnce(id, func() { s.runMover(ctx, id) })
+			}
+			for _, name := range current.ListPartitions(catalog.Incoming) {
+				if incoming := current.GetPartition(name).Incoming; incoming.PreparedAttempt != 0 {
+					startOnce(incoming.Id, func() { s.runResolver(ctx, name, incoming.Id) })
+				}
+			}
+		})
+		return false
+	})
+}
+
+func (s *Supervisor) runMover(ctx context.Context, id uint64) {
+	calls := transfer.NewCalls(time.Now())
+	s.logger.Info("mover started", "move", id)
+	var decision clusterpb.OutgoingMove_Decision
+	_ = transfer.Run(ctx, calls, s.execute, func() bool {
+		var move *clusterpb.OutgoingMove
+		s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { move = current.GetMove(id) })
+		if move == nil {
+			return true
+		}
+		if move.Decision != decision {
+			decision = move.Decision
+			s.logger.Info("move decided", "move", id, "decision", decision.String(), "abort_reason", move.AbortReason)
+		}
+		sourceGroup := s.replica.GetGroupAddress()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.movers[id] == nil {
+			s.movers[id] = New(calls, s.config, move)
+		}
+		return s.movers[id].Step(move, sourceGroup)
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.movers, id)
+}
+
+func (s *Supervisor) runResolver(ctx context.Context, name string, id uint64) {
+	calls := transfer.NewCalls(time.Now())
+	resolver := NewResolver(calls, s.config.Address, id)
+	_ = transfer.Run(ctx, calls, s.execute, func() bool {
+		var record *clusterpb.PartitionRecord
+		s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { record = current.GetPartition(name) })
+		return resolver.Step(record)
+	})
+}

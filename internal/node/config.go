@@ -1,0 +1,107 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/faultinject"
+)
+
+// Defaults of Config.
+const (
+	DefaultCacheBytes        = 256 << 20
+	DefaultLogRetentionBytes = 256 << 20
+	DefaultElectionTimeout   = 300 * time.Millisecond
+)
+
+const (
+	minCacheBytes        = 1 << 20
+	minLogRetentionBytes = 256 << 10
+	minChunkBytes        = 16 << 10
+	minElectionTimeout   = 50 * time.Millisecond
+)
+
+// Config describes a node. Its errors name the flags of "bulkmover node".
+type Config struct {
+	ClusterID string
+	ID, Group uint64
+	// Peers are the members of the group, this node included, at the addresses that others dial. Once
+	// the node has a log, the group's own membership replaces them.
+	Peers []*bulkmoverpb.NodeAddress
+	// ControlAddresses locate the control group until its leader has polled this node.
+	ControlAddresses []string
+	ListenAddress    string
+	// HTTPListenAddress is empty for no HTTP server.
+	HTTPListenAddress string
+	DataDirectory     string
+
+	CacheBytes, LogRetentionBytes uint64
+	ElectionTimeout               time.Duration
+	// MaxChunkBytes lowers the size of a transfer's files; 0 leaves it.
+	MaxChunkBytes uint64
+	// FixedBulkRate is pacing.Config.FixedBytesPerSecond.
+	FixedBulkRate uint64
+	// MaxMovesPerGroup and MaxMoves apply on the control group's leader; 0 selects the default.
+	MaxMovesPerGroup, MaxMoves int
+
+	// Profile and FaultFile configure faultinject.
+	Profile, FaultFile string
+	Logger             *slog.Logger
+}
+
+// Validate checks the values that need no access to the system.
+func (c *Config) Validate() error {
+	switch {
+	case c.ClusterID == "":
+		return errors.New("--cluster-id is required")
+	case c.ID == 0 || c.ID > math.MaxUint32:
+		return fmt.Errorf("--id is %d; it must be 1 to %d", c.ID, uint32(math.MaxUint32))
+	case c.DataDirectory == "":
+		return errors.New("--data-directory is required")
+	case c.getAddress() == "":
+		return fmt.Errorf("--peers must list this node, as %d=HOST:PORT", c.ID)
+	case len(c.ControlAddresses) == 0:
+		return errors.New("--control is required")
+	case c.CacheBytes < minCacheBytes:
+		return fmt.Errorf("--cache-size is %d bytes; the minimum is %d", c.CacheBytes, minCacheBytes)
+	case c.LogRetentionBytes < minLogRetentionBytes:
+		return fmt.Errorf("--log-retention is %d bytes; the minimum is %d", c.LogRetentionBytes, minLogRetentionBytes)
+	case c.MaxChunkBytes != 0 && c.MaxChunkBytes < minChunkBytes:
+		return fmt.Errorf("--chunk-size is %d bytes; the minimum is %d", c.MaxChunkBytes, minChunkBytes)
+	case c.ElectionTimeout < minElectionTimeout:
+		return fmt.Errorf("--election-timeout is %v; the minimum is %v", c.ElectionTimeout, minElectionTimeout)
+	case c.MaxMovesPerGroup < 0 || c.MaxMoves < 0:
+		return errors.New("--max-moves and --max-moves-per-group must not be negative")
+	}
+	for index, peer := range c.Peers {
+		if _, _, err := net.SplitHostPort(peer.Address); err != nil {
+			return fmt.Errorf("--peers: %w", err)
+		}
+		for _, other := range c.Peers[:index] {
+			if other.Id == peer.Id || other.Address == peer.Address {
+				return fmt.Errorf("--peers lists both %d=%s and %d=%s", other.Id, other.Address, peer.Id, peer.Address)
+			}
+		}
+	}
+	return faultinject.ValidateProfile(c.Profile)
+}
+
+// getAddress returns the address that other nodes dial, or "" if Peers lacks this node.
+func (c *Config) getAddress() string {
+	for _, peer := range c.Peers {
+		if peer.Id == c.ID {
+			return peer.Address
+		}
+	}
+	return ""
+}
+
+// getFreezeTimeout returns 500 ms at the default election timeout, and more for distant sites.
+func (c *Config) getFreezeTimeout() time.Duration {
+	return max(c.ElectionTimeout, DefaultElectionTimeout) * 5 / 3
+}

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/pacing"
+	"github.com/porchester-graph/bulkmover/internal/partition"
+)
+
+const (
+	// A page ends once it has maxPageBytes, each record counted with pageRecordOverheadBytes. That is
+	// within the 4 MiB that gRPC clients accept by default, unless one record is larger.
+	maxPageBytes            = 2 << 20
+	pageRecordOverheadBytes = 32
+	// The latency of a larger request says more about its size than about the node.
+	maxSampledRequestBytes = 64 << 10
+)
+
+// kvServer implements the data API. The router has validated each request.
+type kvServer struct {
+	bulkmoverpb.UnsafeKVServer
+	*node
+}
+
+func (s kvServer) recordRequest(name string, signal pacing.Signal, startedAt time.Time, byteCount int) {
+	latency := time.Since(startedAt)
+	s.load.record(name, signal, latency, byteCount)
+	if byteCount <= maxSampledRequestBytes {
+		s.budget.RecordLatency(signal, latency)
+	}
+}
+
+// readStore is a linearizable read; read returns the number of bytes that it found.
+func (s kvServer) readStore(ctx context.Context, name string, read func(*partition.Store) (int, error)) error {
+	startedAt, byteCount := time.Now(), 0
+	err := s.replica.Read(ctx, name, func(store *partition.Store) (err error) {
+		byteCount, err = read(store)
+		return err
+	})
+	if err == nil {
+		s.recordRequest(name, pacing.ReadLatency, startedAt, byteCount)
+	}
+	return err
+}
+
+func (s kvServer) readView(ctx context.Context, name string, read func(*partition.View) (int, error)) error {
+	return s.readStore(ctx, name, func(store *partition.Store) (int, error) {
+		view, err := store.NewView()
+		if err != nil {
+			return 0, err
+		}
+		defer view.Close()
+		return read(view)
+	})
+}
+
+func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
+	response := &bulkmoverpb.GetResponse{}
+	return response, s.readStore(ctx, request.Partition, func(store *partition.Store) (_ int, err error) {
+		response.Value, response.Found, err = store.Get(request.Key)
+		return len(request.Key) + len(response.Value), err
+	})
+}
+
+func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetRequest) (*bulkmoverpb.MultiGetResponse, error) {
+	response := &bulkmoverpb.MultiGetResponse{}
+	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
+		for _, key := range request.Keys {
+			value, found, err := view.Get(key)
+			if err != nil {
+				return 0, err
+			}
+			if byteCount += len(key) + len(value); byteCount > bulkmoverpb.MaxBatchBytes {
+				return 0, bulkmoverpb.NewInvalid("the first %d records of the MultiGet are %d bytes; the limit is %d",
+					len(response.Results)+1, byteCount, bulkmoverpb.MaxBatchBytes)
+			}
+			response.Results = append(response.Results, &bulkmoverpb.GetResponse{Found: found, Value: value})
+		}
+		return byteCount, nil
+	})
+}
+
+func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
+	response := &bulkmoverpb.ScanResponse{}
+	start := request.StartKey
+	if bytes.Compare(request.Prefix, start) > 0 {
+		start = request.Prefix
+	}
+	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
+		response.Version = view.GetState().Summary.GetVersion()
+		err := view.Scan(start, request.EndKey, func(key, value []byte) bool {
+			if !bytes.HasPrefix(key, request.Prefix) {
+				return false
+			}
+			count := len(response.Records)
+			if count > 0 && (uint32(count) == request.Limit || byteCount+len(key)+len(value)+count*pageRecordOverheadBytes > maxPageBytes) {
+				response.NextKey = bytes.Clone(key)
+				return false
+			}
+			record := slices.Concat(key, value)
+			response.Records = append(response.Records, &bulkmoverpb.Record{Key: record[:len(key)], Value: record[len(key):]})
+			byteCount += len(record)
+			return true
+		})
+		return byteCount, err
+	})
+}
+
+func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (partition.WriteResult, error) {
+	startedAt, byteCount := time.Now(), 0
+	for _, mutation := range write.Mutations {
+		byteCount += len(mutation.Key) + len(mutation.Value)
+	}
+	result, err := s.replica.Write(ctx, write, 0)
+	if err == nil {
+		s.recordRequest(write.Partition, pacing.WriteLatency, startedAt, byteCount)
+	}
+	return result, err
+}
+
+func (s kvServer) applyMutations(ctx context.Context, name string, mutations ...*bulkmoverpb.Mutation) (*bulkmoverpb.WriteResponse, error) {
+	result, err := s.applyWrite(ctx, &clusterpb.Write{Partition: name, Mutations: mutations})
+	return &bulkmoverpb.WriteResponse{Version: result.Version}, err
+}
+
+func (s kvServer) Put(ctx context.Context, request *bulkmoverpb.PutRequest) (*bulkmoverpb.WriteResponse, error) {
+	return s.applyMutations(ctx, request.Partition, &bulkmoverpb.Mutation{Key: request.Key, Value: request.Value})
+}
+
+func (s kvServer) Delete(ctx context.Context, request *bulkmoverpb.DeleteRequest) (*bulkmoverpb.WriteResponse, error) {
+	return s.applyMutations(ctx, request.Partition, &bulkmoverpb.Mutation{Key: request.Key, Delete: true})
+}
+
+func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) (*bulkmoverpb.WriteResponse, error) {
+	return s.applyMutations(ctx, request.Partition, request.Mutations...)
+}
+
+func (s kvServer) CompareAndSwap(ctx context.Context, request *bulkmoverpb.CompareAndSwapRequest) (*bulkmoverpb.CompareAndSwapResponse, error) {
+	result, err := s.applyWrite(ctx, &clusterpb.Write{
+		Partition: request.Partition,
+		Mutations: []*bulkmoverpb.Mutation{{Key: request.Key, Value: request.Value}},
+		Condition: &clusterpb.Write_Condition{Key: request.Key, ExpectedValue: request.ExpectedValue, ExpectedAbsent: request.ExpectedAbsent},
+	})
+	return &bulkmoverpb.CompareAndSwapResponse{Swapped: result.Applied, Version: result.Version}, err
+}

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
+)
+
+const (
+	publicMethodPrefix = "/bulkmover.v1."
+	kvMethodPrefix     = publicMethodPrefix + "KV/"
+	proxyRetryTimeout  = 10 * time.Second
+)
+
+// router validates the calls of the public API, and handles those that this node does not serve. The
+// Go client gets a redirect. A call from any other gRPC client is forwarded.
+type router struct {
+	nodeID, group uint64
+	// controlAddresses is the control group's latest known membership.
+	controlAddresses atomic.Pointer[[]string]
+	proxy            *client.Client
+}
+
+func newRouter(config Config) (*router, error) {
+	// This node is an endpoint too, so that the proxy learns a new control membership from it.
+	proxy, err := client.New(append([]string{config.getAddress()}, config.ControlAddresses...),
+		client.WithConnections(1), client.WithRetryTimeout(proxyRetryTimeout))
+	if err != nil {
+		return nil, fmt.Errorf("--control: %w", err)
+	}
+	r := &router{nodeID: config.ID, group: config.Group, proxy: proxy}
+	r.controlAddresses.Store(&config.ControlAddresses)
+	return r, nil
+}
+
+func (r *router) close() { r.proxy.Close() }
+
+func (r *router) intercept(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+	if !strings.HasPrefix(info.FullMethod, publicMethodPrefix) {
+		return handler(ctx, request)
+	}
+	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
+		return nil, err
+	}
+	switch isKV := strings.HasPrefix(info.FullMethod, kvMethodPrefix); {
+	case isKV && r.group == controlGroupID:
+		err = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil, "node %d is in the control group, which owns no partition", r.nodeID)
+	case !isKV && r.group != controlGroupID:
+		route := &bulkmoverpb.Route{Group: controlGroupID, Addresses: *r.controlAddresses.Load()}
+		err = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "node %d is not in the control group", r.nodeID)
+	default:
+		if response, err = handler(ctx, request); err == nil {
+			return response, nil
+		}
+	}
+	refusal := bulkmoverpb.GetRefusal(err)
+	if refusal == nil || !refusal.IsRetryable() || refusal.Reason == bulkmoverpb.Refusal_REASON_OVERLOADED ||
+		len(metadata.ValueFromIncomingContext(ctx, client.DirectHeader)) > 0 {
+		return nil, err
+	}
+	return r.forward(ctx, info.FullMethod, request)
+}
+
+func (r *router) forward(ctx context.Context, method string, request any) (proto.Message, error) {
+	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(method[1:], "/", ".")))
+	if err != nil {
+		return nil, err
+	}
+	responseType, err := protoregistry.GlobalTypes.FindMessageByName(descriptor.(protoreflect.MethodDescriptor).Output().FullName())
+	if err != nil {
+		return nil, err
+	}
+	response := responseType.New().Interface()
+	return response, status.Convert(r.proxy.Invoke(ctx, method, request, response)).Err()
+}
