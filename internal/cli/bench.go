@@ -95,7 +95,7 @@ node. It ignores $` + endpointsVariable + `.`,
   bulkmover bench --shape large --overwrite-rate 30MB/s
   bulkmover bench --profile reference --jump-factor 5
   bulkmover bench --profile reference --kill destination-follower
-  bulkmover bench --endpoints node1:7001 --size 20GB`,
+  bulkmover bench --endpoints db1.example.com:7001 --size 20GB`,
 	}
 	cluster := addBenchClusterFlags(cmd, &config.ClusterConfig, 2)
 	flags := cmd.Flags()

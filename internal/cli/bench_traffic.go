@@ -26,7 +26,7 @@ To send from several machines, give every process the same flags, with --seed, -
 --start-at, and its own --shard-index and --output. Sizes and rates are totals over the shards. Each
 shard writes its own keys, and keeps the partitions. 'bench merge' combines the reports.`,
 		Example: `  bulkmover bench traffic --reads 100000 --writes 20000
-  bulkmover bench traffic --endpoints node1:7001 --groups 80 --partitions-per-group 1 --skew 0.5 \
+  bulkmover bench traffic --endpoints db1.example.com:7001 --groups 80 --partitions-per-group 1 --skew 0.5 \
     --reads 400000 --writes 60000 --duration 5m --seed 7 --start-at 1800000000 \
     --shard-count 16 --shard-index 0 --output shard-0.json`,
 	}
