@@ -4,6 +4,7 @@ package keyrange
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
@@ -40,7 +41,7 @@ func ContainsKey(set Set, key []byte) bool {
 }
 
 func isOverlapping(a, b *clusterpb.KeyRange) bool {
-	return isBeforeEnd(a.GetStart(), b.GetEnd()) && isBeforeEnd(b.GetStart(), a.GetEnd())
+	return isBeforeEnd(a.GetStart(), b.GetEnd()) && isBeforeEnd(b.GetStart(), a.GetEnd()) && !IsEmpty(a) && !IsEmpty(b)
 }
 
 // Overlaps reports whether set holds a key of keyRange.
@@ -55,7 +56,7 @@ func Overlaps(set Set, keyRange *clusterpb.KeyRange) bool {
 
 // Contains reports whether set holds every key of the ranges.
 func Contains(set Set, ranges ...*clusterpb.KeyRange) bool {
-	return len(Subtract(ranges, set...)) == 0
+	return !slices.ContainsFunc(Subtract(ranges, set...), func(missing *clusterpb.KeyRange) bool { return !IsEmpty(missing) })
 }
 
 // Subtract returns the keys of set that are in none of the ranges.
