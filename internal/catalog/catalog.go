@@ -53,6 +53,9 @@ func Decode(data []byte) (*Catalog, error) {
 	if state.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("catalog has format version %d; this binary reads version %d", state.FormatVersion, formatVersion)
 	}
+	if err := checkInvariants(state); err != nil {
+		return nil, fmt.Errorf("decode catalog: %w", err)
+	}
 	return newFromState(state), nil
 }
 

@@ -18,6 +18,9 @@ const (
 
 func (c *Catalog) putMove(spec *clusterpb.MoveSpec) (Effect, error) {
 	if move := c.state.Moves[spec.GetId()]; move != nil {
+		if spec.GetPartition() != move.Spec.Partition || spec.GetDestination().GetId() != move.Spec.Destination.GetId() {
+			return Effect{}, bulkmoverpb.NewInvalid("move %d takes partition %q to group %d", move.Spec.Id, move.Spec.Partition, move.Spec.Destination.GetId())
+		}
 		if spec.Revision > move.Spec.Revision {
 			move.Spec = proto.CloneOf(spec)
 		}

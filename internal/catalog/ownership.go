@@ -57,6 +57,9 @@ func (c *Catalog) checkVacant(name string, id uint64) error {
 	if id <= record.GetHighestId() {
 		return bulkmoverpb.NewInvalid("operation %d on partition %q has ended; the latest is %d", id, name, record.GetHighestId())
 	}
+	if store := c.state.Stores[id]; store != nil {
+		return bulkmoverpb.NewInvalid("store %d already holds partition %q", id, store.Partition)
+	}
 	if state := record.GetState(); state == Serving || state == Frozen {
 		return bulkmoverpb.NewInvalid("this group already owns partition %q", name)
 	}
@@ -82,10 +85,7 @@ func (c *Catalog) raiseHighestID(name string, id uint64) {
 
 func (c *Catalog) createPartition(command *clusterpb.CreatePartition) (Effect, error) {
 	name, id := command.GetPartition(), command.GetId()
-	if store := c.state.Stores[id]; store != nil {
-		if store.Partition != name {
-			return Effect{}, bulkmoverpb.NewInvalid("store %d holds partition %q, not %q", id, store.Partition, name)
-		}
+	if store := c.state.Stores[id]; store != nil && store.Partition == name {
 		return Effect{StoreID: id}, nil
 	}
 	if err := c.checkVacant(name, id); err != nil {
