@@ -16,7 +16,7 @@ const (
 	maxChunkFileBytes  = 48 << 20
 	maxChangeFileBytes = 8 << 20
 	maxInlineBytes     = 256 << 10
-	maxSplitRanges     = 64
+	maxSplitRanges     = 256
 )
 
 // fileID is a checksum: files with equal content share it, as real ones do.

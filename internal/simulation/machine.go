@@ -112,7 +112,7 @@ func (m *machine) startCall(requested transfer.Call) {
 	m.openCalls[requested.ID] = n.startCall(n, to, requested.Request, requested.Timeout, deliver)
 }
 
-// superviseMachines models mover.Supervise: a leader runs a mover for each unfinished move, and a
+// superviseMachines models mover.Supervisor: a leader runs a mover for each unfinished move, and a
 // resolver for each prepared incoming one.
 func (n *node) superviseMachines() {
 	if !n.isLeader() {

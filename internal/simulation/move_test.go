@@ -119,3 +119,17 @@ func TestCompletedMoveSurvivesTheLossOfAMinority(t *testing.T) {
 		})
 	}
 }
+
+func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
+	config := newConfig(1, 1000)
+	config.partitions[0].largeRecordBytes, config.retainedChangeIndexLimit = 4<<20, 10_000
+	runScenario(t, config, requestInterval, func(s *simulation) {
+		flood := &workload{interval: 5 * time.Millisecond, largeKeyProbability: 1}
+		s.startWorkload(s.models[0], flood)
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.waitForAbort(move, "no longer reaches back")
+		if flood.isStopped = true; move.frozenAt != 0 || !keyrange.IsFull(move.getIncomingState().Coverage) {
+			s.failf("the move froze at %s, or aborted before its last chunk", move.frozenAt)
+		}
+	})
+}

@@ -133,7 +133,7 @@ func (w *waiter) fire() {
 	}
 }
 
-// notifyWaiters follows each change to the catalog or to a copy.
+// notifyWaiters follows each change to the catalog, the leader or a copy.
 func (n *node) notifyWaiters() {
 	n.waiters = slices.DeleteFunc(n.waiters, func(w *waiter) bool {
 		if w.run != nil && w.isReady() {

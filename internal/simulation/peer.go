@@ -13,18 +13,16 @@ import (
 
 const (
 	availableDiskBytes = 1 << 50
-	// maxServerWait stands for a wait that only the caller's cancellation ends.
-	maxServerWait = 30 * time.Second
+	// catchUpTimeout is how long a call waits for the store, and for the index, that it names.
+	catchUpTimeout = 2 * time.Second
+	// maxExportDuration stands for a rate that recovers in the course of an export.
+	maxExportDuration = 30 * time.Second
 )
 
 var errCopyUnavailable = bulkmoverpb.NewUnavailable("the copy is under repair, waiting for a file or removed")
 
 // handleRequest models the Peer service, and a client's write as a Command.
 func (n *node) handleRequest(c *call, respond responder) {
-	if n.appliedIndex == 0 {
-		respond(nil, errNotLeader)
-		return
-	}
 	switch request := c.request.(type) {
 	case *clusterpb.Command:
 		if err := n.admitWrite(request.GetWrite()); err != nil {
@@ -46,11 +44,13 @@ func (n *node) handleRequest(c *call, respond responder) {
 		n.releaseExport(request.File)
 		respond(&bulkmoverpb.Empty{}, nil)
 	case *clusterpb.StageFileRequest:
-		if n.isDiskLow {
-			respond(nil, errDiskLow)
-			return
-		}
-		n.stageFile(request, func() bool { return c.isCancelled }, func(err error) { respond(&bulkmoverpb.Empty{}, err) })
+		n.waitForCopy(request.StoreId, respond, func(*storeCopy) {
+			if n.isDiskLow {
+				respond(nil, errDiskLow)
+				return
+			}
+			n.stageFile(request, func() bool { return c.isCancelled }, func(err error) { respond(&bulkmoverpb.Empty{}, err) })
+		})
 	default:
 		n.failf("no peer method takes a %T", request)
 	}
@@ -71,15 +71,27 @@ func (n *node) admitWrite(write *clusterpb.Write) error {
 	return nil
 }
 
-// readCopy calls read once the copy has applied index, or responds with a refusal.
-func (n *node) readCopy(storeID, index uint64, respond responder, read func(*store)) {
-	local := n.copies[storeID]
-	n.runWhen(maxServerWait, func() bool { return local == nil || local.hasApplied(index) || local.isLagging() || local.isRemoved }, func() {
-		if local.hasApplied(index) {
-			read(local.store)
+// waitForCopy calls use once the catalog lists the store, or responds with a refusal.
+func (n *node) waitForCopy(storeID uint64, respond responder, use func(*storeCopy)) {
+	n.runWhen(catchUpTimeout, func() bool { return n.copies[storeID] != nil }, func() {
+		if local := n.copies[storeID]; local != nil {
+			use(local)
 		} else {
 			respond(nil, errCopyUnavailable)
 		}
+	})
+}
+
+// readCopy calls read once the copy has applied index, or responds with a refusal.
+func (n *node) readCopy(storeID, index uint64, respond responder, read func(*store)) {
+	n.waitForCopy(storeID, respond, func(local *storeCopy) {
+		n.runWhen(catchUpTimeout, func() bool { return local.hasApplied(index) || local.isLagging() || local.isRemoved }, func() {
+			if local.hasApplied(index) {
+				read(local.store)
+			} else {
+				respond(nil, errCopyUnavailable)
+			}
+		})
 	})
 }
 
@@ -91,7 +103,7 @@ func (n *node) exportFile(local *store, request *clusterpb.ExportRequest, respon
 		return
 	}
 	n.exportCount++
-	n.runAfter(min(getDuration(files[0].Size, n.getRate(n.exportCount)), maxServerWait), func() {
+	n.runAfter(min(getDuration(files[0].Size, n.getRate(n.exportCount)), maxExportDuration), func() {
 		n.exportCount--
 		n.holdExport(files[0])
 		respond(response, nil)
@@ -99,10 +111,14 @@ func (n *node) exportFile(local *store, request *clusterpb.ExportRequest, respon
 }
 
 func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responder) {
-	getStoreID := func() uint64 { return cmp.Or(request.StoreId, n.catalog.GetPartition(request.Partition).GetStoreId()) }
-	watched := n.copies[getStoreID()]
-	hasAdvanced := func() bool { return watched != nil && (watched.hasApplied(request.AfterIndex+1) || watched.isRemoved) }
-	n.runWhen(time.Duration(request.WaitMs)*time.Millisecond, hasAdvanced, func() {
+	watched, version, leader := n.copies[request.StoreId], n.catalogVersion, n.leader
+	if request.StoreId == 0 {
+		watched = n.copies[n.catalog.GetPartition(request.Partition).GetStoreId()]
+	}
+	hasChanged := func() bool {
+		return watched.hasApplied(request.AfterIndex+1) || n.catalogVersion != version || n.leader != leader
+	}
+	n.runWhen(time.Duration(request.WaitMs)*time.Millisecond, hasChanged, func() {
 		report := &clusterpb.StoreReport{
 			CatalogIndex: n.appliedIndex, Members: n.members, Partition: n.catalog.GetPartition(request.Partition),
 			AvailableDiskBytes: availableDiskBytes, DiskLow: n.isDiskLow,

@@ -97,7 +97,7 @@ func (n *node) tickRaft() {
 	previousCheckAt := n.lastContactAt
 	n.resetElectionTimer()
 	if !n.isLeader() {
-		n.leader = nil
+		n.followLeader(n.term, nil)
 		n.runElection(false)
 	} else if !n.hasQuorum(func(voter *node) bool {
 		return voter == n || n.followers[voter.replicaID].acknowledgedAt >= previousCheckAt
@@ -132,16 +132,16 @@ func (n *node) runElection(isTransfer bool) {
 		voter.resetElectionTimer()
 	}
 	n.countEvent("leader elected", n)
-	n.leader, n.followers = n, map[uint64]followerProgress{}
+	n.followers = map[uint64]followerProgress{}
+	n.followLeader(n.term, n)
 	n.appendEntry(nil)
-	n.superviseMachines()
 }
 
 func (n *node) followLeader(term uint64, leader *node) {
-	wasLeader := n.isLeader()
-	n.term, n.leader = term, leader
-	if wasLeader {
+	previous := n.leader
+	if n.term, n.leader = term, leader; leader != previous {
 		n.superviseMachines()
+		n.notifyWaiters()
 	}
 }
 
