@@ -89,11 +89,14 @@ func (s *session) findMove(id uint64) (*clusterpb.MoveRecord, error) {
 
 // buildMove returns an immutable view of record with its polled progress. It requires mutex.
 func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
-	if hasEnded(record) {
+	tracker := s.trackers[record.Move.Id]
+	if hasEnded(record) && (tracker == nil || len(tracker.replicas) == 0) {
 		return record.Move
 	}
 	move := proto.CloneOf(record.Move)
-	if tracker := s.trackers[move.Id]; tracker != nil && tracker.progress != nil {
+	if hasEnded(record) {
+		move.Progress.Replicas = tracker.replicas
+	} else if tracker != nil && tracker.progress != nil {
 		move.Progress = tracker.progress
 	} else if move.Options.Paused {
 		move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,7 +28,9 @@ type moveTracker struct {
 
 	// session.mutex guards the fields below, which come from polls of the source.
 	// progress is immutable and never has a final state; nil until the source reports the move.
-	progress       *bulkmoverpb.MoveProgress
+	progress *bulkmoverpb.MoveProgress
+	// replicas is the latest report on the destination's replicas, which continues after the completion.
+	replicas       []*bulkmoverpb.MoveProgress_Replica
 	sourceRevision uint64
 	isCommitted    bool
 	// reservationTime is when a poll first showed that the destination holds the move; zero before.
@@ -68,7 +71,8 @@ func (s *session) runTracker(tracker *moveTracker) {
 		}
 		previousError = err
 		interval := runningMovePollInterval
-		if hasEnded(record) {
+		// Only this goroutine writes tracker.replicas.
+		if hasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging) {
 			interval = retainedMovePollInterval
 		}
 		if !sleepFor(s.ctx, interval, tracker.wakeup) {
@@ -188,6 +192,7 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	tracker.replicas = progress.Replicas
 	tracker.sourceRevision = max(tracker.sourceRevision, outgoing.GetSpec().GetRevision())
 	tracker.isCommitted = tracker.isCommitted || outgoing.Decision == clusterpb.OutgoingMove_DECISION_COMMITTED
 	s.notifyWaiters()
