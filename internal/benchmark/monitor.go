@@ -48,8 +48,9 @@ type nodeSample struct {
 	hasProcess                             bool
 	cpuSeconds, readBytes, writtenBytes    counter
 	receivedMoveBytes, receivedRepairBytes counter
-	logBytes                               uint64
-	peakResidentBytes                      float64 // since the previous snapshot
+	// logGrowthBytes sums the increases of logBytes, so it omits a sample period with a truncation.
+	logBytes, logGrowthBytes uint64
+	peakResidentBytes        float64 // since the previous snapshot
 }
 
 type snapshot struct {
@@ -90,6 +91,7 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 				continue
 			}
 			sample := m.nodes[node.Id]
+			sample.logGrowthBytes += node.LogBytes - min(node.LogBytes, sample.logBytes)
 			sample.group, sample.logBytes = group.Id, node.LogBytes
 			sample.receivedMoveBytes.update(float64(node.ReceivedMoveBytes))
 			sample.receivedRepairBytes.update(float64(node.ReceivedRepairBytes))
@@ -155,7 +157,7 @@ func (u *usagePeriods) summarizeNodes(result *RunResult) []NodeResult {
 			continue
 		}
 		node := NodeResult{
-			ID: id, Group: last.group, LogBytesBefore: first.logBytes, LogBytesAfter: last.logBytes,
+			ID: id, Group: last.group, LogGrowthBytes: last.logGrowthBytes - first.logGrowthBytes,
 			ReceivedMoveBytes:   uint64(last.receivedMoveBytes.total - first.receivedMoveBytes.total),
 			ReceivedRepairBytes: uint64(last.receivedRepairBytes.total - first.receivedRepairBytes.total),
 		}

@@ -107,39 +107,35 @@ func (r *run) waitUntilAcknowledged(ctx context.Context, result *MoveResult, sta
 		case progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_ABORTED:
 			return errors.New("aborted: " + progress.AbortReason)
 		}
-		if err := sleepUntil(ctx, time.Now().Add(min(movePollInterval*time.Duration(r.MoveCount), moveSampleInterval))); err != nil {
+		if err := r.waitForNextPoll(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-// waitUntilReplicated waits until every live destination replica of a completed move is current.
+// waitUntilReplicated waits until every live destination replica holds a completed move. The source
+// releases its copy only after all of them do.
 func (r *run) waitUntilReplicated(ctx context.Context, result *MoveResult) error {
-	completed := time.Now()
-	return retryUntilSuccess(ctx, catchUpTimeout, func(ctx context.Context) error {
+	for deadline := time.Now().Add(catchUpTimeout); time.Now().Before(deadline); {
 		move, err := r.getMove(ctx, result.ID)
 		if err != nil {
 			return err
 		}
-		isLagging := func(replica *bulkmoverpb.MoveProgress_Replica) bool { return replica.Live && !replica.Current }
-		if replicas := move.GetProgress().GetReplicas(); len(replicas) > 0 && !slices.ContainsFunc(replicas, isLagging) {
+		replicas := move.GetProgress().GetReplicas()
+		if !move.GetProgress().GetSourceRetained() || slices.ContainsFunc(replicas, (*bulkmoverpb.MoveProgress_Replica).GetCurrent) &&
+			!slices.ContainsFunc(replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging) {
 			return nil
 		}
-		// A completed move's report may be final. The group's status continues, but it is polled, so
-		// it counts only once it must be newer than the completion.
-		if time.Since(completed) < time.Second {
-			return errors.New("a destination replica is not current")
-		}
-		groups, err := r.getGroups(ctx)
-		if err != nil {
+		if err := r.waitForNextPoll(ctx); err != nil {
 			return err
 		}
-		group := groups[result.DestinationGroup]
-		if group.LeaderNodeId == 0 || slices.ContainsFunc(group.Nodes, func(node *bulkmoverpb.NodeStatus) bool { return node.Live && !node.Current }) {
-			return fmt.Errorf("group %d has no leader, or a live node that is not current", group.Id)
-		}
-		return nil
-	})
+	}
+	return fmt.Errorf("a live destination replica is not complete after %v", catchUpTimeout)
+}
+
+// waitForNextPoll keeps the total rate of polls about the same for any number of moves.
+func (r *run) waitForNextPoll(ctx context.Context) error {
+	return sleepUntil(ctx, time.Now().Add(min(movePollInterval*time.Duration(r.MoveCount), moveSampleInterval)))
 }
 
 // killAndRestartNode kills the configured node, restarts it later and waits until it is current.

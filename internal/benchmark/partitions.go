@@ -34,18 +34,19 @@ func newPartition(name string, group uint64, shape workload.Shape, seed, size ui
 	return partition{workload.NewModel(dataset), group}, err
 }
 
-// createPartition accepts a partition that another shard or an earlier benchmark has created.
+// createPartition accepts a partition that exists. It retries, because another shard may be creating it.
 func (e *environment) createPartition(ctx context.Context, p partition) error {
-	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
-	defer cancel()
-	_, err := e.client.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: p.Partition, Group: p.initialGroup})
-	if err == nil {
+	return retryUntilSuccess(ctx, adminTimeout, func(ctx context.Context) error {
+		if _, err := e.getPartition(ctx, p.Partition); err == nil {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+		defer cancel()
+		if _, err := e.client.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: p.Partition, Group: p.initialGroup}); err != nil {
+			return fmt.Errorf("create partition %q in group %d: %w", p.Partition, p.initialGroup, err)
+		}
 		return nil
-	}
-	if _, getError := e.getPartition(ctx, p.Partition); getError == nil {
-		return nil
-	}
-	return fmt.Errorf("create partition %q in group %d: %w", p.Partition, p.initialGroup, err)
+	})
 }
 
 // dropPartition retries, because a cancelled move takes time to abort.
@@ -117,7 +118,7 @@ func visitPartitions(ctx context.Context, partitions []partition, visit func(con
 // verifyPartitions checks every key of each dataset and returns the wrong answers seen so far. If
 // isExclusive, no other process writes the partitions, so it checks their digests too.
 func (e *environment) verifyPartitions(ctx context.Context, partitions []partition, isExclusive bool) error {
-	e.printf("Checking every key of %d partitions against the model", len(partitions))
+	e.printf("Checking every key against the model")
 	err := visitPartitions(ctx, partitions, func(ctx context.Context, p partition) error {
 		summary, err := p.Verify(ctx, e.client)
 		if err != nil || !isExclusive {

@@ -149,10 +149,8 @@ type NodeResult struct {
 	Group               uint64 `json:"group"`
 	ReceivedMoveBytes   uint64 `json:"received_move_bytes"`
 	ReceivedRepairBytes uint64 `json:"received_repair_bytes"`
-	// The size of the Raft log. The difference is that of the ingest commands only in an idle run
-	// without a truncation.
-	LogBytesBefore uint64 `json:"log_bytes_before"`
-	LogBytesAfter  uint64 `json:"log_bytes_after"`
+	// LogGrowthBytes is the growth of the Raft log: in an idle run, the size of the moves' commands.
+	LogGrowthBytes uint64 `json:"log_growth_bytes"`
 	// Process is set for a local cluster.
 	Process *ProcessResult `json:"process,omitempty"`
 }

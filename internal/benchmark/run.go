@@ -125,7 +125,7 @@ func (r *run) getJumpFactor(now time.Time) float64 {
 
 // measurePeriods waits through the baselines, performs the moves and waits through the period after.
 func (r *run) measurePeriods(ctx context.Context) error {
-	r.printf("Sending traffic; the move starts in %v", r.Warmup+2*r.Baseline)
+	r.printf("Sending traffic for %v before the move", r.Warmup+2*r.Baseline)
 	monitor := startMonitor(ctx, r.environment)
 	defer monitor.stop()
 	if err := sleepUntil(ctx, r.moveStart.Add(-r.Baseline)); err != nil {

@@ -150,6 +150,39 @@ func TestRingHasTwoMovesOutOfAndIntoEachGroup(t *testing.T) {
 	}
 }
 
+func TestMovesShareNoGroupIfThereAreEnough(t *testing.T) {
+	config := Config{ClusterConfig: ClusterConfig{GroupIDs: ListGroupIDs(16)}, MoveCount: 8}
+	groups := map[uint64]bool{}
+	for moveIndex := range config.MoveCount {
+		source, destination := config.getMoveGroups(moveIndex)
+		groups[source], groups[destination] = true, true
+	}
+	if len(groups) != 16 {
+		t.Errorf("8 moves use groups %v; expected 16 distinct groups", groups)
+	}
+}
+
+func TestIntervalsAreComparedWithTheFirst(t *testing.T) {
+	const start = 1_800_000_000
+	run := &RunResult{Streams: map[string]*workload.StreamResult{}}
+	setLatency(run, "group-1/read", start, start+20, 1000)
+	setLatency(run, "group-2/read", start, start+20, 1000)
+	setLatency(run, "group-2/read", start+15, start+20, 3000)
+	report := &TrafficReport{Streams: run.Streams, Config: TrafficConfig{
+		ClusterConfig: ClusterConfig{GroupIDs: ListGroupIDs(2)}, StartSecond: start, Duration: 20 * time.Second,
+	}}
+	if err := report.compareIntervals([]Interval{{0, 10}, {10, 15}, {start + 15, start + 20}}); err != nil {
+		t.Fatal(err)
+	}
+	unchanged, changed := report.Comparisons[0], report.Comparisons[1]
+	if unchanged.Highest.Ratio != 1 || changed.Highest.Ratio != 3 || changed.Streams[2].Ratio != 1 || changed.Streams[3].Ratio != 3 {
+		t.Errorf("comparisons are %+v; expected ratio 3 only for group 2 in the last interval", report.Comparisons)
+	}
+	if err := report.compareIntervals([]Interval{{0, 10}, {10, 21}}); err == nil || !strings.Contains(err.Error(), "10-21 is not within") {
+		t.Errorf("an interval past the end gave %v", err)
+	}
+}
+
 func TestValidateNamesTheInvalidSetting(t *testing.T) {
 	for expectedText, change := range map[string]func(*Config){
 		`profile "fast"`:  func(c *Config) { c.Profile = "fast" },

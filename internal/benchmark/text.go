@@ -120,7 +120,7 @@ func (b *textBuilder) addNodes(run *RunResult) {
 				p.CPUSecondsPerGB, p.AddedCPUSecondsPerGB, p.PeakRSSBytes>>20, p.AddedRSSBytes>>20)
 		}
 		b.addLine("%d\t%d\t%.0f\t%.0f\t%.0f\t%s", node.ID, node.Group, float64(node.ReceivedMoveBytes)/1e6, float64(node.ReceivedRepairBytes)/1e6,
-			(float64(node.LogBytesAfter)-float64(node.LogBytesBefore))/1e3, process)
+			float64(node.LogGrowthBytes)/1e3, process)
 	}
 }
 

@@ -154,3 +154,31 @@ func TestVerifyDetectsDamage(t *testing.T) {
 		expectViolation(t, violations, expectedText)
 	}
 }
+
+func TestResumeContinuesFromTheStoredGenerations(t *testing.T) {
+	first, store := loadModel(t, ShapeBlobs, 1e6)
+	var scratch []byte
+	writtenIndexes := []uint64{findLoadedKey(first, 0, true), findLoadedKey(first, 0, false)}
+	for _, index := range slices.Repeat(writtenIndexes, 2) {
+		if err := first.writeKey(t.Context(), store, index, &scratch); err != nil {
+			t.Fatal(err)
+		}
+	}
+	second := NewModel(first.Dataset)
+	if isLoaded, err := second.Resume(t.Context(), store); !isLoaded || err != nil {
+		t.Fatalf("Resume returned %v and %v; expected true and no error", isLoaded, err)
+	}
+	expectedKeyCount, expectedBytes := first.GetLiveTotals()
+	if keyCount, logicalBytes := second.GetLiveTotals(); keyCount != expectedKeyCount || logicalBytes != expectedBytes {
+		t.Errorf("totals are %d keys and %d bytes; expected %d and %d", keyCount, logicalBytes, expectedKeyCount, expectedBytes)
+	}
+	keyScript{second, writtenIndexes[0]}.read(writeID{generation: firstTrafficGeneration})
+	expectViolation(t, second.TakeViolations(), "stale")
+
+	delete(store.records, string(first.appendKey(nil, writtenIndexes[0])))
+	_, err := NewModel(first.Dataset).Resume(t.Context(), store)
+	expectViolation(t, err, "the key is missing")
+	if isLoaded, err := NewModel(first.Dataset).Resume(t.Context(), &memoryStore{}); isLoaded || err != nil {
+		t.Errorf("Resume of an empty store returned %v and %v; expected false and no error", isLoaded, err)
+	}
+}
