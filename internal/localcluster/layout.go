@@ -76,16 +76,27 @@ func (c *Cluster) prepareLayout() error {
 	if err := c.loadLayout(); err != nil {
 		return err
 	}
-	founderCount := 0
 	for _, node := range c.layout.Nodes {
 		if err := c.ports.reserveNodePorts(&node); err != nil {
 			return fmt.Errorf("%w; the ports of the cluster in %s cannot change", err, c.config.Directory)
 		}
+	}
+	return c.addGroupsThrough(c.config.GroupCount)
+}
+
+// countFounders returns nodesPerGroup times the number of groups, the control group included.
+func (l *layout) countFounders() (count int) {
+	for _, node := range l.Nodes {
 		if isFounder(node.ID) {
-			founderCount++
+			count++
 		}
 	}
-	for index := founderCount; index < nodesPerGroup*(c.config.GroupCount+1); index++ {
+	return count
+}
+
+// addGroupsThrough adds the missing groups up to lastGroup, reserves their ports and saves the layout.
+func (c *Cluster) addGroupsThrough(lastGroup int) error {
+	for index := c.layout.countFounders(); index < nodesPerGroup*(lastGroup+1); index++ {
 		group := index / nodesPerGroup
 		node := layoutNode{ID: uint64(index + 1), Group: uint64(group)}
 		if c.layout.BasePort != 0 {

@@ -73,6 +73,23 @@ func (c *Cluster) AddNode(group uint64) (Node, error) {
 	return c.describeNodeLocked(entry), nil
 }
 
+// StartGroup starts the nodes of one more data group. It joins the cluster only through Admin.AddGroup.
+func (c *Cluster) StartGroup() (group uint64, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStopped {
+		return 0, errStopped
+	}
+	group = uint64(c.layout.countFounders() / nodesPerGroup)
+	err = c.addGroupsThrough(int(group))
+	for _, node := range c.listNodesLocked() {
+		if node.Group == group && err == nil {
+			err = c.startNodeLocked(node)
+		}
+	}
+	return group, err
+}
+
 // withRunningProcess calls action without holding c.mutex. It fails if the node is down.
 func (c *Cluster) withRunningProcess(id uint64, action func(*process) error) error {
 	c.mutex.Lock()
