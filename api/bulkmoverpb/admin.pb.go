@@ -169,7 +169,9 @@ func (x *LookupRequest) GetPartition() string {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The data group whose load_history to return; 0 for none.
+	HistoryGroup  uint64 `protobuf:"varint,1,opt,name=history_group,json=historyGroup,proto3" json:"history_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,13 +206,22 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *GetStatusRequest) GetHistoryGroup() uint64 {
+	if x != nil {
+		return x.HistoryGroup
+	}
+	return 0
+}
+
 type ClusterStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// In order of ID, from the control group (0).
 	Groups []*GroupStatus `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The moves that have not ended.
-	Moves         []*Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The last 30 minutes of history_group, oldest first. It restarts with each control leader.
+	LoadHistory   []*LoadSample `protobuf:"bytes,4,rep,name=load_history,json=loadHistory,proto3" json:"load_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +277,92 @@ func (x *ClusterStatus) GetMoves() []*Move {
 	return nil
 }
 
+func (x *ClusterStatus) GetLoadHistory() []*LoadSample {
+	if x != nil {
+		return x.LoadHistory
+	}
+	return nil
+}
+
+// LoadSample is one group's foreground latency and the rate of its moves at one time.
+type LoadSample struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// 0 if the group served no such request or had no leader.
+	ReadP99Ms  float32 `protobuf:"fixed32,2,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"`
+	WriteP99Ms float32 `protobuf:"fixed32,3,opt,name=write_p99_ms,json=writeP99Ms,proto3" json:"write_p99_ms,omitempty"`
+	// Logical bytes per second.
+	IncomingRate  float32 `protobuf:"fixed32,4,opt,name=incoming_rate,json=incomingRate,proto3" json:"incoming_rate,omitempty"`
+	OutgoingRate  float32 `protobuf:"fixed32,5,opt,name=outgoing_rate,json=outgoingRate,proto3" json:"outgoing_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadSample) Reset() {
+	*x = LoadSample{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadSample) ProtoMessage() {}
+
+func (x *LoadSample) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
+func (*LoadSample) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LoadSample) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *LoadSample) GetReadP99Ms() float32 {
+	if x != nil {
+		return x.ReadP99Ms
+	}
+	return 0
+}
+
+func (x *LoadSample) GetWriteP99Ms() float32 {
+	if x != nil {
+		return x.WriteP99Ms
+	}
+	return 0
+}
+
+func (x *LoadSample) GetIncomingRate() float32 {
+	if x != nil {
+		return x.IncomingRate
+	}
+	return 0
+}
+
+func (x *LoadSample) GetOutgoingRate() float32 {
+	if x != nil {
+		return x.OutgoingRate
+	}
+	return 0
+}
+
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -283,7 +380,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +392,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +405,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{4}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupStatus) GetId() uint64 {
@@ -387,7 +484,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +496,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +509,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{5}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -520,7 +617,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +629,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +642,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Load) GetReadsPerSecond() float64 {
@@ -609,7 +706,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +718,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +731,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Partition) GetName() string {
@@ -710,7 +807,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +819,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +832,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreatePartitionRequest) GetName() string {
@@ -761,7 +858,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +870,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +883,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionRequest) GetName() string {
@@ -804,7 +901,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +913,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +926,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type ListPartitionsResponse struct {
@@ -842,7 +939,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +951,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +964,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*Partition {
@@ -892,7 +989,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1001,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1014,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Verification) GetName() string {
@@ -971,7 +1068,7 @@ type MoveOptions struct {
 
 func (x *MoveOptions) Reset() {
 	*x = MoveOptions{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1080,7 @@ func (x *MoveOptions) String() string {
 func (*MoveOptions) ProtoMessage() {}
 
 func (x *MoveOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1093,7 @@ func (x *MoveOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOptions.ProtoReflect.Descriptor instead.
 func (*MoveOptions) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveOptions) GetPaused() bool {
@@ -1057,7 +1154,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1166,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1179,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveProgress) GetState() MoveState {
@@ -1193,13 +1290,20 @@ type Move struct {
 	// The disk space that each destination replica needs, and the least that one has available.
 	RequiredDiskBytes  uint64 `protobuf:"varint,11,opt,name=required_disk_bytes,json=requiredDiskBytes,proto3" json:"required_disk_bytes,omitempty"`
 	AvailableDiskBytes uint64 `protobuf:"varint,12,opt,name=available_disk_bytes,json=availableDiskBytes,proto3" json:"available_disk_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A completed move's logical bytes per second while it copied with no max_rate; 0 if it copied too
+	// little in that way to tell.
+	UnlimitedCopyRate float64 `protobuf:"fixed64,13,opt,name=unlimited_copy_rate,json=unlimitedCopyRate,proto3" json:"unlimited_copy_rate,omitempty"`
+	// For a dry run: the queued and running moves that share a group with it, and whether the limits on
+	// running moves would make it wait.
+	ConcurrentMoveIds []uint64 `protobuf:"varint,14,rep,packed,name=concurrent_move_ids,json=concurrentMoveIds,proto3" json:"concurrent_move_ids,omitempty"`
+	WouldQueue        bool     `protobuf:"varint,15,opt,name=would_queue,json=wouldQueue,proto3" json:"would_queue,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1315,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1328,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Move) GetId() uint64 {
@@ -1311,6 +1415,27 @@ func (x *Move) GetAvailableDiskBytes() uint64 {
 	return 0
 }
 
+func (x *Move) GetUnlimitedCopyRate() float64 {
+	if x != nil {
+		return x.UnlimitedCopyRate
+	}
+	return 0
+}
+
+func (x *Move) GetConcurrentMoveIds() []uint64 {
+	if x != nil {
+		return x.ConcurrentMoveIds
+	}
+	return nil
+}
+
+func (x *Move) GetWouldQueue() bool {
+	if x != nil {
+		return x.WouldQueue
+	}
+	return false
+}
+
 type StartMoveRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Partition        string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1329,7 +1454,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1466,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1479,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StartMoveRequest) GetPartition() string {
@@ -1408,7 +1533,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1545,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1558,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveRequest) GetId() uint64 {
@@ -1451,7 +1576,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1588,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1601,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type ListMovesResponse struct {
@@ -1489,7 +1614,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1626,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1639,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -1538,7 +1663,7 @@ type UpdateMoveRequest struct {
 
 func (x *UpdateMoveRequest) Reset() {
 	*x = UpdateMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1675,7 @@ func (x *UpdateMoveRequest) String() string {
 func (*UpdateMoveRequest) ProtoMessage() {}
 
 func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1688,7 @@ func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMoveRequest.ProtoReflect.Descriptor instead.
 func (*UpdateMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateMoveRequest) GetId() uint64 {
@@ -1611,7 +1736,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1748,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1761,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeAddress) GetId() uint64 {
@@ -1663,7 +1788,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1800,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1813,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddGroupRequest) GetId() uint64 {
@@ -1715,7 +1840,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1852,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1865,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -1766,7 +1891,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1903,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1916,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -1812,7 +1937,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1949,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1962,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -1868,7 +1993,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2005,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2018,7 @@ func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification_Replica.ProtoReflect.Descriptor instead.
 func (*Verification_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Verification_Replica) GetNodeId() uint64 {
@@ -1938,7 +2063,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2075,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2088,7 @@ func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress_Replica.ProtoReflect.Descriptor instead.
 func (*MoveProgress_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *MoveProgress_Replica) GetNodeId() uint64 {
@@ -2001,13 +2126,23 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x17bulkmoverpb/admin.proto\x12\fbulkmover.v1\x1a\x14bulkmoverpb/kv.proto\"\a\n" +
 	"\x05Empty\"-\n" +
 	"\rLookupRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\"\x12\n" +
-	"\x10GetStatusRequest\"\x8b\x01\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\"7\n" +
+	"\x10GetStatusRequest\x12#\n" +
+	"\rhistory_group\x18\x01 \x01(\x04R\fhistoryGroup\"\xc8\x01\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x121\n" +
 	"\x06groups\x18\x02 \x03(\v2\x19.bulkmover.v1.GroupStatusR\x06groups\x12(\n" +
-	"\x05moves\x18\x03 \x03(\v2\x12.bulkmover.v1.MoveR\x05moves\"\xa9\x02\n" +
+	"\x05moves\x18\x03 \x03(\v2\x12.bulkmover.v1.MoveR\x05moves\x12;\n" +
+	"\fload_history\x18\x04 \x03(\v2\x18.bulkmover.v1.LoadSampleR\vloadHistory\"\xb1\x01\n" +
+	"\n" +
+	"LoadSample\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1e\n" +
+	"\vread_p99_ms\x18\x02 \x01(\x02R\treadP99Ms\x12 \n" +
+	"\fwrite_p99_ms\x18\x03 \x01(\x02R\n" +
+	"writeP99Ms\x12#\n" +
+	"\rincoming_rate\x18\x04 \x01(\x02R\fincomingRate\x12#\n" +
+	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xa9\x02\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12.\n" +
@@ -2101,7 +2236,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xf1\x03\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xf2\x04\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12!\n" +
@@ -2115,7 +2250,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x10reverses_move_id\x18\n" +
 	" \x01(\x04R\x0ereversesMoveId\x12.\n" +
 	"\x13required_disk_bytes\x18\v \x01(\x04R\x11requiredDiskBytes\x120\n" +
-	"\x14available_disk_bytes\x18\f \x01(\x04R\x12availableDiskBytes\"\xf4\x01\n" +
+	"\x14available_disk_bytes\x18\f \x01(\x04R\x12availableDiskBytes\x12.\n" +
+	"\x13unlimited_copy_rate\x18\r \x01(\x01R\x11unlimitedCopyRate\x12.\n" +
+	"\x13concurrent_move_ids\x18\x0e \x03(\x04R\x11concurrentMoveIds\x12\x1f\n" +
+	"\vwould_queue\x18\x0f \x01(\bR\n" +
+	"wouldQueue\"\xf4\x01\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
@@ -2198,93 +2337,95 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                 // 0: bulkmover.v1.MoveState
 	(*Empty)(nil),                  // 1: bulkmover.v1.Empty
 	(*LookupRequest)(nil),          // 2: bulkmover.v1.LookupRequest
 	(*GetStatusRequest)(nil),       // 3: bulkmover.v1.GetStatusRequest
 	(*ClusterStatus)(nil),          // 4: bulkmover.v1.ClusterStatus
-	(*GroupStatus)(nil),            // 5: bulkmover.v1.GroupStatus
-	(*NodeStatus)(nil),             // 6: bulkmover.v1.NodeStatus
-	(*Load)(nil),                   // 7: bulkmover.v1.Load
-	(*Partition)(nil),              // 8: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil), // 9: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),       // 10: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),  // 11: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil), // 12: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),           // 13: bulkmover.v1.Verification
-	(*MoveOptions)(nil),            // 14: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),           // 15: bulkmover.v1.MoveProgress
-	(*Move)(nil),                   // 16: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),       // 17: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),            // 18: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),       // 19: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),      // 20: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),      // 21: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),            // 22: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),        // 23: bulkmover.v1.AddGroupRequest
-	(*ReplaceNodeRequest)(nil),     // 24: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),      // 25: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),  // 26: bulkmover.v1.TransferLeaderRequest
-	(*Verification_Replica)(nil),   // 27: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),   // 28: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                  // 29: bulkmover.v1.Route
+	(*LoadSample)(nil),             // 5: bulkmover.v1.LoadSample
+	(*GroupStatus)(nil),            // 6: bulkmover.v1.GroupStatus
+	(*NodeStatus)(nil),             // 7: bulkmover.v1.NodeStatus
+	(*Load)(nil),                   // 8: bulkmover.v1.Load
+	(*Partition)(nil),              // 9: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil), // 10: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),       // 11: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),  // 12: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil), // 13: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),           // 14: bulkmover.v1.Verification
+	(*MoveOptions)(nil),            // 15: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),           // 16: bulkmover.v1.MoveProgress
+	(*Move)(nil),                   // 17: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),       // 18: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),            // 19: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),       // 20: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),      // 21: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),      // 22: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),            // 23: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),        // 24: bulkmover.v1.AddGroupRequest
+	(*ReplaceNodeRequest)(nil),     // 25: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),      // 26: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),  // 27: bulkmover.v1.TransferLeaderRequest
+	(*Verification_Replica)(nil),   // 28: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),   // 29: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                  // 30: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
-	5,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
-	16, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
-	6,  // 2: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
-	7,  // 3: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
-	8,  // 4: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
-	7,  // 5: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	8,  // 6: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	27, // 7: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	0,  // 8: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	28, // 9: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	14, // 10: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	15, // 11: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	14, // 12: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	16, // 13: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	22, // 14: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	22, // 15: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 16: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	3,  // 17: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	9,  // 18: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	10, // 19: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	11, // 20: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	10, // 21: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	10, // 22: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	17, // 23: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	18, // 24: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	19, // 25: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	21, // 26: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	18, // 27: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	23, // 28: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	24, // 29: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	25, // 30: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	26, // 31: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	29, // 32: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	4,  // 33: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	8,  // 34: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	8,  // 35: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	12, // 36: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 37: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	13, // 38: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	16, // 39: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	16, // 40: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	20, // 41: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	16, // 42: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	16, // 43: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	5,  // 44: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	5,  // 45: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	5,  // 46: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	5,  // 47: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	32, // [32:48] is the sub-list for method output_type
-	16, // [16:32] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
+	17, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
+	5,  // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
+	7,  // 3: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
+	8,  // 4: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
+	9,  // 5: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
+	8,  // 6: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	9,  // 7: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	28, // 8: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	0,  // 9: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	29, // 10: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	15, // 11: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	16, // 12: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	15, // 13: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	17, // 14: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	23, // 15: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	23, // 16: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 17: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	3,  // 18: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	10, // 19: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	11, // 20: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	12, // 21: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	11, // 22: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	11, // 23: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	18, // 24: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	19, // 25: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	20, // 26: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	22, // 27: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	19, // 28: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	24, // 29: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	25, // 30: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	26, // 31: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	27, // 32: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	30, // 33: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	4,  // 34: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	9,  // 35: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	9,  // 36: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	13, // 37: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 38: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	14, // 39: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	17, // 40: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	17, // 41: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	21, // 42: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	17, // 43: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	17, // 44: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	6,  // 45: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	6,  // 46: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 47: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 48: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	33, // [33:49] is the sub-list for method output_type
+	17, // [17:33] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -2293,14 +2434,14 @@ func file_bulkmoverpb_admin_proto_init() {
 		return
 	}
 	file_bulkmoverpb_kv_proto_init()
-	file_bulkmoverpb_admin_proto_msgTypes[20].OneofWrappers = []any{}
+	file_bulkmoverpb_admin_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

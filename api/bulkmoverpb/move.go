@@ -1,4 +1,30 @@
 package bulkmoverpb
 
+import "strings"
+
 // IsLagging reports whether the replica is live and has not applied every command of the move.
 func (r *MoveProgress_Replica) IsLagging() bool { return r.GetLive() && !r.GetCurrent() }
+
+// FormatName returns the state as commands and metrics spell it, such as "catching_up".
+func (s MoveState) FormatName() string {
+	return strings.ToLower(strings.TrimPrefix(s.String(), "MOVE_STATE_"))
+}
+
+// GetFraction returns copiedBytes as a fraction of the partition, in [0, 1].
+func (p *MoveProgress) GetFraction(copiedBytes uint64) float64 {
+	if p.GetTotalBytes() > 0 {
+		return min(float64(copiedBytes)/float64(p.TotalBytes), 1)
+	}
+	if p.GetState() == MoveState_MOVE_STATE_COMPLETED || p.GetState() == MoveState_MOVE_STATE_READY {
+		return 1
+	}
+	return 0
+}
+
+// EstimateTimeLeftMs returns the time to copy the rest at the present rate, or 0 if it is unknown.
+func (p *MoveProgress) EstimateTimeLeftMs() uint64 {
+	if p.GetState() != MoveState_MOVE_STATE_COPYING || p.Rate < 1 || p.TotalBytes <= p.CopiedBytes {
+		return 0
+	}
+	return uint64(float64(p.TotalBytes-p.CopiedBytes) / p.Rate * 1000)
+}
