@@ -4,14 +4,21 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
+
+// maxPacingDelay bounds one wait for the pacer, so that a compaction notices a new backlog.
+const maxPacingDelay = time.Second
 
 // compactionLimiter bounds the concurrent compactions of all stores, and grants free slots to the
 // waiting stores in round-robin order. Its mutex is ordered after the mutex of a database.
 type compactionLimiter struct {
 	limit  int
+	pacer  pacing.Pacer
 	wakeup chan struct{}
 
 	mutex        sync.Mutex
@@ -20,8 +27,8 @@ type compactionLimiter struct {
 	waiting []*compactionScheduler
 }
 
-func newCompactionLimiter(limit int) *compactionLimiter {
-	return &compactionLimiter{limit: limit, wakeup: make(chan struct{}, 1)}
+func newCompactionLimiter(limit int, pacer pacing.Pacer) *compactionLimiter {
+	return &compactionLimiter{limit: limit, pacer: pacer, wakeup: make(chan struct{}, 1)}
 }
 
 func (l *compactionLimiter) wakeDispatcher() {
@@ -62,27 +69,57 @@ func (l *compactionLimiter) reserveNextSlot() *compactionScheduler {
 // pebble.CompactionScheduler, and pebble.CompactionGrantHandle for each of its slots.
 type compactionScheduler struct {
 	limiter *compactionLimiter
+	// ctx is cancelled, under the limiter's mutex, when the database closes.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// offers counts the dispatcher's calls into database that are in progress.
 	offers sync.WaitGroup
 
 	// The limiter's mutex guards these fields.
-	database       pebble.DBForCompaction
-	runningCount   int
-	isUnregistered bool
+	database     pebble.DBForCompaction
+	runningCount int
+	// hasBacklog stays set until no compaction runs: Pebble's measure omits the running ones' inputs.
+	hasBacklog bool
+}
+
+func (l *compactionLimiter) newScheduler() *compactionScheduler {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &compactionScheduler{limiter: l, ctx: ctx, cancel: cancel}
+}
+
+// paceWrite waits for the pacer, unless this database or one that waits for a slot has a backlog.
+func (s *compactionScheduler) paceWrite(byteCount int) {
+	s.limiter.mutex.Lock()
+	isUrgent := s.checkBacklogLocked() || slices.ContainsFunc(s.limiter.waiting, (*compactionScheduler).checkBacklogLocked)
+	s.limiter.mutex.Unlock()
+	if isUrgent {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, maxPacingDelay)
+	defer cancel()
+	_ = s.limiter.pacer.Wait(ctx, byteCount) // The write proceeds after a timeout too.
+}
+
+// checkBacklogLocked updates and returns hasBacklog. A backlog begins when Pebble asks for its
+// highest concurrency, at 12 sublevels of L0 or 3 GiB of compaction debt, long before writes stall.
+func (s *compactionScheduler) checkBacklogLocked() bool {
+	s.hasBacklog = s.hasBacklog && s.runningCount > 0 || s.database.GetAllowedWithoutPermission() >= maxStoreCompactions
+	return s.hasBacklog
 }
 
 func (s *compactionScheduler) tryReserveLocked() bool {
-	if s.isUnregistered || s.limiter.runningCount >= s.limiter.limit ||
+	if s.ctx.Err() != nil || s.limiter.runningCount >= s.limiter.limit ||
 		s.runningCount >= s.database.GetAllowedWithoutPermission() {
 		return false
 	}
+	s.checkBacklogLocked()
 	s.runningCount++
 	s.limiter.runningCount++
 	return true
 }
 
 func (s *compactionScheduler) enqueueLocked() {
-	if !s.isUnregistered && !slices.Contains(s.limiter.waiting, s) {
+	if s.ctx.Err() == nil && !slices.Contains(s.limiter.waiting, s) {
 		s.limiter.waiting = append(s.limiter.waiting, s)
 	}
 }
@@ -108,7 +145,7 @@ func (s *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {
 
 func (s *compactionScheduler) Unregister() {
 	s.limiter.mutex.Lock()
-	s.isUnregistered = true
+	s.cancel()
 	s.limiter.waiting = slices.DeleteFunc(s.limiter.waiting, func(other *compactionScheduler) bool { return other == s })
 	s.limiter.mutex.Unlock()
 	s.offers.Wait()

@@ -23,6 +23,8 @@ type recordDigest struct {
 // recordHasher computes record digests without allocating. It is not safe for concurrent use.
 type recordHasher struct {
 	scratch []byte
+	// stream is allocated for the first record above maxCopiedRecordBytes.
+	stream *xxh3.Hasher
 }
 
 var hasherPool = sync.Pool{New: func() any { return new(recordHasher) }}
@@ -36,10 +38,13 @@ func (h *recordHasher) computeDigest(key, value []byte) recordDigest {
 		digest.hash = xxh3.Hash128(h.scratch)
 		return digest
 	}
-	stream := xxh3.New()
-	_, _ = stream.Write(h.scratch) // A hash.Hash never returns an error.
-	_, _ = stream.Write(value)
-	digest.hash = stream.Sum128()
+	if h.stream == nil {
+		h.stream = xxh3.New()
+	}
+	h.stream.Reset()
+	_, _ = h.stream.Write(h.scratch) // A hash.Hash never returns an error.
+	_, _ = h.stream.Write(value)
+	digest.hash = h.stream.Sum128()
 	return digest
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
 
 const (
@@ -28,7 +30,9 @@ type EngineConfig struct {
 	CacheBytes int64
 	// MemtableBytes is the target for the memtables of all stores; see reclaimMemtables.
 	MemtableBytes int64
-	Logger        *slog.Logger
+	// CompactionPacer admits the writes of compactions, except while a store has a backlog.
+	CompactionPacer pacing.Pacer
+	Logger          *slog.Logger
 }
 
 // Engine holds the caches and limits that the stores of one node share.
@@ -51,6 +55,8 @@ type Engine struct {
 	mutex    sync.Mutex
 	stores   map[*Store]struct{}
 	isClosed bool
+	// releaseUnusedCache ends the reservation of reserveUnusedCacheLocked.
+	releaseUnusedCache func()
 }
 
 // NewEngine returns an engine with no open store.
@@ -61,11 +67,13 @@ func NewEngine(config EngineConfig) *Engine {
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
 		fileCache:          pebble.NewFileCache(min(coreCount, 8), maxOpenTables),
-		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8)),
+		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8), cmp.Or[pacing.Pacer](config.CompactionPacer, pacing.Unlimited{})),
 		stores:             make(map[*Store]struct{}),
+		releaseUnusedCache: func() {},
 	}
 	// Pebble subtracts every memtable from the capacity of the block cache.
-	e.blockCache = pebble.NewCache(cmp.Or(config.CacheBytes, defaultCacheBytes) + e.memtableLimitBytes)
+	e.blockCache = pebble.NewCache(cmp.Or(config.CacheBytes, defaultCacheBytes) + e.memtableLimitBytes + maxStoreCount*baseMemtableBytes)
+	e.reserveUnusedCacheLocked()
 	e.baseOptions = e.newBaseOptions()
 	e.writerOptions = e.baseOptions.MakeWriterOptions(bottomLevel, pebbleFormat.MaxTableFormat())
 	// WritingToLowestLevel would mark the deletions of a change batch as obsolete.
@@ -98,6 +106,7 @@ func (e *Engine) Open(directory string) (*Store, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.stores[store] = struct{}{}
+	e.reserveUnusedCacheLocked()
 	return store, nil
 }
 
@@ -132,4 +141,5 @@ func (e *Engine) unregisterStore(store *Store) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	delete(e.stores, store)
+	e.reserveUnusedCacheLocked()
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/internal/durablefs"
 )
 
 // retryDelay separates the attempts of a failing flush, compaction or manifest write.
@@ -96,7 +98,13 @@ func (fs *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		time.Sleep(retryDelay)
 	}
 	base := fs.PathBase(name)
-	if !strings.HasPrefix(base, "MANIFEST-") && !strings.HasPrefix(base, "marker.manifest.") {
+	if strings.HasPrefix(base, "marker.manifest.") {
+		// Pebble syncs the directory only after this file, so a power loss could keep the marker and
+		// lose the manifest that it names.
+		if err := durablefs.SyncDirectory(fs.FS, fs.PathDir(name)); err != nil {
+			return nil, err
+		}
+	} else if !strings.HasPrefix(base, "MANIFEST-") {
 		return fs.FS.Create(name, category)
 	}
 	for {

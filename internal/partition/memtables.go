@@ -12,15 +12,26 @@ const (
 	reclaimInterval = time.Second
 	// idleIntervalCount is the number of intervals without a mutation that make a store idle.
 	idleIntervalCount = 3
-	// minReclaimBytes exceeds the memtables of a store that was opened and flushed but never grew.
-	minReclaimBytes = 1 << 20
+	// baseMemtableBytes is what Pebble allocates for a store that it has just opened. These arenas
+	// become resident only as they are written, and count against no limit.
+	baseMemtableBytes = 768 << 10
+	// maxStoreCount is the number of stores above which their base memtables shrink the block cache.
+	maxStoreCount = 4096
 )
 
 // memtableUsage is the reclaimer's record of one store. Only the reclaimer accesses it.
 type memtableUsage struct {
+	// sizeBytes excludes baseMemtableBytes.
 	sizeBytes         int64
 	sequence          uint64
 	idleIntervalCount int
+}
+
+// reserveUnusedCacheLocked withholds the cache capacity that is meant for the base memtables of
+// stores that are not open.
+func (e *Engine) reserveUnusedCacheLocked() {
+	e.releaseUnusedCache()
+	e.releaseUnusedCache = e.blockCache.Reserve(max(maxStoreCount-len(e.stores), 0) * baseMemtableBytes)
 }
 
 func (e *Engine) runMemtableReclaimer(ctx context.Context) {
@@ -55,7 +66,7 @@ func (e *Engine) reclaimMemtables() {
 		if usage.idleIntervalCount < idleIntervalCount {
 			limitBytes *= 2
 		}
-		if totalBytes <= limitBytes || usage.sizeBytes < minReclaimBytes {
+		if totalBytes <= limitBytes || usage.sizeBytes == 0 {
 			continue
 		}
 		isReopened, err := store.tryReopen()
@@ -82,7 +93,7 @@ func (s *Store) updateMemtableUsage() {
 	}
 	defer s.release()
 	memtables := s.database.Metrics().MemTable
-	usage.sizeBytes = int64(memtables.Size + memtables.ZombieSize)
+	usage.sizeBytes = max(int64(memtables.Size+memtables.ZombieSize)-baseMemtableBytes, 0)
 }
 
 // tryReopen flushes, closes and opens the database, unless it is in use or compacting.

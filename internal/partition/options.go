@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -58,6 +59,12 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 	// Exports read every key once, which must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.SpanPolicyFunc = splitTablesAtData
+	// Pebble's default hands sequential reads to the kernel, which reads up to twice the device's
+	// read_ahead_kb at once. This mode reads at most 256 KiB ahead.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
+	// Trimming a small store's change index makes much of it garbage, which is no backlog.
+	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
 	options.EnsureDefaults()
 	return options
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"strings"
 
+	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
 
@@ -36,7 +37,7 @@ func (e *Engine) removeDirectory(ctx context.Context, directory string, pacer pa
 		return ignoreNotExist(err)
 	}
 	// The rename must be durable before the first deletion.
-	if err := e.syncDirectory(e.fs.PathDir(directory)); err != nil {
+	if err := durablefs.SyncDirectory(e.fs, e.fs.PathDir(directory)); err != nil {
 		return err
 	}
 	meter := pacingMeter{ctx: ctx, pacer: pacer}
@@ -55,14 +56,6 @@ func (e *Engine) removeDirectory(ctx context.Context, directory string, pacer pa
 		return err
 	}
 	return e.fs.RemoveAll(directory)
-}
-
-func (e *Engine) syncDirectory(path string) error {
-	directory, err := e.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func ignoreNotExist(err error) error {

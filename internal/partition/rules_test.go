@@ -266,3 +266,17 @@ func TestSplitRangeGivesContiguousRangesNearTarget(t *testing.T) {
 	}
 	requireEqualMessages(t, ranges[0], newRange(formatKey(3), formatKey(6)))
 }
+
+// TestSortedBatchFindsRecordsAtItsBounds covers the probe that lets a sorted load skip its reads.
+func TestSortedBatchFindsRecordsAtItsBounds(t *testing.T) {
+	for _, existingIndex := range []int{0, 1, 2, minRangeProbeKeys, minRangeProbeKeys + 1} {
+		store := newSource(t)
+		store.write(newPut(formatKey(existingIndex), []byte("old")))
+		var mutations []*bulkmoverpb.Mutation
+		for keyIndex := range minRangeProbeKeys {
+			mutations = append(mutations, newPut(formatKey(1+keyIndex), []byte("new")))
+		}
+		store.write(mutations...)
+		store.requireContent(store.model)
+	}
+}

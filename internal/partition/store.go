@@ -63,8 +63,8 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 }
 
 func (s *Store) openDatabase() error {
-	fileSystem := &retryFS{FS: s.engine.fs}
-	scheduler := &compactionScheduler{limiter: s.engine.compactions}
+	scheduler := s.engine.compactions.newScheduler()
+	fileSystem := &retryFS{FS: outputFS{FS: s.engine.fs, scheduler: scheduler}}
 	options := s.engine.baseOptions.Clone()
 	options.FS = fileSystem
 	options.Logger = pebbleLogger{s.logger}
@@ -237,7 +237,7 @@ func (s *Store) waitForFlush() error {
 // discardFlushError drops the error of an attempt that ended before this call.
 func (s *Store) discardFlushError() {
 	select {
-	case <-s.flushErrors:
+	case <-s.flushErrors: //nolint:errcheck // The error is stale.
 	default:
 	}
 }

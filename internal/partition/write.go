@@ -3,20 +3,12 @@ package partition
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
-)
-
-const (
-	// maxPrefetchWorkers is a disk queue depth: a worker mostly waits for reads that miss the caches.
-	maxPrefetchWorkers       = 16
-	minKeysPerPrefetchWorker = 8
 )
 
 // IndexedWrite is a client write with its log index.
@@ -65,100 +57,49 @@ func (s *Store) ApplyWrites(writes []IndexedWrite) ([]WriteResult, error) {
 	return results, nil
 }
 
-// trackedRecord is the latest content of a key that a batch reads or writes.
-type trackedRecord struct {
-	key    []byte
-	digest recordDigest
-	// value is maintained only if hasCondition is set.
-	value        []byte
-	hasCondition bool
-}
-
 // recordWriter builds one Pebble batch and keeps the summary of state in step with it.
 type recordWriter struct {
-	batch   *pebble.Batch
-	state   *clusterpb.StoreState
-	records map[string]*trackedRecord
+	batch *pebble.Batch
+	state *clusterpb.StoreState
+	// records has the record of each condition and mutation that has not been visited, in order.
+	records []*trackedRecord
 	hasher  *recordHasher
 	scratch []byte
 }
 
-// newRecordWriter reads the current record of every key of writes.
+// newRecordWriter reads the current record of every key of writes. The caller must then apply
+// exactly these writes, in order.
 func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWrite) (*recordWriter, error) {
-	keyCount, batchBytes := 0, 1<<10
+	useCount, batchBytes := 0, 1<<10
 	for _, write := range writes {
-		keyCount += len(write.Write.GetMutations()) + 1
+		useCount += len(write.Write.GetMutations()) + 1
 		batchBytes += 32
 		for _, mutation := range write.Write.GetMutations() {
 			batchBytes += 2*len(mutation.GetKey()) + len(mutation.GetValue()) + 16
 		}
 	}
-	records := make(map[string]*trackedRecord, keyCount)
-	// The capacity is never exceeded, so pointers to the elements stay valid.
-	storage := make([]trackedRecord, 0, keyCount)
-	pending := make([]*trackedRecord, 0, keyCount)
-	trackKey := func(key []byte) *trackedRecord {
-		record := records[string(key)]
-		if record == nil {
-			storage = append(storage, trackedRecord{key: key})
-			record = &storage[len(storage)-1]
-			records[string(key)], pending = record, append(pending, record)
-		}
-		return record
-	}
+	uses := make([]trackedRecord, 0, useCount)
 	for _, write := range writes {
 		if condition := write.Write.GetCondition(); condition != nil {
-			trackKey(condition.Key).hasCondition = true
+			uses = append(uses, trackedRecord{key: condition.Key, position: len(uses), hasCondition: true})
 		}
 		for _, mutation := range write.Write.GetMutations() {
-			trackKey(mutation.GetKey())
+			uses = append(uses, trackedRecord{key: mutation.GetKey(), position: len(uses)})
 		}
 	}
-	if err := s.prefetchRecords(pending); err != nil {
+	distinct, byPosition := mergeEqualKeys(uses)
+	if err := s.prefetchRecords(distinct); err != nil {
 		return nil, err
 	}
 	return &recordWriter{
-		batch: s.database.NewBatchWithSize(batchBytes), state: state, records: records, hasher: hasherPool.Get().(*recordHasher),
+		batch: s.database.NewBatchWithSize(batchBytes), state: state, records: byPosition, hasher: hasherPool.Get().(*recordHasher),
 	}, nil
 }
 
-// prefetchRecords sorts records and reads them in parallel, one contiguous key range per worker.
-func (s *Store) prefetchRecords(records []*trackedRecord) error {
-	slices.SortFunc(records, func(a, b *trackedRecord) int { return bytes.Compare(a.key, b.key) })
-	keysPerWorker := max((len(records)+maxPrefetchWorkers-1)/maxPrefetchWorkers, minKeysPerPrefetchWorker)
-	if len(records) <= keysPerWorker {
-		return s.readRecords(records)
-	}
-	var workers errgroup.Group
-	for share := range slices.Chunk(records, keysPerWorker) {
-		workers.Go(func() error { return s.readRecords(share) })
-	}
-	return workers.Wait()
-}
-
-func (s *Store) readRecords(records []*trackedRecord) error {
-	iterator, err := s.database.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	defer iterator.Close()
-	hasher := hasherPool.Get().(*recordHasher)
-	defer hasherPool.Put(hasher)
-	var dataKey []byte
-	for _, record := range records {
-		dataKey = appendDataKey(dataKey[:0], record.key)
-		value, found, err := seekValue(iterator, dataKey)
-		if err != nil {
-			return err
-		}
-		if found {
-			record.digest = hasher.computeDigest(record.key, value)
-		}
-		if record.hasCondition {
-			record.value = bytes.Clone(value)
-		}
-	}
-	return nil
+func (w *recordWriter) takeRecords(recordCount int) []*trackedRecord {
+	records := w.records[:recordCount]
+	w.records = w.records[recordCount:]
+	return records
 }
 
 func (w *recordWriter) close() {
@@ -172,6 +113,7 @@ func (w *recordWriter) applyWrite(write IndexedWrite) (WriteResult, error) {
 	}
 	w.state.AppliedIndex = write.Index
 	if !w.isConditionMet(write.Write.GetCondition()) {
+		w.takeRecords(len(write.Write.GetMutations()))
 		return WriteResult{Version: w.state.Summary.Version}, nil
 	}
 	w.state.Summary.Version++
@@ -185,7 +127,7 @@ func (w *recordWriter) isConditionMet(condition *clusterpb.Write_Condition) bool
 	if condition == nil {
 		return true
 	}
-	record := w.records[string(condition.Key)]
+	record := w.takeRecords(1)[0]
 	if record.digest.keyCount == 0 {
 		return condition.ExpectedAbsent
 	}
@@ -195,8 +137,8 @@ func (w *recordWriter) isConditionMet(condition *clusterpb.Write_Condition) bool
 // applyMutations writes mutations, and lists them in the change index at the applied index unless
 // the store is under repair.
 func (w *recordWriter) applyMutations(mutations []*bulkmoverpb.Mutation) error {
-	for _, mutation := range mutations {
-		record := w.records[string(mutation.GetKey())]
+	for position, record := range w.takeRecords(len(mutations)) {
+		mutation := mutations[position]
 		record.digest.subtractFrom(w.state.Summary)
 		w.scratch = appendDataKey(w.scratch[:0], record.key)
 		var err error

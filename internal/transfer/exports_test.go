@@ -195,7 +195,9 @@ func TestExportsWaitForBudgetInPriorityOrder(t *testing.T) {
 		}
 		for _, expected := range [][]string{nil, {"repair"}, {"move"}} {
 			finish <- struct{}{}
-			<-results
+			if err := <-results; !errors.Is(err, errNoView) {
+				t.Errorf("error = %v; expected errNoView", err)
+			}
 			expectAdmitted(expected...)
 		}
 		f.Close()
