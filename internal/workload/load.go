@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -23,11 +24,12 @@ const (
 	bulkRequestAttempts = 5
 )
 
-// Load writes every key in ascending order, then overwrites 10% and deletes 2% of them in scattered
-// order. It adds the key and value bytes of each acknowledged batch to writtenBytes.
+// Load writes every key in ascending order, then overwrites 10% and deletes 2% of them. Each batch of
+// that second pass changes one range of keys, and the ranges come in random order, so the files that
+// it leaves overlap all others. Load adds the bytes of each acknowledged batch to writtenBytes.
 func (m *Model) Load(ctx context.Context, store Store, writtenBytes *atomic.Uint64) error {
-	batchKeyCount := uint64(min(loadBatchBytes/m.Shape.GetMeanRecordBytes(), loadBatchKeys))
-	err := m.writeBatches(ctx, store, writtenBytes, batchKeyCount, func(batch *loadBatch, index uint64) {
+	spans := m.listSpans(uint64(min(loadBatchBytes/m.Shape.GetMeanRecordBytes(), loadBatchKeys)))
+	err := m.writeBatches(ctx, store, writtenBytes, spans, func(batch *loadBatch, index uint64) {
 		batch.addPut(m.Dataset, index, 0)
 		if generation, isLive := m.getLoadedState(index); isLive {
 			batch.liveKeyCount++
@@ -37,8 +39,9 @@ func (m *Model) Load(ctx context.Context, store Store, writtenBytes *atomic.Uint
 	if err != nil {
 		return err
 	}
-	return m.writeBatches(ctx, store, writtenBytes, 4*batchKeyCount, func(batch *loadBatch, rank uint64) {
-		index := m.permuteIndex(rank)
+	spans = m.listSpans(4 * spans[0].end)
+	rand.New(rand.NewPCG(m.seed, 0)).Shuffle(len(spans), func(i, j int) { spans[i], spans[j] = spans[j], spans[i] })
+	return m.writeBatches(ctx, store, writtenBytes, spans, func(batch *loadBatch, index uint64) {
 		if generation, isLive := m.getLoadedState(index); !isLive {
 			batch.mutations = append(batch.mutations, &bulkmoverpb.Mutation{Key: m.appendKey(nil, index), Delete: true})
 		} else if generation == overwriteGeneration {
@@ -61,12 +64,12 @@ func (b *loadBatch) addPut(dataset *Dataset, index uint64, generation uint32) {
 	b.mutations = append(b.mutations, &bulkmoverpb.Mutation{Key: b.data[start : start+KeyBytes], Value: b.data[start+KeyBytes:]})
 }
 
-// writeBatches calls add for each number below KeyCount, and sends a batch per span of numbers.
-func (m *Model) writeBatches(ctx context.Context, store Store, writtenBytes *atomic.Uint64, span uint64, add func(*loadBatch, uint64)) error {
-	return m.visitSpans(ctx, span, loadConcurrency, func(ctx context.Context, start, end uint64) error {
+// writeBatches calls add for each key index, and sends one batch per span.
+func (m *Model) writeBatches(ctx context.Context, store Store, writtenBytes *atomic.Uint64, spans []keySpan, add func(*loadBatch, uint64)) error {
+	return visitSpans(ctx, spans, loadConcurrency, func(ctx context.Context, start, end uint64) error {
 		batch := loadBatch{data: make([]byte, 0, loadBatchBytes+KeyBytes)}
-		for number := start; number < end; number++ {
-			add(&batch, number)
+		for index := start; index < end; index++ {
+			add(&batch, index)
 		}
 		if len(batch.mutations) == 0 {
 			return nil
@@ -83,12 +86,27 @@ func (m *Model) writeBatches(ctx context.Context, store Store, writtenBytes *ato
 	})
 }
 
-// visitSpans divides [0, KeyCount) into spans and starts visit on each, in ascending order.
-func (d *Dataset) visitSpans(ctx context.Context, span uint64, concurrency int, visit func(ctx context.Context, start, end uint64) error) error {
+// keySpan is the key indexes [start, end).
+type keySpan struct{ start, end uint64 }
+
+// listSpans divides the dataset into ascending spans of at most keyCount keys.
+func (d *Dataset) listSpans(keyCount uint64) []keySpan {
+	var spans []keySpan
+	for start := uint64(0); start < d.KeyCount; start += keyCount {
+		spans = append(spans, keySpan{start, min(start+keyCount, d.KeyCount)})
+	}
+	return spans
+}
+
+// visitSpans starts visit on each of spans, in order.
+func visitSpans(ctx context.Context, spans []keySpan, concurrency int, visit func(ctx context.Context, start, end uint64) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
-	for start := uint64(0); start < d.KeyCount && groupContext.Err() == nil; start += span {
-		group.Go(func() error { return visit(groupContext, start, min(start+span, d.KeyCount)) })
+	for _, span := range spans {
+		if groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error { return visit(groupContext, span.start, span.end) })
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -74,8 +74,8 @@ func (m *Model) Resume(ctx context.Context, store Store) (bool, error) {
 func (m *Model) scanDataset(ctx context.Context, store Store, isResuming bool) (Summary, error) {
 	var mutex sync.Mutex
 	var total Summary
-	span := uint64(scanSpanBytes / m.Shape.GetMeanRecordBytes())
-	err := m.visitSpans(ctx, span, scanConcurrency, func(ctx context.Context, start, end uint64) error {
+	spans := m.listSpans(uint64(scanSpanBytes / m.Shape.GetMeanRecordBytes()))
+	err := visitSpans(ctx, spans, scanConcurrency, func(ctx context.Context, start, end uint64) error {
 		summary, err := m.verifySpan(ctx, store, start, end, isResuming)
 		mutex.Lock()
 		defer mutex.Unlock()
