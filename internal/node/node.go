@@ -28,6 +28,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/replica"
+	"github.com/porchester-graph/bulkmover/internal/security"
 	"github.com/porchester-graph/bulkmover/internal/staging"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 	"github.com/porchester-graph/bulkmover/internal/transport"
@@ -54,6 +55,8 @@ type node struct {
 	movers  *mover.Supervisor
 	load    *loadTracker
 	router  *router
+	// credentials is nil without TLS.
+	credentials *security.Credentials
 	// control is nil outside the control group.
 	control *control.Service
 }
@@ -83,14 +86,18 @@ func Run(ctx context.Context, config Config) error {
 // runOnce opens the node, serves, and closes it. The ports are bound first, so that a node that cannot
 // listen does not change its data directory.
 func runOnce(ctx context.Context, config Config, injector *faultinject.Injector) (err error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
+	credentials, err := config.loadCredentials()
+	if err != nil {
+		return err
+	}
+	listener, err := config.openListener(ctx, config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
 	var httpListener net.Listener
 	if config.HTTPListenAddress != "" {
-		if httpListener, err = new(net.ListenConfig).Listen(ctx, "tcp", config.HTTPListenAddress); err != nil {
+		if httpListener, err = config.openListener(ctx, config.HTTPListenAddress); err != nil {
 			return fmt.Errorf("--http-listen: %w", err)
 		}
 		defer httpListener.Close()
@@ -102,9 +109,9 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 	}
 	defer lock.Close()
 
-	transportConfig := transport.Config{ClusterID: config.ClusterID, Dial: injector.Dial}
+	transportConfig := transport.Config{ClusterID: config.ClusterID, Credentials: credentials, Dial: injector.Dial}
 	n := &node{
-		config: config, logger: config.Logger, pool: transport.NewPool(transportConfig), exports: transfer.NewExports(), load: newLoadTracker(),
+		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), exports: transfer.NewExports(), load: newLoadTracker(),
 		budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: config.FixedBulkRate, Logger: config.Logger}),
 	}
 	defer n.pool.Close()
@@ -116,7 +123,9 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 	if n.staging, err = staging.Open(fs, fs.PathJoin(config.DataDirectory, "staging")); err != nil {
 		return err
 	}
-	engine := partition.NewEngine(partition.EngineConfig{FS: fs, CacheBytes: int64(config.CacheBytes), Logger: n.logger})
+	engine := partition.NewEngine(partition.EngineConfig{
+		FS: fs, CacheBytes: int64(config.CacheBytes), Logger: n.logger, CompactionPacer: n.budget.NewPacer(0, clusterpb.Priority_PRIORITY_MOVE),
+	})
 	defer engine.Close()
 	n.replica, err = replica.Open(replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
@@ -173,6 +182,7 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	workers.Go(func() error { return n.replica.Run(ctx) })
 	workers.Go(func() error { return server.Serve(listener) })
 	if httpListener != nil {
+		httpListener, httpServer.Handler = n.credentials.SecureHTTP(httpListener, httpServer.Handler)
 		workers.Go(func() error { return httpServer.Serve(httpListener) })
 	}
 	var background sync.WaitGroup
@@ -183,8 +193,13 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	background.Go(func() { n.publishHealth(ctx, healthServer) })
 	if n.control != nil {
 		background.Go(func() { n.control.Run(ctx) })
+	} else {
+		background.Go(func() { n.registerGroup(ctx) })
 	}
-	n.logger.Info("node started", "address", n.config.getAddress(), "data_directory", n.config.DataDirectory)
+	if n.credentials != nil {
+		background.Go(func() { n.credentials.Watch(ctx, n.logger) })
+	}
+	n.logger.Info("node started", "address", n.config.getAddress(), "data_directory", n.config.DataDirectory, "tls", n.credentials != nil)
 
 	isShutdown := false
 	select {
