@@ -284,11 +284,13 @@ func (m *Mover) startChunks() {
 			nextStartAt = getLater(nextStartAt, item.StartedAt).Add(chunkDuration)
 		}
 	}
-	if m.calls.Now.Before(nextStartAt) {
+	// A move that starts each chunk on time is limited by its rate in the step that starts one too.
+	if m.calls.Now.Before(nextStartAt.Add(chunkDuration)) {
 		m.waitReason = rateLimitReason
-		return
 	}
-	m.session.StartChunk(keyrange.NewFull(), maxBytes)
+	if !m.calls.Now.Before(nextStartAt) {
+		m.session.StartChunk(keyrange.NewFull(), maxBytes)
+	}
 }
 
 const rateLimitReason = "max-rate"

@@ -33,6 +33,8 @@ type meter struct {
 	// appliedIndex is the checkpoint's index, which last changed at advancedAt.
 	appliedIndex uint64
 	advancedAt   time.Time
+	// sentChangeBytes is the size of the source's change index when the destination reached changesThrough.
+	changesThrough, sentChangeBytes uint64
 }
 
 func (t *meter) update(m *Mover) {
@@ -43,8 +45,12 @@ func (t *meter) update(m *Mover) {
 	if state.AppliedIndex != t.appliedIndex || m.waitReason != "" || m.move.Spec.Options.GetPaused() {
 		t.appliedIndex, t.advancedAt = state.AppliedIndex, now
 	}
-	if len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval {
-		indexBytes := m.sources.Find(m.config.NodeID).GetState().GetChangeIndexAddedBytes()
+	source := m.sources.Find(m.config.NodeID).GetState()
+	if source != nil && (len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval) {
+		indexBytes := source.ChangeIndexAddedBytes
+		if through := state.Move.GetChangesThrough(); len(t.samples) == 0 || through != t.changesThrough {
+			t.changesThrough, t.sentChangeBytes = through, indexBytes
+		}
 		t.samples = append(t.samples[max(0, len(t.samples)-sampleCount+1):], sample{now, state.Summary.GetLogicalBytes(), indexBytes})
 	}
 }
@@ -73,7 +79,8 @@ func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 	}
 	var changeIndexRate float64
 	if progress.Rate, changeIndexRate = m.meter.getRates(); changeIndexRate > 0 {
-		progress.PauseAllowanceMs = uint64(partition.RetainedChangeIndexBytes * 0.75 / changeIndexRate * 1000)
+		unsentBytes := float64(m.meter.samples[len(m.meter.samples)-1].changeIndexBytes) - float64(m.meter.sentChangeBytes)
+		progress.PauseAllowanceMs = uint64(max(1, (partition.RetainedChangeIndexBytes*0.75-unsentBytes)/changeIndexRate*1000))
 	}
 	switch {
 	case m.findLowDisk() != nil:
@@ -140,7 +147,7 @@ func DescribeMove(move *clusterpb.OutgoingMove, report *bulkmoverpb.MoveProgress
 	case move.Attempt != 0:
 		progress.State = bulkmoverpb.MoveState_MOVE_STATE_CUTOVER
 	case move.Spec.Options.GetPaused():
-		progress.State, progress.LimitedBy = bulkmoverpb.MoveState_MOVE_STATE_PAUSED, ""
+		progress.State, progress.LimitedBy, progress.Rate = bulkmoverpb.MoveState_MOVE_STATE_PAUSED, "", 0
 	}
 	return progress
 }
