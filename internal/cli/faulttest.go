@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/porchester-graph/bulkmover/internal/faulttest"
+)
+
+func init() { registerCommand(newFaultTestCommand) }
+
+func newFaultTestCommand() *cobra.Command {
+	var config faulttest.Config
+	var isJSON bool
+	cmd := &cobra.Command{
+		Use:   "fault-test",
+		Short: "Move partitions under load and random faults in a temporary cluster, and check every answer",
+		Long: `Start 12 nodes on free loopback ports, and move partitions between three groups while clients read and
+write them. Meanwhile nodes are killed, paused, cut off and replaced, and their disks are slowed, filled,
+wiped, rolled back and corrupted. The run ends once the moves have completed and every kind of fault has
+fired, or at the first violation.
+
+After a failure the directory keeps events.log, history.json, and each node's log, goroutines and data.`,
+		Example: "  bulkmover fault-test --moves 200 --seed 7",
+		Args:    requireArguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if config.MoveCount < 1 {
+				return newUsageError("--moves is %d; it must be at least 1", config.MoveCount)
+			}
+			return runFaultTest(cmd, config, isJSON)
+		},
+	}
+	cmd.Flags().Uint64Var(&config.Seed, "seed", 0, "the seed of the load and the faults (default: random)")
+	cmd.Flags().IntVar(&config.MoveCount, "moves", 50, "the number of moves that must complete")
+	cmd.Flags().StringVar(&config.Directory, "dir", "", "an empty directory, which is kept (default: a temporary one, kept only after a failure)")
+	cmd.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
+	return cmd
+}
+
+func runFaultTest(cmd *cobra.Command, config faulttest.Config, isJSON bool) (err error) {
+	config.Seed, config.Events = cmp.Or(config.Seed, drawBenchSeed()), cmd.ErrOrStderr()
+	if config.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if config.Directory == "" {
+		if config.Directory, err = os.MkdirTemp("", "bulkmover-fault-test-"); err != nil {
+			return err
+		}
+		defer func() {
+			if err == nil || cmd.Context().Err() != nil {
+				err = errors.Join(err, os.RemoveAll(config.Directory))
+			}
+		}()
+	}
+	report, err := faulttest.Run(cmd.Context(), config)
+	if err != nil {
+		return explainInterruption(cmd, fmt.Errorf("seed %d, directory %s: %w", config.Seed, config.Directory, err))
+	}
+	in := &invocation{stdout: cmd.OutOrStdout(), json: isJSON}
+	return in.printResult(report, func(table *textTable) {
+		for _, section := range slices.Sorted(maps.Keys(report.Counts)) {
+			for _, name := range slices.Sorted(maps.Keys(report.Counts[section])) {
+				table.addRow(section, name, report.Counts[section][name])
+			}
+		}
+		table.addLine("No violation in %.0f s with seed %d.", report.Seconds, report.Seed)
+	})
+}

@@ -1,0 +1,167 @@
+package faulttest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/localcluster"
+)
+
+// The faults in this file cost a node its availability, but no data.
+
+const (
+	// An outage is shorter than an election, about as long, or long enough for the log to be truncated.
+	shortOutage, mediumOutage, longOutage = 300 * time.Millisecond, 1500 * time.Millisecond, 5 * time.Second
+
+	// lowFreeBytes is too little for transfers and enough for writes.
+	lowFreeBytes = 300 << 20
+
+	// The ends of the logs of the nodes that may exit.
+	syncFailureText = "input/output error"
+	fullDiskText    = "no space left on device"
+)
+
+func (f *fault) waitForOutage() {
+	f.sleep(drawDuration(f.random, drawElement(f.random, []time.Duration{shortOutage, mediumOutage, mediumOutage, longOutage})))
+}
+
+func (f *fault) restartNode(stop func(id uint64) error) error {
+	if err := stop(f.node.ID); err != nil {
+		return err
+	}
+	f.waitForOutage()
+	return f.cluster.StartNode(f.node.ID)
+}
+
+func (f *fault) killNode() (bool, error) { return true, f.restartNode(f.cluster.KillNode) }
+
+func (f *fault) terminateNode() (bool, error) { return true, f.restartNode(f.cluster.TerminateNode) }
+
+// killGroup also kills each peer that has no other fault.
+func (f *fault) killGroup() (bool, error) {
+	nodes := []localcluster.Node{f.node}
+	for range f.listPeers(f.node) {
+		if peer, release := f.nodes.claim(f.random, f.node.Group, false); release != nil {
+			defer release()
+			nodes = append(nodes, peer)
+		}
+	}
+	var err error
+	for _, node := range nodes {
+		f.events.Printf("killing node %d with its group", node.ID)
+		err = errors.Join(err, f.cluster.KillNode(node.ID))
+	}
+	for _, node := range nodes {
+		f.sleep(drawDuration(f.random, shortOutage))
+		err = errors.Join(err, f.cluster.StartNode(node.ID))
+	}
+	return len(nodes) == 3, err
+}
+
+func (f *fault) pauseNode() (bool, error) {
+	err := f.cluster.PauseNode(f.node.ID)
+	f.waitForOutage()
+	return true, errors.Join(err, f.cluster.ResumeNode(f.node.ID))
+}
+
+// applyFaults keeps faults in force for an outage, and reports whether the node's count of them rose.
+// It restarts a node that has exited; handleNodeExit decides whether it was allowed to.
+func (f *fault) applyFaults(faults faultinject.Faults, getCount func(faultinject.Status) uint64) (bool, error) {
+	id := f.node.ID
+	before, err := f.cluster.GetFaultStatus(id)
+	if err = errors.Join(err, f.cluster.SetFaults(id, faults)); err != nil {
+		return false, err
+	}
+	f.waitForOutage()
+	if err := f.cluster.SetFaults(id, faultinject.Faults{}); err != nil {
+		return false, err
+	}
+	after, err := f.cluster.GetFaultStatus(id)
+	hasFired := getCount(after) > getCount(before)
+	if err != nil || f.nodes.getAllowedExit(id) == "" {
+		return hasFired, err
+	}
+	return hasFired, f.restartIfExiting(hasFired && faults.FailNextSync == "log")
+}
+
+func (f *fault) blockNetwork(isOneWay bool) (bool, error) {
+	peers := f.listPeers(f.node)
+	blocked := drawElement(f.random, [][]localcluster.Node{
+		f.cluster.GetNodes(), f.cluster.GetNodes(), peers, {drawElement(f.random, peers)},
+		f.nodes.listMembers(func(other localcluster.Node) bool { return other.Group != f.node.Group }),
+	})
+	var ids []uint64
+	for _, node := range blocked {
+		ids = append(ids, node.ID)
+	}
+	faults := faultinject.Faults{BlockInbound: ids, BlockOutbound: ids, BlockClients: !isOneWay && f.random.IntN(4) == 0}
+	if isOneWay && f.random.IntN(2) == 0 {
+		faults.BlockInbound = nil
+	} else if isOneWay {
+		faults.BlockOutbound = nil
+	}
+	f.events.Printf("node %d blocks inbound %v, outbound %v, clients %t", f.node.ID, faults.BlockInbound, faults.BlockOutbound, faults.BlockClients)
+	return f.applyFaults(faults, func(status faultinject.Status) uint64 { return status.StalledTransferCount })
+}
+
+func (f *fault) slowDisk() (bool, error) {
+	faults := faultinject.Faults{DiskBytesPerSecond: 1e6 + f.random.Uint64N(4e6), SyncDelay: drawDuration(f.random, 400*time.Millisecond)}
+	return f.applyFaults(faults, func(status faultinject.Status) uint64 { return status.SlowedDiskOperationCount })
+}
+
+// lowerDiskSpace has no count: the node must stop its transfers without a failed write.
+func (f *fault) lowerDiskSpace() (bool, error) {
+	faults := faultinject.Faults{DiskCapacityBytes: faultinject.MeasureDirectory(f.node.DataDirectory) + lowFreeBytes}
+	_, err := f.applyFaults(faults, func(faultinject.Status) uint64 { return 0 })
+	return true, err
+}
+
+// fillDisk takes all free space at once, as another program can. A node whose log fails may exit.
+func (f *fault) fillDisk() (bool, error) {
+	f.nodes.allowExit(f.node.ID, fullDiskText)
+	return f.applyFaults(faultinject.Faults{DiskCapacityBytes: 1}, func(status faultinject.Status) uint64 { return status.RejectedWriteCount })
+}
+
+func (f *fault) failSync(subdirectory, exitText string) (bool, error) {
+	f.nodes.allowExit(f.node.ID, exitText)
+	return f.applyFaults(faultinject.Faults{FailNextSync: subdirectory}, func(status faultinject.Status) uint64 { return status.FailedSyncCount })
+}
+
+func (f *fault) transferLeader() (bool, error) {
+	var leaderID uint64
+	f.nodes.update(func() { leaderID = f.nodes.leaders[f.node.Group] })
+	ctx, cancel := context.WithTimeout(f.ctx, callTimeout)
+	defer cancel()
+	// The transfer is refused while the node is not current.
+	_, err := f.admin.TransferLeader(ctx, &bulkmoverpb.TransferLeaderRequest{Group: f.node.Group, NodeId: f.node.ID})
+	return err == nil && leaderID != f.node.ID, nil
+}
+
+// restartIfExiting starts the node if a failed write has ended it, as it must have if mustExit.
+func (f *fault) restartIfExiting(mustExit bool) error {
+	if mustExit {
+		if err := f.waitForExit(); err != nil {
+			return err
+		}
+	}
+	// A node that is going to exit does so without waiting for its peers.
+	f.sleep(mediumOutage)
+	if f.isRunning(f.node.ID) {
+		return nil
+	}
+	f.addCount(sectionRecoveries, "restarts after a failed write", 1)
+	return f.cluster.StartNode(f.node.ID)
+}
+
+func (f *fault) waitForExit() error {
+	return f.waitUntil(fmt.Sprintf("node %d exits", f.node.ID), func(context.Context) error {
+		if f.isRunning(f.node.ID) {
+			return errors.New("it is running")
+		}
+		return nil
+	})
+}
