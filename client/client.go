@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 // DirectHeader is the metadata key that marks this client's calls. A node redirects a call that
@@ -44,11 +46,13 @@ type Client struct {
 }
 
 type settings struct {
-	disableRetries     bool
-	connectionCount    int
-	retryTimeout       time.Duration
-	unreachableTimeout time.Duration
-	dialOptions        []grpc.DialOption
+	disableRetries       bool
+	connectionCount      int
+	retryTimeout         time.Duration
+	unreachableTimeout   time.Duration
+	dialOptions          []grpc.DialOption
+	certificateDirectory string
+	credentials          *security.Credentials // nil for plaintext
 }
 
 // Option configures a Client.
@@ -60,7 +64,13 @@ func WithoutRetries() Option {
 	return func(s *settings) { s.disableRetries = true }
 }
 
-// WithDialOptions adds options, such as transport credentials, to every connection.
+// WithCertificates selects mutual TLS with the files ca.crt, tls.crt and tls.key in directory, which
+// are read again for each new connection. The default, "", selects plaintext.
+func WithCertificates(directory string) Option {
+	return func(s *settings) { s.certificateDirectory = directory }
+}
+
+// WithDialOptions adds options to every connection.
 func WithDialOptions(options ...grpc.DialOption) Option {
 	return func(s *settings) { s.dialOptions = append(s.dialOptions, options...) }
 }
@@ -104,6 +114,12 @@ func New(endpoints []string, options ...Option) (*Client, error) {
 	}
 	if c.settings.connectionCount < 1 {
 		return nil, fmt.Errorf("connection count per node is %d; it must be at least 1", c.settings.connectionCount)
+	}
+	if directory := c.settings.certificateDirectory; directory != "" {
+		var err error
+		if c.settings.credentials, err = security.Load(directory); err != nil {
+			return nil, err
+		}
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.control = newGroup(controlGroupID, c.getNodes(endpoints))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -49,7 +49,7 @@ func newNode(clientContext context.Context, address string, settings *settings) 
 
 func buildDialOptions(settings *settings) []grpc.DialOption {
 	return append([]grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(settings.credentials.NewTransportCredentials()),
 		grpc.WithNoProxy(),
 		// Leaves only gRPC's transparent retry, of a request that the server did not process.
 		grpc.WithDisableRetry(),
@@ -171,7 +171,7 @@ func (n *node) send(ctx context.Context, connection *grpc.ClientConn, method str
 	if err != nil {
 		if result.refusal = bulkmoverpb.GetRefusal(err); result.refusal == nil {
 			if remote.Addr == unsentMarker {
-				return newUnsentOutcome("no connection to %s: %s", n.address, status.Convert(err).Message())
+				return newUnsentOutcome("no connection to %s: %s", n.address, n.describeDialFailure(err))
 			}
 			return result
 		}
@@ -182,6 +182,15 @@ func (n *node) send(ctx context.Context, connection *grpc.ClientConn, method str
 		n.suspectUntil.Store(nil)
 	}
 	return result
+}
+
+func (n *node) describeDialFailure(err error) string {
+	message := status.Convert(err).Message()
+	// A node that uses TLS closes a plaintext connection before the HTTP/2 prefaces are exchanged.
+	if n.settings.credentials == nil && (strings.Contains(message, "preface") || strings.Contains(message, "write")) {
+		message += "; if the node uses TLS, the client needs certificates (--certs, or client.WithCertificates)"
+	}
+	return message
 }
 
 func (n *node) markSuspect() {

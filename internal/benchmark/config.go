@@ -24,6 +24,9 @@ const (
 // ClusterConfig selects an existing cluster if Endpoints is set, and otherwise a new local one.
 type ClusterConfig struct {
 	Endpoints []string `json:"endpoints,omitempty"`
+	// CertificateDirectory selects TLS for an existing cluster, and TLS for a local one.
+	CertificateDirectory string `json:"certificate_directory,omitempty"`
+	TLS                  bool   `json:"tls,omitempty"`
 	// Profile limits the nodes of a local cluster. For an existing one it only selects the roofline.
 	Profile string `json:"profile"`
 	// GroupIDs are the data groups to use. A local cluster has groups 1 to len(GroupIDs).
@@ -114,6 +117,8 @@ func (c *ClusterConfig) validate(minGroupCount int) error {
 		return fmt.Errorf("groups are %v; expected at least %d distinct data groups", c.GroupIDs, minGroupCount)
 	case c.isLocal() && distinct[len(distinct)-1] != uint64(len(distinct)):
 		return fmt.Errorf("groups are %v; a local cluster has groups 1 to %d", c.GroupIDs, len(distinct))
+	case !c.isLocal() && c.TLS:
+		return errors.New("--tls needs a local cluster, but endpoints are set; use --certs")
 	case !c.isLocal() && len(c.NodeArguments) > 0:
 		return errors.New("node arguments need a local cluster, but endpoints are set")
 	}

@@ -63,15 +63,15 @@ func (e *environment) printf(format string, arguments ...any) {
 
 func (e *environment) newClient(options ...client.Option) (*client.Client, error) {
 	if e.local != nil {
-		return client.New(e.local.GetEndpoints(), options...)
+		return e.local.NewClient(options...)
 	}
-	return client.New(e.config.Endpoints, options...)
+	return client.New(e.config.Endpoints, append(options, client.WithCertificates(e.config.CertificateDirectory))...)
 }
 
 func (e *environment) startLocalCluster(ctx context.Context, profile string) (err error) {
 	e.local, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: e.config.Binary, Directory: e.directory, GroupCount: len(e.config.GroupIDs),
-		Profile: profile, NodeArguments: e.config.NodeArguments,
+		Profile: profile, TLS: e.config.TLS, NodeArguments: e.config.NodeArguments,
 		OnNodeExit: func(_ uint64, err error) { e.printf("%v", err) },
 	})
 	if err == nil {

@@ -31,6 +31,8 @@ func addBenchClusterFlags(cmd *cobra.Command, config *benchmark.ClusterConfig, d
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "use the existing cluster at `HOST:PORT,...` instead of a local one")
+	addCertificatesFlag(cmd, &config.CertificateDirectory)
+	flags.BoolVar(&config.TLS, "tls", false, "use mutual TLS in a local cluster, which ignores --certs")
 	flags.StringVar(&config.Profile, "profile", "native", "the limits of a local cluster's nodes: native, reference or slow")
 	flags.IntVar(&f.groupCount, "groups", defaultGroupCount, "use data groups 1 to `N`")
 	flags.UintSliceVar(&f.groupIDs, "group-ids", nil, "use the data groups `G,...` of an existing cluster")

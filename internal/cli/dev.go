@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/internal/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 // defaultBasePort puts the control group at defaultEndpoints.
@@ -54,6 +55,7 @@ Arguments after -- are passed to every node.`,
 	flags.IntVar(&config.BasePort, "base-port", defaultBasePort,
 		"group G listens on `P`+10G+1 to P+10G+3 and serves HTTP 5 ports higher; 0 selects free ports")
 	flags.StringVar(&config.Profile, "profile", "", "disk, network and core limits for every node: native, reference or slow")
+	flags.BoolVar(&config.TLS, "tls", false, "use mutual TLS, with certificates in DIR/certs")
 	flags.BoolVar(&config.EnableFaults, "enable-faults", false, "make every node watch the fault file DIR/node-ID.faults.json")
 	return cmd
 }
@@ -92,11 +94,18 @@ func runDevCluster(cmd *cobra.Command, config localcluster.Config) (err error) {
 }
 
 func printDevCluster(output io.Writer, cluster *localcluster.Cluster) {
+	scheme, certificates := "http", cluster.GetCertificateDirectory(security.RoleAdmin)
+	if certificates != "" {
+		scheme = "https"
+	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tGROUP\tPID\tADDRESS\tHTTP")
 	for _, node := range cluster.GetNodes() {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\thttp://%s\n", node.ID, node.Group, node.PID, node.Address, node.HTTPAddress)
+		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s://%s\n", node.ID, node.Group, node.PID, node.Address, scheme, node.HTTPAddress)
 	}
 	_ = table.Flush()
 	fmt.Fprintf(output, "\nexport %s=%s\n", endpointsVariable, strings.Join(cluster.GetEndpoints(), ","))
+	if certificates != "" {
+		fmt.Fprintf(output, "export %s=%s\n", certificatesVariable, quoteForShell(certificates))
+	}
 }

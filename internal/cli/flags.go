@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -15,7 +16,8 @@ import (
 )
 
 const (
-	endpointsVariable = "BULKMOVER_ENDPOINTS"
+	endpointsVariable    = "BULKMOVER_ENDPOINTS"
+	certificatesVariable = "BULKMOVER_CERTS"
 	// defaultEndpoints is the control group that "bulkmover dev" starts by default.
 	defaultEndpoints = "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003"
 
@@ -25,18 +27,26 @@ const (
 
 // clientFlags are the flags of every command that calls a cluster.
 type clientFlags struct {
-	endpoints    string
-	retryTimeout time.Duration
-	json         bool
+	endpoints            string
+	certificateDirectory string
+	retryTimeout         time.Duration
+	json                 bool
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
 	flags := &clientFlags{}
 	cmd.Flags().StringVar(&flags.endpoints, "endpoints", "",
 		fmt.Sprintf("addresses of any nodes, as `HOST:PORT,...` (default $%s, or %s)", endpointsVariable, defaultEndpoints))
+	addCertificatesFlag(cmd, &flags.certificateDirectory)
 	cmd.Flags().DurationVar(&flags.retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry a refused request; 0 is no limit")
 	cmd.Flags().BoolVar(&flags.json, "json", false, "print the result as JSON")
 	return flags
+}
+
+func addCertificatesFlag(cmd *cobra.Command, directory *string) {
+	cmd.Flags().StringVar(directory, "certs", os.Getenv(certificatesVariable),
+		"use mutual TLS with ca.crt, tls.crt and tls.key in `DIR` (or set $"+certificatesVariable+")")
+	cobra.CheckErr(cmd.MarkFlagDirname("certs"))
 }
 
 func (f *clientFlags) getEndpoints() []string {
@@ -52,7 +62,9 @@ func (f *clientFlags) newClient(options ...client.Option) (*client.Client, error
 	if f.retryTimeout < 0 {
 		return nil, newUsageError("--retry-timeout is %v; it must not be negative", f.retryTimeout)
 	}
-	defaults := []client.Option{client.WithRetryTimeout(f.retryTimeout), client.WithUnreachableTimeout(unreachableTimeout)}
+	defaults := []client.Option{
+		client.WithCertificates(f.certificateDirectory), client.WithRetryTimeout(f.retryTimeout), client.WithUnreachableTimeout(unreachableTimeout),
+	}
 	cluster, err := client.New(f.getEndpoints(), append(defaults, options...)...)
 	if err != nil {
 		return nil, newUsageError("%w", err)
@@ -96,6 +108,14 @@ func parseSize(text string) (uint64, error) {
 		return 0, fmt.Errorf("%q is less than one byte", text)
 	}
 	return bytes, nil
+}
+
+// quoteForShell returns text as one word of a POSIX shell.
+func quoteForShell(text string) string {
+	if regexp.MustCompile(`^[\w./:,-]+$`).MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 // parseID reads the positional argument that holds the ID of a move, node or group.

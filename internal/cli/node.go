@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,18 +14,28 @@ func init() { registerCommand(newNodeCommand) }
 func newNodeCommand() *cobra.Command {
 	config := node.Config{CacheBytes: node.DefaultCacheBytes, LogRetentionBytes: node.DefaultLogRetentionBytes}
 	var peers []string
+	var configFile string
 	var logLevel slog.Level
 	cmd := &cobra.Command{
-		Use:   "node --cluster-id NAME --id N --group G --peers ID=HOST:PORT,... --control HOST:PORT,... --data-directory DIR",
+		Use:   "node (--config FILE | --cluster-id NAME --id N --group G --peers ID=HOST:PORT,... --control HOST:PORT,... --data-directory DIR)",
 		Short: "Run one node, or change a group's nodes",
 		Long: `Run one replica of one group until SIGINT or SIGTERM, which hand over its leadership first.
 
-A new group forms once all of its --peers are up. A node with an empty or old disk needs the same
-command line and no other step: it catches up before it votes or answers.`,
-		Example: `  bulkmover node --cluster-id graph --id 4 --group 1 --data-directory /var/lib/bulkmover \
+A new group forms and registers itself once all of its --peers are up. A node with an empty or old
+disk needs the same command line and no other step: it catches up before it votes or answers.`,
+		Example: `  bulkmover node --config /etc/bulkmover/node-4/node.conf
+  bulkmover node --cluster-id graph --id 4 --group 1 --data-directory /var/lib/bulkmover \
     --peers 4=127.0.0.1:7011,5=127.0.0.1:7012,6=127.0.0.1:7013 --control 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if configFile != "" {
+				if err := applyConfigFile(cmd.Flags(), configFile, "certs", "data-directory", "fault-file"); err != nil {
+					return newUsageError("--config: %w", err)
+				}
+			}
+			for index, address := range config.ControlAddresses {
+				config.ControlAddresses[index] = strings.TrimSpace(address)
+			}
 			for _, text := range peers {
 				peer, err := parseNodeAddress("--peers", text)
 				if err != nil {
@@ -43,6 +54,7 @@ command line and no other step: it catches up before it votes or answers.`,
 		},
 	}
 	flags := cmd.Flags()
+	flags.StringVar(&configFile, "config", "", "read flags from `FILE`, one KEY = VALUE per line; the command line overrides it")
 	flags.StringVar(&config.ClusterID, "cluster-id", "", "the name that every node of the cluster shares")
 	flags.Uint64Var(&config.ID, "id", 0, "the node's ID, unique in the cluster")
 	flags.Uint64Var(&config.Group, "group", 0, "the node's group; 0 is the control group")
@@ -51,6 +63,8 @@ command line and no other step: it catches up before it votes or answers.`,
 	flags.StringVar(&config.DataDirectory, "data-directory", "", "the directory for the log, the stores and staged files")
 	flags.StringVar(&config.ListenAddress, "listen", "", "the gRPC address (default: this node's address in --peers)")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "the HTTP address for health checks (default: none)")
+	addCertificatesFlag(cmd, &config.CertificateDirectory)
+	flags.BoolVar(&config.Insecure, "insecure", false, "permit plaintext beyond loopback, which gives anyone who can connect full access")
 	flags.Var(newSizeValue(&config.CacheBytes), "cache-size", "the block cache that the node's partitions share")
 	flags.Var(newSizeValue(&config.LogRetentionBytes), "log-retention", "the Raft log kept for a lagging follower; past it the follower is repaired")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", node.DefaultElectionTimeout, "raise it for distant sites; the write gap rises with it")

@@ -21,12 +21,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/security"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
@@ -121,6 +121,7 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 		return
 	}
 	s.session.Store(current)
+	current.workers.Go(current.recordHistory)
 	<-current.ctx.Done()
 }
 
@@ -155,18 +156,14 @@ func (s *Service) getConfirmedSession(ctx context.Context) (*session, error) {
 	return current, nil
 }
 
-// beginAction returns a confirmed session and logs the request with the caller's address.
+// beginAction returns a confirmed session and logs the request with the caller's certificate name and address.
 func (s *Service) beginAction(ctx context.Context, action string, request proto.Message) (*session, error) {
 	current, err := s.getConfirmedSession(ctx)
 	if err != nil {
 		return nil, err
 	}
-	callerAddress := "unknown"
-	if caller, ok := peer.FromContext(ctx); ok && caller.Addr != nil {
-		callerAddress = caller.Addr.String()
-	}
 	arguments := protojson.MarshalOptions{UseProtoNames: true}.Format(request)
-	s.config.Logger.Info("admin action", "action", action, "arguments", arguments, "caller", callerAddress)
+	s.config.Logger.Info("admin action", "action", action, "arguments", arguments, "caller", security.DescribeCaller(ctx))
 	return current, nil
 }
 

@@ -5,6 +5,7 @@
 //
 //	layout.json          the cluster ID and the nodes' ports; durable before any node starts
 //	cluster.json         the running nodes, for scripts; written once the cluster is ready
+//	certs/               the CA and a certificate directory for each role, if TLS is enabled
 //	node-ID/             a node's data directory
 //	node-ID.log          its standard output and standard error
 //	node-ID.faults.json  its fault file, if faults are enabled
@@ -28,6 +29,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 // DescriptionFile is the name of the file that describes a ready cluster to scripts.
@@ -47,6 +49,9 @@ type Config struct {
 	Profile string
 	// EnableFaults gives every node a fault file, for SetFaults.
 	EnableFaults bool
+	// TLS enables mutual TLS, which NewClient then uses. It is off because loopback needs no certificates
+	// to be private to the machine; turn it on to measure or test a deployment (journal/tls.md).
+	TLS bool
 	// NodeArguments are appended to every node's command.
 	NodeArguments []string
 	// OnNodeExit, if set, is called from any goroutine when a node of a ready cluster exits other
@@ -142,6 +147,9 @@ func (c *Cluster) startNodes() error {
 	if err := c.prepareLayout(); err != nil {
 		return err
 	}
+	if err := c.issueCertificates(); err != nil {
+		return err
+	}
 	for _, node := range c.listNodesLocked() {
 		if c.config.EnableFaults {
 			if err := removeIfPresent(node.FaultFile); err != nil {
@@ -227,6 +235,8 @@ func (c *Cluster) describeNodeLocked(entry layoutNode) Node {
 		"--id", strconv.FormatUint(node.ID, 10), "--group", strconv.FormatUint(node.Group, 10),
 		"--listen", node.Address, "--http-listen", node.HTTPAddress, "--data-directory", directory,
 		"--peers", c.layout.formatPeers(entry), "--control", strings.Join(c.layout.listEndpoints(), ","),
+		// An empty value overrides the environment's certificate directory.
+		"--certs=" + c.GetCertificateDirectory(security.RoleNode),
 	}
 	if c.config.Profile != "" {
 		node.Command = append(node.Command, "--profile", c.config.Profile)

@@ -36,7 +36,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 			}
 		}()
 	}
-	cluster, err := client.New(c.GetEndpoints(), client.WithConnections(1))
+	cluster, err := c.NewClient(client.WithConnections(1))
 	if err != nil {
 		return err
 	}

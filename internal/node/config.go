@@ -1,15 +1,19 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"net"
+	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 // Defaults of Config.
@@ -39,6 +43,9 @@ type Config struct {
 	// HTTPListenAddress is empty for no HTTP server.
 	HTTPListenAddress string
 	DataDirectory     string
+	// CertificateDirectory is empty for plaintext, which is limited to loopback unless Insecure is set.
+	CertificateDirectory string
+	Insecure             bool
 
 	CacheBytes, LogRetentionBytes uint64
 	ElectionTimeout               time.Duration
@@ -67,6 +74,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--peers must list this node, as %d=HOST:PORT", c.ID)
 	case len(c.ControlAddresses) == 0:
 		return errors.New("--control is required")
+	case c.Insecure && c.CertificateDirectory != "":
+		return fmt.Errorf("--insecure conflicts with --certs, which is %q", c.CertificateDirectory)
 	case c.CacheBytes < minCacheBytes:
 		return fmt.Errorf("--cache-size is %d bytes; the minimum is %d", c.CacheBytes, minCacheBytes)
 	case c.LogRetentionBytes < minLogRetentionBytes:
@@ -89,6 +98,35 @@ func (c *Config) Validate() error {
 		}
 	}
 	return faultinject.ValidateProfile(c.Profile)
+}
+
+// loadCredentials returns nil for plaintext.
+func (c *Config) loadCredentials() (*security.Credentials, error) {
+	if c.CertificateDirectory == "" {
+		return nil, nil
+	}
+	credentials, err := security.Load(c.CertificateDirectory)
+	if err == nil {
+		host, _, _ := net.SplitHostPort(c.getAddress()) // Validate has checked it.
+		err = credentials.CheckNode(c.ClusterID, host)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--certs: %w", err)
+	}
+	return credentials, nil
+}
+
+// openListener binds address, unless that would expose plaintext beyond loopback without Insecure.
+func (c *Config) openListener(ctx context.Context, address string) (net.Listener, error) {
+	// Control receives the resolved address, before the bind.
+	listenConfig := net.ListenConfig{Control: func(_, resolved string, _ syscall.RawConn) error {
+		bound, err := netip.ParseAddrPort(resolved)
+		if c.CertificateDirectory == "" && !c.Insecure && (err != nil || !bound.Addr().IsLoopback()) {
+			return errors.New("an address beyond loopback requires TLS (--certs DIR), or --insecure to give anyone who can connect full access")
+		}
+		return nil
+	}}
+	return listenConfig.Listen(ctx, "tcp", address)
 }
 
 // getAddress returns the address that other nodes dial, or "" if Peers lacks this node.

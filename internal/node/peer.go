@@ -52,6 +52,7 @@ func (n *node) confirmLeader(ctx context.Context) error {
 func (s peerServer) GetGroupStatus(ctx context.Context, request *clusterpb.GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error) {
 	if addresses := request.Control.ListAddresses(); len(addresses) > 0 {
 		s.router.controlAddresses.Store(&addresses)
+		s.router.isPolled.Store(true)
 	}
 	if err := s.confirmLeader(ctx); err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 const (
@@ -30,13 +31,16 @@ type router struct {
 	nodeID, group uint64
 	// controlAddresses is the control group's latest known membership.
 	controlAddresses atomic.Pointer[[]string]
-	proxy            *client.Client
+	// isPolled is set once the control leader has polled this node, which shows that its group is registered.
+	isPolled atomic.Bool
+	// proxy has the node role. It only repeats a method that transport has permitted to the caller.
+	proxy *client.Client
 }
 
 func newRouter(config Config) (*router, error) {
 	// This node is an endpoint too, so that the proxy learns a new control membership from it.
 	proxy, err := client.New(append([]string{config.getAddress()}, config.ControlAddresses...),
-		client.WithConnections(1), client.WithRetryTimeout(proxyRetryTimeout))
+		client.WithCertificates(config.CertificateDirectory), client.WithConnections(1), client.WithRetryTimeout(proxyRetryTimeout))
 	if err != nil {
 		return nil, fmt.Errorf("--control: %w", err)
 	}
@@ -83,5 +87,5 @@ func (r *router) forward(ctx context.Context, method string, request any) (proto
 		return nil, err
 	}
 	response := responseType.New().Interface()
-	return response, status.Convert(r.proxy.Invoke(ctx, method, request, response)).Err()
+	return response, status.Convert(r.proxy.Invoke(security.ForwardCaller(ctx), method, request, response)).Err()
 }

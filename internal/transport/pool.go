@@ -90,7 +90,7 @@ func (p *Pool) Get(address string, class Class) (*grpc.ClientConn, error) {
 
 func (p *Pool) getDialOptions(class Class) []grpc.DialOption {
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(p.config.newCredentials()),
+		grpc.WithTransportCredentials(p.config.Credentials.NewTransportCredentials()),
 		grpc.WithPerRPCCredentials(identityHeaders{protocolVersionHeader: protocolVersion, clusterIDHeader: p.config.ClusterID}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes), grpc.MaxCallSendMsgSize(maxMessageBytes)),
 		experimental.WithBufferPool(buffers),

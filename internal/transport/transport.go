@@ -14,14 +14,13 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 const (
@@ -51,20 +50,18 @@ const (
 // Config identifies a node to its peers.
 type Config struct {
 	ClusterID string
+	// Credentials secure every dialed and accepted connection; nil selects plaintext.
+	Credentials *security.Credentials
 	// Dial opens a connection; nil selects TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
-// newCredentials returns the transport security of every dialed and accepted connection.
-func (Config) newCredentials() credentials.TransportCredentials {
-	return insecure.NewCredentials()
-}
-
 // NewServer returns a server for client and peer services. It refuses a call to a peer service from
-// another cluster or protocol version with codes.FailedPrecondition.
+// another cluster or protocol version with codes.FailedPrecondition, and a call that the caller's
+// role does not permit with codes.PermissionDenied.
 func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(config.newCredentials()),
+		grpc.Creds(config.Credentials.NewTransportCredentials()),
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(buffers),
 		// Peers may send more than clients; the data API validates its own limits.
@@ -93,7 +90,27 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	}, options...)...)
 }
 
+// getRequiredRole returns the node role for any service that it does not list.
+func getRequiredRole(method string) security.Role {
+	switch service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/"); service {
+	case "bulkmover.v1.KV", "bulkmover.v1.Directory", "grpc.health.v1.Health",
+		"grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection":
+		return security.RoleClient
+	case "bulkmover.v1.Admin":
+		return security.RoleAdmin
+	}
+	return security.RoleNode
+}
+
 func (c Config) checkCaller(ctx context.Context, method string) error {
+	if c.Credentials != nil {
+		if err := security.GetCaller(ctx).CheckRole(getRequiredRole(method)); err != nil {
+			// The detail tells a client that the call had no effect.
+			denial := status.Convert(bulkmoverpb.NewInvalid("permission denied for %s: %v", method, err)).Proto()
+			denial.Code = int32(codes.PermissionDenied)
+			return status.ErrorProto(denial)
+		}
+	}
 	if !strings.HasPrefix(method, peerServicePrefix) {
 		return nil
 	}
