@@ -8,7 +8,6 @@ package transport
 import (
 	"context"
 	"net"
-	"runtime"
 	"strings"
 	"time"
 
@@ -42,6 +41,10 @@ const (
 	// writeBufferBytes is the largest socket write. Connections borrow the buffer only while writing.
 	writeBufferBytes = 256 << 10
 
+	// A worker keeps its grown stack between calls. Handlers block on the log, so there are many per
+	// core; when all are busy gRPC starts a goroutine.
+	streamWorkerCount = 512
+
 	// keepaliveInterval is the minimum that a gRPC client accepts.
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
@@ -70,9 +73,7 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.WriteBufferSize(writeBufferBytes),
-		// A worker keeps its grown stack between calls. Handlers block on the log, so there are many
-		// per core; when all are busy gRPC starts a goroutine.
-		grpc.NumStreamWorkers(uint32(min(32*runtime.GOMAXPROCS(0), 256))),
+		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
