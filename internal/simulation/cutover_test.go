@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
@@ -57,10 +59,9 @@ func TestOneNodeFailsAtEachCutoverStep(t *testing.T) {
 					seed++
 					t.Run(fmt.Sprintf("%s %s/%s/node %d", command, step, fault, position), func(t *testing.T) {
 						s := runScenario(t, newConfig(seed, 2), 5*time.Millisecond, func(s *simulation) {
-							move, victim := s.startFirstMove(&bulkmoverpb.MoveOptions{}), s.nodes[position]
-							// Position 0 of each group is its leader.
+							move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 							cutoverSteps[step](s, cutoverCommands[command])
-							victim = append([]*node{victim.group.getLeader()}, victim.group.listFollowers()...)[position%groupSize]
+							victim := s.getNodeByRole(position)
 							faults[fault](victim)
 							s.waitForCommit(move, 10*time.Second)
 							endedAt := s.now
@@ -82,4 +83,34 @@ func TestOneNodeFailsAtEachCutoverStep(t *testing.T) {
 		}
 	}
 	t.Logf("%d cases; the longest write gap is %s", seed, longestGap)
+}
+
+func TestSourceUnfreezesWithoutTheDestination(t *testing.T) {
+	runScenario(t, newConfig(1, 2), requestInterval, func(s *simulation) {
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.waitForCommand(&s.onCommit, cutoverCommands["Freeze"])
+		heal := s.cutLinks(move.source.nodes, move.destination.nodes, true)
+		s.runFor(20 * time.Second)
+		s.requireEvents("cutover attempt given up")
+		heal()
+		s.waitForCommit(move, time.Minute)
+		if gap := move.model.longestWriteGap; gap >= maxWriteGap {
+			s.failf("no write was acknowledged for %s; the limit is %s", gap, maxWriteGap)
+		}
+	})
+}
+
+// The destination tries to give the move up while the source's Commit is on its way.
+func TestPreparedDestinationCannotGiveUp(t *testing.T) {
+	runScenario(t, newConfig(1, 2), requestInterval, func(s *simulation) {
+		held := s.holdCalls(func(_ *node, request proto.Message) bool { return asCommand(request).GetCommitMove() != nil })
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.waitUntil("the commit is proposed", time.Minute, func() bool { return len(*held) > 0 })
+		discard := &clusterpb.DiscardIncoming{MoveId: move.spec.Id, Partition: move.model.name, Failure: abandonedFailure}
+		move.destination.getLeader().proposeCommand(&clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}}, func(proto.Message, error) {})
+		s.runFor(50 * time.Millisecond)
+		s.interceptCall = nil
+		deliverCalls(*held)
+		s.waitForCommit(move, time.Minute)
+	})
 }

@@ -144,3 +144,14 @@ func asExport(request proto.Message) *clusterpb.ExportRequest {
 	export, _ := request.(*clusterpb.ExportRequest)
 	return export
 }
+
+func isRequestOf[Request proto.Message](_ *node, request proto.Message) bool {
+	_, isMatch := request.(Request)
+	return isMatch
+}
+
+// getNodeByRole numbers the nodes group by group, each group's leader first.
+func (s *simulation) getNodeByRole(position int) *node {
+	g := s.groups[position/groupSize]
+	return append([]*node{g.getLeader()}, g.listFollowers()...)[position%groupSize]
+}

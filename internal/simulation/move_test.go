@@ -11,7 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
 
-// The fault lasts for the whole move, which needs 8 s without it.
+// The fault lasts for the whole move, which needs about 9 s without it.
 func TestMoveCompletesAroundOneFaultyNode(t *testing.T) {
 	faults := map[string]nodeFault{
 		"down":   func(n *node) func() { n.crashProcess(true); return n.startProcess },
@@ -30,13 +30,13 @@ func TestMoveCompletesAroundOneFaultyNode(t *testing.T) {
 		for position := range 2 * groupSize {
 			t.Run(fmt.Sprintf("%s/node %d", name, position), func(t *testing.T) {
 				s := runScenario(t, newConfig(uint64(position), 100), 20*time.Millisecond, func(s *simulation) {
-					move, g := s.startFirstMove(&bulkmoverpb.MoveOptions{}), s.nodes[position].group
+					move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 					s.waitForCopiedBytes(move, 1)
-					victim := append([]*node{g.getLeader()}, g.listFollowers()...)[position%groupSize]
+					victim := s.getNodeByRole(position)
 					undo := faults[name](victim)
 					s.waitUntil("the coverage is full", time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().Coverage) })
 					// The cutover waits for a live destination replica, however slowly it receives.
-					if victim.rateDivisor > 1 && g == move.destination {
+					if victim.rateDivisor > 1 && victim.group == move.destination {
 						undo()
 					}
 					s.waitForCommit(move, time.Minute)

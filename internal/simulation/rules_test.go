@@ -99,19 +99,38 @@ func TestRepairedReplicasExportNoOlderChanges(t *testing.T) {
 	})
 }
 
-// One peer applies late, so its snapshots are older than data that the repair has from the other.
-func TestRepairFinishesAtItsNewestSnapshot(t *testing.T) {
-	for seed := range uint64(10) {
-		runScenario(t, newConfig(seed, 30), requestInterval, func(s *simulation) {
-			s.runFor(15 * time.Second)
-			followers := s.groups[0].listFollowers()
-			followers[0].applyDelay = 200 * time.Millisecond
-			followers[1].wipeDisk()()
-			s.waitUntil("the repair has finished", time.Minute, func() bool { return s.counts["repair finished"] > 0 })
-			followers[0].applyDelay = 0
-			s.requireEvents("repair from an empty store")
+// A change batch that ends at its own snapshot applies after a chunk from a newer one. The repair then
+// has full coverage, and still must not finish.
+func TestRepairFinishesOnlyAtItsNewestSnapshot(t *testing.T) {
+	runScenario(t, newConfig(1, 1), time.Hour, func(s *simulation) {
+		g := s.groups[0]
+		writeLargeRecord := func() {
+			s.sendWrite(g.getLeader(), s.models[0], []record{{0, s.allocateID()}})
+			s.runFor(500 * time.Millisecond)
+		}
+		s.runFor(checkpointInterval + time.Second)
+		splits := s.holdCalls(isRequestOf[*clusterpb.SplitRangeRequest])
+		follower := g.listFollowers()[0]
+		follower.wipeDisk()()
+		s.waitUntil("the repair plans its chunks", time.Minute, func() bool { return len(*splits) > 0 })
+		writeLargeRecord()
+		held := s.holdCalls(func(to *node, request proto.Message) bool {
+			return asExport(request).GetRange() != nil || isRequestOf[*clusterpb.StageFileRequest](to, request)
 		})
-	}
+		deliverCalls(*splits)
+		s.waitUntil("the chunk's export and the change batch's download are held", time.Minute, func() bool { return len(*held) == 2 })
+		s.interceptCall = nil
+		writeLargeRecord()
+		deliverCalls((*held)[:1])
+		s.runFor(time.Second)
+		deliverCalls((*held)[1:])
+		local := follower.stores[g.reference.GetPartition(s.models[0].name).StoreId]
+		s.waitUntil("the change batch has applied", time.Second, func() bool { return local.state.Repair.GetExporterSummary() != nil })
+		if !keyrange.IsFull(local.state.Coverage) || local.state.Repair.ChangesThrough >= local.state.Repair.MaxExportIndex {
+			s.failf("expected full coverage and data from a snapshot past the changes in {%v}", local.state)
+		}
+		s.waitUntil("the repair has finished", time.Second, func() bool { return s.counts["repair finished"] > 0 })
+	})
 }
 
 // Change batches continue while one chunk is delayed, and must stop at that chunk's snapshot.
@@ -147,10 +166,7 @@ func TestChangeBatchesDoNotPassAChunkInFlight(t *testing.T) {
 func TestDigestsAreComparedOnlyAtTheNewestExport(t *testing.T) {
 	runScenario(t, newConfig(1, 6), requestInterval, func(s *simulation) {
 		// The first change batch ends at its own snapshot, and so leaves its exporter's summary.
-		held := s.holdCalls(func(_ *node, request proto.Message) bool {
-			_, isSplit := request.(*clusterpb.SplitRangeRequest)
-			return isSplit
-		})
+		held := s.holdCalls(isRequestOf[*clusterpb.SplitRangeRequest])
 		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 		s.runFor(time.Second)
 		s.interceptCall = nil

@@ -16,10 +16,7 @@ const windowTestChunks = 24
 // commitWindowPrefix starts a move, and stops it with its first eight chunks staged and prefixLength of
 // them committed. It returns the withheld calls: the proposal of the rest, and later exports.
 func (s *simulation) commitWindowPrefix(prefixLength int) (*moveRecord, *[]heldCall) {
-	stages := s.holdCalls(func(_ *node, request proto.Message) bool {
-		_, isStage := request.(*clusterpb.StageFileRequest)
-		return isStage
-	})
+	stages := s.holdCalls(isRequestOf[*clusterpb.StageFileRequest])
 	move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 	s.runFor(1500 * time.Millisecond)
 	if len(*stages) != windowChunks*groupSize || s.counts["chunk exported"] != windowChunks {
