@@ -28,3 +28,6 @@ func (p *MoveProgress) EstimateTimeLeftMs() uint64 {
 	}
 	return uint64(float64(p.TotalBytes-p.CopiedBytes) / p.Rate * 1000)
 }
+
+// GetRequiredDiskBytes returns the space that each destination replica needs to receive storedBytes.
+func GetRequiredDiskBytes(storedBytes uint64) uint64 { return storedBytes + storedBytes/10 }

@@ -37,8 +37,8 @@ func runLifecycle(c *testCluster) {
 	second := mustCall(c, (*Service).StartMove, &bulkmoverpb.StartMoveRequest{Partition: "p", DestinationGroup: 1, RequestId: "second"})
 	c.waitForSource(second)
 	cancelled := mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: second.Id})
-	requireEqual(t, "the abort reason", cancelled.Progress.AbortReason, cancelReason)
-	requireEqual(t, "the abort reason at the source", c.groups[2].getMove(second.Id).AbortReason, cancelReason)
+	requireEqual(t, "the abort reason", cancelled.Progress.AbortReason, CancelReason)
+	requireEqual(t, "the abort reason at the source", c.groups[2].getMove(second.Id).AbortReason, CancelReason)
 	c.requireRoute("p", 2, 2)
 
 	waitUntil(t, "the partition is dropped", func() bool {
@@ -134,7 +134,7 @@ func TestStalePollsDoNotAbortCommittedMove(t *testing.T) {
 	c.commitMove(move)
 	c.log.changeLeader()
 	source.runLocked(func() { source.hiddenPollCount = 10 })
-	requireRefusal(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id}, reasonInvalid, "move reverse")
+	requireRefusal(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id}, reasonInvalid, "cannot be cancelled; to return partition \"p\" to group 1")
 	c.markDelivered(move)
 	c.waitForState(move.Id, stateCompleted)
 	c.requireRoute("p", 2, 2)

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -68,9 +69,13 @@ func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMove
 			// The destination still holds its copy, so only the growth since the cutover needs space.
 			sizeBytes = min(sizeBytes, partition.LogicalBytes-min(partition.LogicalBytes, reversed.Move.Progress.TotalBytes))
 		}
-		move.RequiredDiskBytes = sizeBytes + sizeBytes/10
-		if err := s.checkDiskSpace(move, poll); err != nil || request.DryRun {
+		move.RequiredDiskBytes = bulkmoverpb.GetRequiredDiskBytes(sizeBytes)
+		if err := s.checkDiskSpace(move, poll); err != nil {
 			return err
+		}
+		if request.DryRun {
+			s.fillConflicts(move)
+			return nil
 		}
 		move.Id, move.CreatedUnixMs = changes.allocateID(), time.Now().UnixMilli()
 		changes.moves[move.Id] = &clusterpb.MoveRecord{Move: move, Revision: 1, RequestId: request.RequestId}
@@ -133,6 +138,20 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 		return nil, newOverloaded("%d moves are queued, which is the limit", queuedCount)
 	}
 	return move, nil
+}
+
+// fillConflicts sets the fields of a dry run that describe the open moves. It requires mutex.
+func (s *session) fillConflicts(move *bulkmoverpb.Move) {
+	isShared := func(id uint64) bool { return id == move.SourceGroup || id == move.DestinationGroup }
+	var records []*clusterpb.MoveRecord
+	for _, id := range s.openMoveIDs {
+		records = append(records, s.moves[id])
+		if other := s.moves[id].Move; isShared(other.SourceGroup) || isShared(other.DestinationGroup) {
+			move.ConcurrentMoveIds = append(move.ConcurrentMoveIds, id)
+		}
+	}
+	planned := &clusterpb.MoveRecord{Move: move}
+	move.WouldQueue = !slices.Contains(selectAdmissibleMoves(append(records, planned), s.Config), planned)
 }
 
 // countQueuedMoves requires mutex.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 )
 
 const (
-	cancelReason = "cancelled by the operator"
+	// CancelReason is the abort reason of a move that CancelMove ended.
+	CancelReason = "cancelled by the operator"
 	// firstProgressTimeout bounds, from the load, the wait for the progress of moves that were running.
 	firstProgressTimeout = 500 * time.Millisecond
 	// stateChangeTimeout bounds UpdateMove's wait for the mover to report a pause or a resumption. A
@@ -140,7 +142,8 @@ func checkUpdate(record *clusterpb.MoveRecord, request *bulkmoverpb.UpdateMoveRe
 		return nil
 	case !isCompleted(record):
 		return bulkmoverpb.NewInvalid("move %d was aborted: %s", request.Id, record.Move.Progress.AbortReason)
-	case request.Paused != nil || request.MaxRate != nil || request.HoldCutover != nil:
+	case request.Paused != nil || request.MaxRate != nil || request.GetHoldCutover():
+		// Releasing the cutover is allowed, since a client repeats that call after an unknown outcome.
 		return bulkmoverpb.NewInvalid("move %d has completed; only the retention of its source copy can change", request.Id)
 	case request.GetKeepSourceMs() > 0 && !isSourceRetained(record):
 		return newSourceReleasedError(record.Move)
@@ -203,9 +206,9 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 	err = current.runTransaction(func(changes *changeSet) error {
 		record, err := current.findMove(id)
 		if isQueued(record) {
-			markAborted(changes.editMove(record), cancelReason)
+			markAborted(changes.editMove(record), CancelReason)
 		} else if isRunning(record) && record.AbortReason == "" {
-			changes.editMove(record).AbortReason = cancelReason
+			changes.editMove(record).AbortReason = CancelReason
 		}
 		return err
 	})
@@ -217,8 +220,12 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 	}
 	move, err := current.getMove(ctx, id)
 	if err == nil && move.Progress.State != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
-		return nil, bulkmoverpb.NewInvalid("move %d has committed its cutover and cannot be cancelled; to return partition %q to group %d, use `move reverse %d` if the source copy is retained, or start a new move",
-			id, move.Partition, move.SourceGroup, id)
+		remedy := fmt.Sprintf("start a new move with 'bulkmover move start' and --to %d", move.SourceGroup)
+		if move.Progress.SourceRetained && move.Options.KeepSourceMs > 0 {
+			remedy = fmt.Sprintf("run 'bulkmover move reverse %d'", id)
+		}
+		return nil, bulkmoverpb.NewInvalid("move %d has committed its cutover and cannot be cancelled; to return partition %q to group %d, %s",
+			id, move.Partition, move.SourceGroup, remedy)
 	}
 	return move, err
 }

@@ -44,6 +44,8 @@ type group struct {
 	latest groupPoll
 	// polled is closed and replaced when latest changes.
 	polled chan struct{}
+	// history has at most maxHistorySamples immutable elements, oldest first.
+	history []*bulkmoverpb.LoadSample
 }
 
 // groupPoll is the result of one poll.
@@ -240,7 +242,7 @@ func (s *session) buildGroupStatus(target *group, poll groupPoll) *bulkmoverpb.G
 
 // GetStatus reports every group from a poll at most maxPollAge old. A group that does not answer
 // within refreshTimeout is reported without a leader.
-func (s *Service) GetStatus(ctx context.Context, _ *bulkmoverpb.GetStatusRequest) (*bulkmoverpb.ClusterStatus, error) {
+func (s *Service) GetStatus(ctx context.Context, request *bulkmoverpb.GetStatusRequest) (*bulkmoverpb.ClusterStatus, error) {
 	current, err := s.getConfirmedSession(ctx)
 	if err != nil {
 		return nil, err
@@ -260,7 +262,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *bulkmoverpb.GetStatusRequest
 		})
 	}
 	refreshes.Wait()
-	status.Moves = current.listMoves(ctx, false)
+	status.Moves, status.LoadHistory = current.listMoves(ctx, false), current.getHistory(request.GetHistoryGroup())
 	if current.ctx.Err() != nil {
 		return nil, current.newEndedRefusal()
 	}

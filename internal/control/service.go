@@ -121,6 +121,7 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 		return
 	}
 	s.session.Store(current)
+	current.workers.Go(current.recordHistory)
 	<-current.ctx.Done()
 }
 

@@ -25,6 +25,8 @@ type moveTracker struct {
 	source *group
 	// wakeup signals a change to the record.
 	wakeup chan struct{}
+	// copyRate is used only by the tracker's goroutine.
+	copyRate copyRateMeter
 
 	// session.mutex guards the fields below, which come from polls of the source.
 	// progress is immutable and never has a final state; nil until the source reports the move.
@@ -175,6 +177,7 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 	case progress.State == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED:
 		err = s.endMove(tracker, func(changes *changeSet, record *clusterpb.MoveRecord) {
 			markCompleted(record, outgoing, progress)
+			record.Move.UnlimitedCopyRate = tracker.copyRate.getRate()
 			entry := changes.editEntry(s.entries[record.Move.Partition])
 			entry.Group, entry.Epoch, entry.CompletedMoveId = record.Move.DestinationGroup, outgoing.Epoch, tracker.id
 		})
@@ -204,6 +207,7 @@ func (s *session) cacheProgress(tracker *moveTracker, record *clusterpb.MoveReco
 		progress.State = bulkmoverpb.MoveState_MOVE_STATE_COPYING
 	}
 	progress.TotalBytes = cmp.Or(progress.TotalBytes, record.Move.Progress.TotalBytes)
+	tracker.copyRate.observe(time.Now(), record.Move.Options, progress)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tracker.progress = progress

@@ -1,0 +1,40 @@
+package control
+
+import (
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// minMeasuredBytes excludes copies whose duration is mostly fixed costs.
+const minMeasuredBytes = 256 << 20
+
+// copyRateMeter measures a move only while it copies without a rate limit, so that a pause or a
+// manual cutover does not lower the estimate for later moves.
+type copyRateMeter struct {
+	byteCount uint64
+	duration  time.Duration
+	// previousTime is zero unless the move was copying without a limit at the previous report.
+	previousTime  time.Time
+	previousBytes uint64
+}
+
+func (m *copyRateMeter) observe(now time.Time, options *bulkmoverpb.MoveOptions, progress *bulkmoverpb.MoveProgress) {
+	if !m.previousTime.IsZero() && progress.CopiedBytes >= m.previousBytes {
+		m.byteCount += progress.CopiedBytes - m.previousBytes
+		m.duration += now.Sub(m.previousTime)
+	}
+	m.previousTime, m.previousBytes = time.Time{}, progress.CopiedBytes
+	// A new mover reports 0 bytes until it has read its checkpoint, and a reverse move starts at 100%.
+	if progress.State == bulkmoverpb.MoveState_MOVE_STATE_COPYING && options.MaxRate == 0 && progress.CopiedBytes > 0 {
+		m.previousTime = now
+	}
+}
+
+// getRate returns logical bytes per second, or 0 if too little was measured.
+func (m *copyRateMeter) getRate() float64 {
+	if m.byteCount < minMeasuredBytes {
+		return 0
+	}
+	return float64(m.byteCount) / m.duration.Seconds()
+}
