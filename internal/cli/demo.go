@@ -11,6 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/benchmark"
+	"github.com/porchester-graph/bulkmover/internal/textformat"
 	"github.com/porchester-graph/bulkmover/internal/workload"
 )
 
@@ -57,7 +58,7 @@ func runDemo(cmd *cobra.Command) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		view := newMoveView(move)
-		progress.update("", formatProgressBar(view.getFraction(view.CopiedBytes))+" "+view.formatProgress())
+		progress.update("", formatProgressBar(view.progress.GetFraction(view.CopiedBytes))+" "+view.formatProgress())
 	}
 	report, err := benchmark.Run(cmd.Context(), config)
 	progress.clear()
@@ -76,7 +77,7 @@ Clients sent %d requests, of which %d failed. The longest gap between writes was
 Verified: every answer was correct, and all replicas hold every acknowledged write.
 
 Next: 'bulkmover dev' runs a cluster to experiment with, and 'bulkmover bench' measures full speed.
-`, formatByteCount(move.LogicalBytes), move.KeyCount, move.SourceGroup, move.DestinationGroup, move.Seconds, formatByteRate(demoMaxRate),
+`, formatByteCount(move.LogicalBytes), move.KeyCount, move.SourceGroup, move.DestinationGroup, move.Seconds, textformat.FormatByteRate(demoMaxRate),
 		requestCount, failureCount, move.WriteGapMs)
 	return err
 }

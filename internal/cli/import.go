@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/textformat"
 )
 
 func init() { registerCommand(newImportCommand) }
@@ -72,7 +73,7 @@ func runImport(in *invocation) error {
 }
 
 func describeThroughput(recordCount, logicalBytes uint64, duration time.Duration) string {
-	return fmt.Sprintf("%s (%s at %s)", formatRecordCount(recordCount), formatByteCount(logicalBytes), formatByteRate(float64(logicalBytes)/duration.Seconds()))
+	return fmt.Sprintf("%s (%s at %s)", formatRecordCount(recordCount), formatByteCount(logicalBytes), textformat.FormatByteRate(float64(logicalBytes)/duration.Seconds()))
 }
 
 func formatRecordCount(count uint64) string {

@@ -1,12 +1,13 @@
 package cli
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
@@ -14,8 +15,8 @@ import (
 
 func init() { registerCommand(newMoveCommand) }
 
-// pauseTimeout is how long "move pause" and "move resume" wait for the mover to report the change.
-const pauseTimeout = 5 * time.Second
+// maxConcurrentUpdates is the default limit on the running moves of a cluster.
+const maxConcurrentUpdates = 128
 
 func newMoveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "move", Short: "Move partitions between groups, and control the moves"}
@@ -117,23 +118,14 @@ func newMoveCutoverCommand() *cobra.Command {
 }
 
 func newMoveCancelCommand() *cobra.Command {
-	var isDetached bool
-	return addDetachFlag(newMoveIDCommand(&cobra.Command{
+	return newMoveIDCommand(&cobra.Command{
 		Use:     "cancel ID",
 		Short:   "Abort a move; the partition stays at its source",
 		Long:    "Abort a move and wait until it has ended. The exit code is 1 if its cutover had already committed.",
 		Example: "  bulkmover move cancel 7",
 	}, func(in *invocation, id uint64) error {
-		move, err := in.client.Admin().CancelMove(in.ctx, &bulkmoverpb.MoveRequest{Id: id})
-		if err == nil {
-			move, err = in.watchMove(move, func(*bulkmoverpb.Move) bool { return isDetached })
-		}
-		if move.GetProgress().GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED {
-			return fmt.Errorf("move %d completed before it could be cancelled; move partition %q back with 'bulkmover move start' and --to %d",
-				id, move.Partition, move.SourceGroup)
-		}
-		return in.printMove(move, err)
-	}), &isDetached)
+		return in.printMove(in.client.Admin().CancelMove(in.ctx, &bulkmoverpb.MoveRequest{Id: id}))
+	})
 }
 
 func newMovePauseCommand(name, summary string, paused bool) *cobra.Command {
@@ -156,57 +148,35 @@ func newMovePauseCommand(name, summary string, paused bool) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		move, err := in.client.Admin().UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: id, Paused: &paused})
-		if err != nil {
-			return err
-		}
-		return in.printMove(in.waitForPauseState(paused, move)[0], nil)
+		return in.printMove(in.client.Admin().UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: id, Paused: &paused}))
 	})
 	cmd.Flags().BoolVar(&isAll, "all", false, name+" every move that has not ended")
 	return cmd
 }
 
-// setAllPaused updates every move that has not ended, and continues past those that fail.
+// setAllPaused updates every move that has not ended. The updates are concurrent, so that an
+// unavailable source group delays no other move.
 func (in *invocation) setAllPaused(paused bool) error {
 	admin := in.client.Admin()
 	response, err := admin.ListMoves(in.ctx, &bulkmoverpb.ListMovesRequest{})
 	if err != nil {
 		return err
 	}
-	var updated []*bulkmoverpb.Move
-	var failures []error
-	for _, listed := range response.Moves {
-		if client.HasEnded(listed) {
-			continue
-		}
-		move, err := admin.UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: listed.Id, Paused: &paused})
-		if err == nil {
-			updated = append(updated, move)
-		} else if latest, _ := admin.GetMove(in.ctx, &bulkmoverpb.MoveRequest{Id: listed.Id}); !client.HasEnded(latest) {
-			failures = append(failures, fmt.Errorf("move %d: %w", listed.Id, err))
-		}
-	}
-	return errors.Join(append(failures, in.printMoves(in.waitForPauseState(paused, updated...)))...)
-}
-
-// waitForPauseState replaces each of moves by a report that reflects paused, or by the latest one
-// at pauseTimeout. The setting is already durable, so a missing report is not an error.
-func (in *invocation) waitForPauseState(paused bool, moves ...*bulkmoverpb.Move) []*bulkmoverpb.Move {
-	deadline := time.Now().Add(pauseTimeout)
-	isReported := func(move *bulkmoverpb.Move) bool {
-		return (move.GetProgress().GetState() == bulkmoverpb.MoveState_MOVE_STATE_PAUSED) == paused
-	}
-	for index, move := range moves {
-		if isReported(move) {
-			continue
-		}
-		ctx, cancel := context.WithDeadline(in.ctx, deadline)
-		_, _ = in.client.WaitForMove(ctx, move.Id, func(latest *bulkmoverpb.Move) {
-			if moves[index] = latest; isReported(latest) {
-				cancel()
+	moves := slices.DeleteFunc(response.Moves, client.HasEnded)
+	failures := make([]error, len(moves))
+	var updates errgroup.Group
+	updates.SetLimit(maxConcurrentUpdates)
+	for index, listed := range moves {
+		updates.Go(func() error {
+			move, err := admin.UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: listed.Id, Paused: &paused})
+			if err != nil {
+				if move, _ = admin.GetMove(in.ctx, &bulkmoverpb.MoveRequest{Id: listed.Id}); !client.HasEnded(move) {
+					failures[index] = fmt.Errorf("move %d: %w", listed.Id, err)
+				}
 			}
+			moves[index] = cmp.Or(move, listed)
+			return nil
 		})
-		cancel()
 	}
-	return moves
+	return errors.Join(append(failures, updates.Wait(), in.printMoves(moves))...)
 }

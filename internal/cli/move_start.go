@@ -1,43 +1,60 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/textformat"
 )
 
-const (
-	// assumedMoveRate estimates a move's duration in a cluster with no comparable completed move.
-	assumedMoveRate = 80_000_000
-	// minComparableMoveBytes excludes moves whose duration is mostly fixed costs.
-	minComparableMoveBytes = 256 << 20
-)
+// assumedMoveRate estimates a move's duration in a cluster that has measured no move.
+const assumedMoveRate = 80_000_000
 
-// moveStartFlags are the flags that "move start" and "move reverse" share.
-type moveStartFlags struct {
+// moveOptionFlags are the flags of every command that starts moves.
+type moveOptionFlags struct {
 	isDetached bool
-	isDryRun   bool
 	maxRate    uint64
 	cutover    string
 	keepSource time.Duration
-	requestID  string
 }
 
-func (f *moveStartFlags) addFlags(cmd *cobra.Command) *cobra.Command {
+func (f *moveOptionFlags) addFlags(cmd *cobra.Command) *cobra.Command {
 	addDetachFlag(cmd, &f.isDetached)
 	flags := cmd.Flags()
-	flags.BoolVar(&f.isDryRun, "dry-run", false, "check the move and estimate its space and time, but change nothing")
-	flags.Var(newSizeValue(&f.maxRate), "max-rate", "limit the move to `RATE`, such as 80MB/s; 0 is no limit")
+	flags.Var(newSizeValue(&f.maxRate), "max-rate", "limit each move to `RATE`, such as 80MB/s; 0 is no limit")
 	flags.StringVar(&f.cutover, "cutover", cutoverAutomatic, "`MODE` auto, or manual to stay caught up until 'move cutover'")
 	flags.DurationVar(&f.keepSource, "keep-source", 0, "keep the source's copy this long after the cutover, for 'move reverse'")
-	flags.StringVar(&f.requestID, "request-id", "", "a repeated command with this `ID` returns the same move")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("cutover",
 		cobra.FixedCompletions([]string{cutoverAutomatic, cutoverManual}, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
+}
+
+func (f *moveOptionFlags) getOptions() (*bulkmoverpb.MoveOptions, error) {
+	if f.cutover != cutoverAutomatic && f.cutover != cutoverManual {
+		return nil, newUsageError("--cutover is %q; it must be %s or %s", f.cutover, cutoverAutomatic, cutoverManual)
+	}
+	if f.keepSource < 0 {
+		return nil, newUsageError("--keep-source is %v; it must not be negative", f.keepSource)
+	}
+	return &bulkmoverpb.MoveOptions{MaxRate: f.maxRate, HoldCutover: f.cutover == cutoverManual, KeepSourceMs: uint64(f.keepSource.Milliseconds())}, nil
+}
+
+// moveStartFlags are the flags that "move start" and "move reverse" share.
+type moveStartFlags struct {
+	moveOptionFlags
+	isDryRun  bool
+	requestID string
+}
+
+func (f *moveStartFlags) addFlags(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().BoolVar(&f.isDryRun, "dry-run", false, "check the move and estimate its space and time, but change nothing")
+	cmd.Flags().StringVar(&f.requestID, "request-id", "", "a repeated command with this `ID` returns the same move")
+	return f.moveOptionFlags.addFlags(cmd)
 }
 
 func addDetachFlag(cmd *cobra.Command, isDetached *bool) *cobra.Command {
@@ -80,49 +97,51 @@ func newMoveReverseCommand() *cobra.Command {
 	}))
 }
 
-func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMoveRequest) error {
-	if f.cutover != cutoverAutomatic && f.cutover != cutoverManual {
-		return newUsageError("--cutover is %q; it must be %s or %s", f.cutover, cutoverAutomatic, cutoverManual)
-	}
-	if f.keepSource < 0 {
-		return newUsageError("--keep-source is %v; it must not be negative", f.keepSource)
-	}
+func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMoveRequest) (err error) {
 	request.DryRun, request.RequestId = f.isDryRun, f.requestID
-	request.Options = &bulkmoverpb.MoveOptions{
-		MaxRate: f.maxRate, HoldCutover: f.cutover == cutoverManual, KeepSourceMs: uint64(f.keepSource.Milliseconds()),
+	if request.Options, err = f.getOptions(); err != nil {
+		return err
 	}
 	move, err := in.client.Admin().StartMove(in.ctx, request)
 	if err != nil {
 		return err
 	}
-	if f.isDryRun {
-		return in.printDryRun(move, f.maxRate)
+	if move.Id == 0 {
+		return in.printDryRun(move)
 	}
-	if !f.isDetached {
-		fmt.Fprintf(in.stderr, "Move %d: partition %q from group %d to group %d. Ctrl-C only detaches.\n",
-			move.Id, move.Partition, move.SourceGroup, move.DestinationGroup)
+	if !f.isDetached && !f.isDryRun {
+		fmt.Fprintln(in.stderr, describeMoveStart(move))
 	}
-	return in.followMove(move, f.isDetached)
+	// A dry run returns a move only if its --request-id has already started one.
+	return in.followMove(move, f.isDetached || f.isDryRun)
+}
+
+func describeMoveStart(move *bulkmoverpb.Move) string {
+	return fmt.Sprintf("Move %d: partition %q from group %d to group %d. Ctrl-C only detaches.", move.Id, move.Partition, move.SourceGroup, move.DestinationGroup)
 }
 
 type dryRunView struct {
 	moveView
-	DryRun              bool    `json:"dry_run"`
-	EstimatedRate       float64 `json:"estimated_rate"`
-	EstimatedDurationMs uint64  `json:"estimated_duration_ms"`
+	DryRun              bool     `json:"dry_run"`
+	EstimatedRate       float64  `json:"estimated_rate"`
+	EstimatedDurationMs uint64   `json:"estimated_duration_ms"`
+	ConcurrentMoveIDs   []uint64 `json:"concurrent_move_ids"`
+	WouldQueue          bool     `json:"would_queue"`
 }
 
-func (in *invocation) printDryRun(move *bulkmoverpb.Move, maxRate uint64) error {
+func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
 	history, err := in.client.Admin().ListMoves(in.ctx, &bulkmoverpb.ListMovesRequest{})
 	if err != nil {
 		return err
 	}
-	rate, basis := estimateMoveRate(mapSlice(history.Moves, newMoveView), maxRate)
-	view := dryRunView{moveView: newMoveView(move), DryRun: true, EstimatedRate: rate}
-	view.EstimatedDurationMs = uint64(float64(view.TotalBytes) / rate * 1000)
-	estimate := fmt.Sprintf("%s at %s (%s)", formatMilliseconds(view.EstimatedDurationMs), formatByteRate(rate), basis)
+	rate, basis := estimateMoveRate(history.Moves, move.Options.GetMaxRate())
+	view := dryRunView{
+		moveView: newMoveView(move), DryRun: true, EstimatedRate: rate, EstimatedDurationMs: uint64(float64(move.Progress.GetTotalBytes()) / rate * 1000),
+		ConcurrentMoveIDs: append([]uint64{}, move.ConcurrentMoveIds...), WouldQueue: move.WouldQueue,
+	}
+	estimate := fmt.Sprintf("%s at %s (%s)", textformat.FormatMilliseconds(view.EstimatedDurationMs), textformat.FormatByteRate(rate), basis)
 	if view.ReversesMoveID != 0 {
-		estimate = "at most " + estimate
+		estimate = "at most " + estimate + "; only the changes since the cutover are sent"
 	}
 	return in.printResult(view, func(table *textTable) {
 		table.addLine("Dry run: the move passes every check. Nothing was changed.")
@@ -131,19 +150,29 @@ func (in *invocation) printDryRun(move *bulkmoverpb.Move, maxRate uint64) error 
 		table.addRow("Size:", formatByteCount(view.TotalBytes))
 		table.addRow("Disk space:", fmt.Sprintf("%s required on each destination replica, %s available",
 			formatByteCount(view.RequiredDiskBytes), formatByteCount(view.AvailableDiskBytes)))
+		table.addRow("Conflicts:", view.describeConflicts())
 		table.addRow("Estimated time:", estimate)
 	})
 }
 
-// estimateMoveRate returns the rate of the latest comparable move in history, capped at maxRate,
-// and a description of where the rate comes from.
-func estimateMoveRate(history []moveView, maxRate uint64) (rate float64, basis string) {
+func (v dryRunView) describeConflicts() string {
+	var conflicts []string
+	if len(v.ConcurrentMoveIDs) > 0 {
+		conflicts = append(conflicts, fmt.Sprintf("it would share a group's bandwidth with moves %v", v.ConcurrentMoveIDs))
+	}
+	if v.WouldQueue {
+		conflicts = append(conflicts, "it would be queued until a running move ends")
+	}
+	return cmp.Or(strings.Join(conflicts, "; "), "none")
+}
+
+// estimateMoveRate returns the rate of the latest measured move in history, capped at maxRate, and a
+// description of where the rate comes from.
+func estimateMoveRate(history []*bulkmoverpb.Move, maxRate uint64) (rate float64, basis string) {
 	rate, basis = assumedMoveRate, "assumed"
-	for _, move := range slices.Backward(history) {
-		isFullSpeedCopy := move.MaxRate == 0 && move.ReversesMoveID == 0 && move.state == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED
-		if isFullSpeedCopy && move.TotalBytes >= minComparableMoveBytes && move.getDuration() > 0 {
-			rate, basis = float64(move.TotalBytes)/move.getDuration().Seconds(), fmt.Sprintf("the average of move %d", move.ID)
-			break
+	for _, move := range history {
+		if move.UnlimitedCopyRate > 0 {
+			rate, basis = move.UnlimitedCopyRate, fmt.Sprintf("as in move %d", move.Id)
 		}
 	}
 	if maxRate > 0 && float64(maxRate) < rate {

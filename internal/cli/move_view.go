@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/textformat"
 )
 
 // The values of --cutover.
@@ -47,6 +48,7 @@ type moveView struct {
 	RequiredDiskBytes  uint64 `json:"required_disk_bytes"`
 	AvailableDiskBytes uint64 `json:"available_disk_bytes"`
 
+	progress *bulkmoverpb.MoveProgress
 	state    bulkmoverpb.MoveState
 	hasEnded bool
 }
@@ -63,7 +65,7 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 	state := cmp.Or(progress.GetState(), bulkmoverpb.MoveState_MOVE_STATE_QUEUED)
 	view := moveView{
 		ID: move.Id, Partition: move.Partition, SourceGroup: move.SourceGroup, DestinationGroup: move.DestinationGroup,
-		State:       strings.ToLower(strings.TrimPrefix(state.String(), "MOVE_STATE_")),
+		State: state.FormatName(), TimeLeftMs: progress.EstimateTimeLeftMs(),
 		CopiedBytes: progress.GetCopiedBytes(), TotalBytes: progress.GetTotalBytes(), Rate: progress.GetRate(),
 		LagWrites: progress.GetLagWrites(), LimitedBy: progress.GetLimitedBy(), CutoverMs: progress.GetCutoverMs(),
 		SourceDigest: progress.GetSourceDigest(), DestinationDigest: progress.GetDestinationDigest(),
@@ -76,30 +78,16 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 		ReversesMoveID: move.ReversesMoveId,
 		CreatedUnixMs:  move.CreatedUnixMs, StartedUnixMs: move.StartedUnixMs, EndedUnixMs: move.EndedUnixMs,
 		RequiredDiskBytes: move.RequiredDiskBytes, AvailableDiskBytes: move.AvailableDiskBytes,
-		state: state, hasEnded: client.HasEnded(move),
+		progress: progress, state: state, hasEnded: client.HasEnded(move),
 	}
 	if options.GetHoldCutover() {
 		view.Cutover = cutoverManual
 	}
-	if state == bulkmoverpb.MoveState_MOVE_STATE_COPYING && view.Rate >= 1 && view.TotalBytes > view.CopiedBytes {
-		view.TimeLeftMs = uint64(float64(view.TotalBytes-view.CopiedBytes) / view.Rate * 1000)
-	}
 	return view
 }
 
-// getFraction returns copiedBytes as a fraction of the partition, in [0, 1].
-func (v moveView) getFraction(copiedBytes uint64) float64 {
-	if v.TotalBytes > 0 {
-		return min(float64(copiedBytes)/float64(v.TotalBytes), 1)
-	}
-	if v.state == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED || v.state == bulkmoverpb.MoveState_MOVE_STATE_READY {
-		return 1
-	}
-	return 0
-}
-
 func (v moveView) formatCopied(copiedBytes uint64) string {
-	return fmt.Sprintf("%d%% (%s of %s)", int(100*v.getFraction(copiedBytes)), formatByteCount(copiedBytes), formatByteCount(v.TotalBytes))
+	return fmt.Sprintf("%d%% (%s of %s)", int(100*v.progress.GetFraction(copiedBytes)), formatByteCount(copiedBytes), formatByteCount(v.TotalBytes))
 }
 
 // formatProgress returns the state of a running move on one line.
@@ -107,15 +95,15 @@ func (v moveView) formatProgress() string {
 	parts := []string{v.State + " " + v.formatCopied(v.CopiedBytes)}
 	switch v.state {
 	case bulkmoverpb.MoveState_MOVE_STATE_COPYING:
-		parts = append(parts, formatByteRate(v.Rate))
+		parts = append(parts, textformat.FormatByteRate(v.Rate))
 		if v.TimeLeftMs > 0 {
-			parts = append(parts, formatMilliseconds(v.TimeLeftMs)+" left")
+			parts = append(parts, textformat.FormatMilliseconds(v.TimeLeftMs)+" left")
 		}
 	case bulkmoverpb.MoveState_MOVE_STATE_CATCHING_UP, bulkmoverpb.MoveState_MOVE_STATE_READY:
 		parts = append(parts, fmt.Sprintf("%d writes behind", v.LagWrites))
 	}
 	if v.LimitedBy != "" {
-		parts = append(parts, "limited by "+escapeText(v.LimitedBy))
+		parts = append(parts, "limited by "+textformat.EscapeText(v.LimitedBy))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -125,10 +113,10 @@ func writeMoveTable(table *textTable, moves []moveView) {
 	for _, move := range moves {
 		rate, timeLeft := "-", "-"
 		if !move.hasEnded {
-			rate = formatByteRate(move.Rate)
+			rate = textformat.FormatByteRate(move.Rate)
 		}
 		if move.TimeLeftMs > 0 {
-			timeLeft = formatMilliseconds(move.TimeLeftMs)
+			timeLeft = textformat.FormatMilliseconds(move.TimeLeftMs)
 		}
 		table.addRow(move.ID, move.Partition, move.SourceGroup, move.DestinationGroup, move.State, move.formatCopied(move.CopiedBytes), rate, timeLeft)
 	}
@@ -160,16 +148,16 @@ func (in *invocation) printMove(move *bulkmoverpb.Move, err error) error {
 func (v moveView) writeActivity(table *textTable) {
 	limit := "no limit"
 	if v.MaxRate > 0 {
-		limit = "limit " + formatByteRate(float64(v.MaxRate))
+		limit = "limit " + textformat.FormatByteRate(float64(v.MaxRate))
 	}
-	table.addRow("Rate:", fmt.Sprintf("%s (%s)", formatByteRate(v.Rate), limit))
+	table.addRow("Rate:", fmt.Sprintf("%s (%s)", textformat.FormatByteRate(v.Rate), limit))
 	if v.TimeLeftMs > 0 {
-		table.addRow("Time left:", formatMilliseconds(v.TimeLeftMs))
+		table.addRow("Time left:", textformat.FormatMilliseconds(v.TimeLeftMs))
 	}
-	table.addRow("Limited by:", cmp.Or(v.LimitedBy, "nothing"))
+	table.addRow("Limited by:", v.describeLimit())
 	table.addRow("Lag:", fmt.Sprintf("%d writes", v.LagWrites))
 	if v.PauseAllowanceMs > 0 {
-		table.addRow("Can stay paused:", formatMilliseconds(v.PauseAllowanceMs)+" at the current write rate")
+		table.addRow("Can stay paused:", textformat.FormatMilliseconds(v.PauseAllowanceMs)+" at the current write rate")
 	} else if v.state == bulkmoverpb.MoveState_MOVE_STATE_PAUSED {
 		table.addRow("Can stay paused:", "indefinitely while the partition is not written")
 	}
@@ -187,6 +175,16 @@ func (v moveView) writeActivity(table *textTable) {
 	}
 }
 
+func (v moveView) describeLimit() string {
+	switch {
+	case v.Paused:
+		return fmt.Sprintf("the pause; run 'bulkmover move resume %d'", v.ID)
+	case v.state == bulkmoverpb.MoveState_MOVE_STATE_QUEUED:
+		return "the limit on running moves"
+	}
+	return cmp.Or(v.LimitedBy, "no pacing signal")
+}
+
 func (v moveView) getDuration() time.Duration {
 	if v.StartedUnixMs == 0 || v.EndedUnixMs <= v.StartedUnixMs {
 		return 0
@@ -200,12 +198,13 @@ func (v moveView) writeOutcome(table *textTable) {
 		return
 	}
 	if duration := v.getDuration(); duration > 0 {
-		table.addRow("Duration:", formatMilliseconds(uint64(duration.Milliseconds())))
+		table.addRow("Duration:", textformat.FormatMilliseconds(uint64(duration.Milliseconds())))
 	}
 	table.addRow("Cutover:", fmt.Sprintf("%.1f ms", v.CutoverMs))
 	table.addRow("Source digest:", v.SourceDigest)
 	table.addRow("Destination digest:", v.DestinationDigest)
 	if v.SourceRetained && v.KeepSourceMs > 0 {
-		table.addRow("Source copy:", fmt.Sprintf("kept for %s after the cutover; see 'move reverse' and 'move finalize'", formatMilliseconds(v.KeepSourceMs)))
+		table.addRow("Source copy:", fmt.Sprintf("kept until %s; see 'move reverse' and 'move finalize'",
+			time.UnixMilli(v.EndedUnixMs+int64(v.KeepSourceMs)).Format("2006-01-02 15:04:05 MST")))
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/textformat"
 )
 
 // maxMoveReportAge is how long a wait outlasts an outage of the control group, which does not stop a move.
@@ -40,6 +41,11 @@ func isMoveReady(move *bulkmoverpb.Move) bool {
 	return move.GetProgress().GetState() == bulkmoverpb.MoveState_MOVE_STATE_READY
 }
 
+// isMoveHeld reports whether move waits only for "move cutover".
+func isMoveHeld(move *bulkmoverpb.Move) bool {
+	return move.GetOptions().GetHoldCutover() && isMoveReady(move)
+}
+
 // watchMove shows the progress of move until it ends or isDone holds. It always returns the latest
 // report, with an error if the wait stopped early.
 func (in *invocation) watchMove(move *bulkmoverpb.Move, isDone func(*bulkmoverpb.Move) bool) (*bulkmoverpb.Move, error) {
@@ -56,7 +62,7 @@ func (in *invocation) watchMove(move *bulkmoverpb.Move, isDone func(*bulkmoverpb
 			case view.hasEnded || isDone(move):
 				cancel()
 			case progress.isTerminal:
-				progress.update(view.State, formatProgressBar(view.getFraction(view.CopiedBytes))+" "+view.formatProgress())
+				progress.update(view.State, formatProgressBar(view.progress.GetFraction(view.CopiedBytes))+" "+view.formatProgress())
 			default:
 				progress.update(view.State, fmt.Sprintf("Move %d: %s", view.ID, view.formatProgress()))
 			}
@@ -66,7 +72,7 @@ func (in *invocation) watchMove(move *bulkmoverpb.Move, isDone func(*bulkmoverpb
 		case in.ctx.Err() != nil:
 			return move, fmt.Errorf("detached from move %d, which continues; follow it with 'bulkmover move wait %[1]d'", move.Id)
 		case errors.Is(err, client.ErrRetryable) && time.Since(reportedAt) < maxMoveReportAge:
-			progress.update("unavailable", fmt.Sprintf("Move %d: no report: %s", move.Id, escapeText(err.Error())))
+			progress.update("unavailable", fmt.Sprintf("Move %d: no report: %s", move.Id, textformat.EscapeText(err.Error())))
 			time.Sleep(terminalProgressInterval)
 		default:
 			return move, fmt.Errorf("get the state of move %d, which may still be running: %w", move.Id, err)
@@ -81,9 +87,7 @@ func (in *invocation) followMove(move *bulkmoverpb.Move, isDetached bool) error 
 	if isDetached {
 		return in.printMoveOutcome(move)
 	}
-	move, err := in.watchMove(move, func(move *bulkmoverpb.Move) bool {
-		return move.GetOptions().GetHoldCutover() && isMoveReady(move)
-	})
+	move, err := in.watchMove(move, isMoveHeld)
 	if err != nil {
 		if in.ctx.Err() == nil {
 			return err
@@ -98,8 +102,12 @@ func (in *invocation) printMoveOutcome(move *bulkmoverpb.Move) error {
 	if err := in.printMove(move, nil); err != nil {
 		return err
 	}
+	return getAbortError(move)
+}
+
+func getAbortError(move *bulkmoverpb.Move) error {
 	if progress := move.GetProgress(); progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
-		return fmt.Errorf("move %d aborted: %s", move.Id, progress.AbortReason)
+		return fmt.Errorf("move %d aborted: %s", move.Id, textformat.EscapeText(progress.AbortReason))
 	}
 	return nil
 }

@@ -6,17 +6,15 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 	"strings"
 	"text/tabwriter"
-	"time"
-	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/textformat"
 )
 
 // invocation is one run of a command that calls a cluster.
@@ -89,7 +87,7 @@ type textTable struct {
 func (t *textTable) addRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		texts[index] = escapeText(fmt.Sprint(cell))
+		texts[index] = textformat.EscapeText(fmt.Sprint(cell))
 	}
 	if _, err := fmt.Fprintln(t.writer, strings.Join(texts, "\t")); t.err == nil {
 		t.err = err
@@ -108,17 +106,6 @@ func (t *textTable) flush() error {
 	return t.writer.Flush()
 }
 
-// escapeText returns text unchanged if it is printable, and otherwise as a quoted Go string, so
-// that it cannot break a table or control the terminal. Text that starts with a quote is quoted
-// too, which keeps the result unambiguous.
-func escapeText(text string) string {
-	isUnprintable := func(character rune) bool { return !strconv.IsPrint(character) }
-	if utf8.ValidString(text) && !strings.ContainsFunc(text, isUnprintable) && !strings.HasPrefix(text, `"`) {
-		return text
-	}
-	return strconv.Quote(text)
-}
-
 // getTerminalWidth returns the column count of output, or 0 if it is not a terminal.
 func getTerminalWidth(output io.Writer) int {
 	file, ok := output.(*os.File)
@@ -132,20 +119,6 @@ func getTerminalWidth(output io.Writer) int {
 }
 
 func formatByteCount(bytes uint64) string { return humanize.Bytes(bytes) }
-
-func formatByteRate(bytesPerSecond float64) string {
-	return humanize.Bytes(uint64(max(bytesPerSecond, 0))) + "/s"
-}
-
-// formatMilliseconds rounds to seconds, or below 10 s to tenths of a second.
-func formatMilliseconds(milliseconds uint64) string {
-	const longest = 100 * 365 * 24 * time.Hour
-	duration := time.Duration(min(milliseconds, uint64(longest.Milliseconds()))) * time.Millisecond
-	if duration < 10*time.Second {
-		return duration.Round(100 * time.Millisecond).String()
-	}
-	return duration.Round(time.Second).String()
-}
 
 // mapSlice converts each element. The result is never nil, so its JSON is never null.
 func mapSlice[From, To any](elements []From, convert func(From) To) []To {

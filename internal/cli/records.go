@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/textformat"
 )
 
 func init() {
@@ -125,7 +126,7 @@ func newGetCommand() *cobra.Command {
 			value = appendRecordLine(nil, key, value)
 		case isRaw:
 		case getTerminalWidth(in.stdout) > 0:
-			value = []byte(escapeText(string(value)) + "\n")
+			value = []byte(textformat.EscapeText(string(value)) + "\n")
 		default:
 			value = append(value, '\n')
 		}
@@ -194,7 +195,7 @@ func (in *invocation) printRecords(request *bulkmoverpb.ScanRequest) error {
 		if in.json {
 			line = appendRecordLine(line[:0], record.Key, record.Value)
 		} else {
-			line = fmt.Appendf(line[:0], "%s\t%s\n", escapeText(string(record.Key)), escapeText(string(record.Value)))
+			line = fmt.Appendf(line[:0], "%s\t%s\n", textformat.EscapeText(string(record.Key)), textformat.EscapeText(string(record.Value)))
 		}
 		if _, err := output.Write(line); err != nil {
 			return err

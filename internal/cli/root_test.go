@@ -51,6 +51,10 @@ func TestUsageErrorsExitWithTwo(t *testing.T) {
 		"move status seven":                      `move ID "seven"`,
 		"move pause 7 --all":                     "unexpected argument",
 		"move set-rate 7 fast":                   "80MB/s",
+		"top --by heat":                          "requests, writes, bandwidth and size",
+		"rebalance apply":                        "missing argument FILE",
+		"rebalance plan --window -1s":            "must not be negative",
+		"group drain 1 --cutover soon":           "auto or manual",
 		"group add 3 --peers host:1":             "ID=HOST:PORT",
 	} {
 		result := executeCommand(t.Context(), "", strings.Fields(commandLine)...)
@@ -96,16 +100,6 @@ func TestParseSize(t *testing.T) {
 	}
 }
 
-func TestEscapeText(t *testing.T) {
-	for text, expected := range map[string]string{
-		"http://a/é <b>": "http://a/é <b>", "a\tb\n": `"a\tb\n"`, "\x1b[2J": `"\x1b[2J"`, "\xff": `"\xff"`, "\u202e": `"\u202e"`, `"a"`: `"\"a\""`,
-	} {
-		if actual := escapeText(text); actual != expected {
-			t.Errorf("escapeText(%q) is %s, expected %s", text, actual, expected)
-		}
-	}
-}
-
 func TestMoveJSONKeepsZeroValues(t *testing.T) {
 	encoded, err := json.Marshal(newMoveView(&bulkmoverpb.Move{Id: 7}))
 	if err != nil {
@@ -126,20 +120,18 @@ func TestMoveProgressShowsRateAndTimeLeft(t *testing.T) {
 		State: bulkmoverpb.MoveState_MOVE_STATE_COPYING, CopiedBytes: 5e9, TotalBytes: 20e9, Rate: 200e6, LimitedBy: "node 7: log sync",
 	}})
 	const expected = "[=====               ] copying 25% (5.0 GB of 20 GB), 200 MB/s, 1m15s left, limited by node 7: log sync"
-	if actual := formatProgressBar(view.getFraction(view.CopiedBytes)) + " " + view.formatProgress(); actual != expected {
+	if actual := formatProgressBar(view.progress.GetFraction(view.CopiedBytes)) + " " + view.formatProgress(); actual != expected {
 		t.Fatalf("progress is %q, expected %q", actual, expected)
 	}
 }
 
 func TestEstimateMoveRate(t *testing.T) {
-	completed := moveView{state: bulkmoverpb.MoveState_MOVE_STATE_COMPLETED, TotalBytes: 3e9, StartedUnixMs: 1000, EndedUnixMs: 11000}
-	limited := completed
-	limited.MaxRate, limited.EndedUnixMs = 1e6, 3001000
+	history := []*bulkmoverpb.Move{{UnlimitedCopyRate: 100e6}, {UnlimitedCopyRate: 300e6}, {}}
 	for _, test := range []struct {
-		history  []moveView
+		history  []*bulkmoverpb.Move
 		maxRate  uint64
 		expected float64
-	}{{nil, 0, assumedMoveRate}, {[]moveView{completed, limited}, 0, 300e6}, {[]moveView{completed}, 10e6, 10e6}} {
+	}{{nil, 0, assumedMoveRate}, {history, 0, 300e6}, {history, 10e6, 10e6}} {
 		if actual, basis := estimateMoveRate(test.history, test.maxRate); actual != test.expected {
 			t.Errorf("rate is %v (%s), expected %v", actual, basis, test.expected)
 		}

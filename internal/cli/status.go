@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/textformat"
 )
 
 func init() { registerCommand(newStatusCommand) }
@@ -91,7 +92,7 @@ func runStatus(in *invocation) error {
 	}
 	view := clusterView{ClusterID: cluster.ClusterId, Groups: mapSlice(cluster.Groups, newGroupView), Moves: mapSlice(cluster.Moves, newMoveView)}
 	return in.printResult(view, func(table *textTable) {
-		table.addLine("Cluster %s", escapeText(view.ClusterID))
+		table.addLine("Cluster %s", textformat.EscapeText(view.ClusterID))
 		table.addRow()
 		table.addRow("GROUP", "LEADER", "PARTITIONS", "SIZE", "READS/S", "WRITES/S", "READ P99", "WRITE P99")
 		for _, group := range view.Groups {
@@ -101,7 +102,7 @@ func runStatus(in *invocation) error {
 			}
 			table.addRow(group.ID, leader, group.PartitionCount, formatByteCount(group.LogicalBytes),
 				uint64(group.Load.ReadsPerSecond), uint64(group.Load.WritesPerSecond),
-				fmt.Sprintf("%.1f ms", group.Load.ReadP99Ms), fmt.Sprintf("%.1f ms", group.Load.WriteP99Ms))
+				textformat.FormatLatency(group.Load.ReadP99Ms), textformat.FormatLatency(group.Load.WriteP99Ms))
 		}
 		table.addRow()
 		writeNodeTable(table, view.Groups...)

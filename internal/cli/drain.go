@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+func newGroupDrainCommand() *cobra.Command {
+	var planning planFlags
+	var flags moveOptionFlags
+	var isDryRun bool
+	cmd := newClientCommand(&cobra.Command{
+		Use:   "drain GROUP",
+		Short: "Move every partition out of a group",
+		Long: `Spread a group's partitions over the other groups by load, and wait until it has none.
+Ctrl-C only detaches, and repeating the command waits for the same moves.
+The group stays registered: name it in --exclude to keep later plans from using it.`,
+		Example: "  bulkmover group drain 3 --dry-run\n  bulkmover group drain 3 --max-rate 80MB/s",
+		Args:    requireArguments("GROUP"),
+	}, func(in *invocation) error {
+		id, err := parseID("group", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		options, err := flags.getOptions()
+		if err != nil {
+			return err
+		}
+		cluster, err := planning.measureCluster(in)
+		if err != nil {
+			return err
+		}
+		plan, err := cluster.PlanDrain(id)
+		if err != nil {
+			return err
+		}
+		if isDryRun {
+			return in.printPlan(plan)
+		}
+		if err := in.applyPlan(plan, options, flags.isDetached); err != nil || flags.isDetached || options.HoldCutover || in.ctx.Err() != nil {
+			return err
+		}
+		return in.waitUntilDrained(id)
+	})
+	cmd.Flags().BoolVar(&isDryRun, "dry-run", false, "show the moves and the projected load, but change nothing")
+	return flags.addFlags(planning.addFlags(cmd))
+}
+
+// waitUntilDrained waits for the other moves out of the group with id, and fails unless it is then empty.
+func (in *invocation) waitUntilDrained(id uint64) error {
+	cluster, err := in.client.Admin().GetStatus(in.ctx, &bulkmoverpb.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	for _, move := range cluster.Moves {
+		if move.SourceGroup == id {
+			if _, err := in.watchMove(move, isMoveHeld); err != nil {
+				return err
+			}
+		}
+	}
+	listed, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{})
+	if err != nil {
+		return err
+	}
+	for _, partition := range listed.Partitions {
+		if partition.Group == id {
+			return fmt.Errorf("group %d still owns partition %q; see 'bulkmover move list', and repeat the drain", id, partition.Name)
+		}
+	}
+	fmt.Fprintf(in.stderr, "Group %d owns no partition.\n", id)
+	return nil
+}

@@ -1,0 +1,90 @@
+package rebalance
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// journal/rebalancing.md has the measurements behind these values.
+const (
+	// A group is balanced within this fraction of the lowest load that moves could give it.
+	tolerance = 0.1
+	// A move must lower the higher load of its two groups by this fraction of the partition's load.
+	// Below that it mostly relocates a hot spot.
+	minGainFraction = 0.25
+	// Of the moves within this fraction of the best gain, the one with the fewest bytes is chosen.
+	similarGainFraction = 0.8
+)
+
+// PlanBalance returns at most maxMoveCount moves, each of which unloads the most loaded group that can
+// be unloaded. No move raises a group to the load that its source had.
+func (c *Cluster) PlanBalance(maxMoveCount int) *Plan {
+	for {
+		var notes []string
+		var selected *candidate
+		for _, source := range c.listOverloadedGroups() {
+			var note string
+			if selected, note = c.selectMove(source); selected != nil {
+				break
+			}
+			notes = append(notes, note)
+		}
+		if selected == nil {
+			return c.buildPlan(notes)
+		}
+		if len(c.moves) >= maxMoveCount {
+			return c.buildPlan(append(notes, fmt.Sprintf("More moves would unload group %d further; the plan is limited to %d.", selected.source.id, maxMoveCount)))
+		}
+		c.addMove(selected.partition, selected.source, selected.destination)
+	}
+}
+
+// listOverloadedGroups returns the groups above the mean by more than the tolerance, most loaded first.
+func (c *Cluster) listOverloadedGroups() []*group {
+	totalLoad, groupCount := 0.0, 0
+	for _, each := range c.groups {
+		if each.isDestination || len(each.partitions) > 0 {
+			totalLoad, groupCount = totalLoad+each.load, groupCount+1
+		}
+	}
+	overloaded := slices.DeleteFunc(slices.Clone(c.groups), func(each *group) bool {
+		return each.load*float64(groupCount) <= totalLoad*(1+tolerance)
+	})
+	slices.SortStableFunc(overloaded, func(a, b *group) int { return cmp.Compare(b.load, a.load) })
+	return overloaded
+}
+
+type candidate struct {
+	*partition
+	source, destination *group
+	// gain is the fall in the higher load of the two groups.
+	gain float64
+}
+
+// selectMove returns the best move out of source, or else a note on why there is none.
+func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
+	heaviest := slices.MaxFunc(source.partitions, func(a, b *partition) int { return cmp.Compare(a.load, b.load) })
+	if source.load <= heaviest.load*(1+tolerance) {
+		return nil, fmt.Sprintf("Partition %q is %.0f%% of the load of group %d; moving it would only relocate the hot spot.",
+			heaviest.Name, 100*heaviest.load/source.load, source.id)
+	}
+	var candidates []*candidate
+	bestGain := 0.0
+	for _, moved := range source.partitions {
+		if moved.isMoving || moved.load == 0 {
+			continue
+		}
+		if destination := c.selectDestination(moved, getLoad); destination != nil {
+			if gain := min(moved.load, source.load-destination.load-moved.load); gain >= moved.load*minGainFraction {
+				candidates, bestGain = append(candidates, &candidate{moved, source, destination, gain}), max(bestGain, gain)
+			}
+		}
+	}
+	for _, each := range candidates {
+		if each.gain >= bestGain*similarGainFraction && (selected == nil || each.StoredBytes < selected.StoredBytes) {
+			selected = each
+		}
+	}
+	return selected, fmt.Sprintf("Group %d stays above the mean: each of its partitions is moving, would overload its destination, or has no healthy group with space for it.", source.id)
+}
