@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
@@ -28,32 +27,20 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) error {
 }
 
 func (l *loop) applyEntry(entry *raftpb.Entry, now time.Time) error {
-	data := entry.GetData()
-	var configurationChange *raftpb.ConfChangeV2
-	if entry.GetType() == raftpb.EntryConfChangeV2 {
-		configurationChange = &raftpb.ConfChangeV2{}
-		if err := proto.Unmarshal(data, configurationChange); err != nil {
-			return err
-		}
-		data = configurationChange.GetContext()
+	header, command, configurationChange, err := decodeRaftEntry(entry)
+	if err != nil {
+		return err
 	}
-	var header entryHeader
-	var command *clusterpb.Command
-	if len(data) > 0 {
-		var err error
-		if header, command, err = decodeEntry(data); err != nil {
-			return err
-		}
-	}
+	sizeBytes := len(entry.GetData())
 
 	l.catalogMutex.Lock()
 	l.appliedIndex, l.appliedTerm = entry.GetIndex(), entry.GetTerm()
-	l.appliedBytes += uint64(len(data))
+	l.appliedBytes += uint64(sizeBytes)
 	if header.term != entry.GetTerm() {
 		l.catalogMutex.Unlock()
 		return nil
 	}
-	isAccepted := l.applyCommandLocked(command, len(data), l.pending[header.proposalID], now)
+	isAccepted := l.applyCommandLocked(command, sizeBytes, l.pending[header.proposalID], now)
 	l.catalogMutex.Unlock()
 	delete(l.pending, header.proposalID)
 

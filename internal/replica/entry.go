@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/raftlog"
 )
 
 // An entry's data is the format version (1 byte), the proposer's term and the proposal ID (8 bytes
@@ -49,12 +51,34 @@ func decodeEntry(data []byte) (entryHeader, *clusterpb.Command, error) {
 	return header, command, proto.Unmarshal(data[entryHeaderBytes:], command)
 }
 
-// ReadCommand returns the store command at a committed index.
-func (r *Replica) ReadCommand(index uint64) (*clusterpb.Command, error) {
-	entries, err := r.log.Entries(index, index+1, math.MaxUint64)
+// decodeRaftEntry returns a zero header for an entry without a command, and a nil change for a normal entry.
+func decodeRaftEntry(entry *raftpb.Entry) (header entryHeader, command *clusterpb.Command, change *raftpb.ConfChangeV2, err error) {
+	data := entry.GetData()
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		change = &raftpb.ConfChangeV2{}
+		err = proto.Unmarshal(data, change)
+		data = change.GetContext()
+	}
+	if err == nil && len(data) > 0 {
+		header, command, err = decodeEntry(data)
+	}
+	return header, command, change, err
+}
+
+// ReadLogCommand returns the command that the catalog applies at index of log, or nil if it ignores that entry.
+func ReadLogCommand(log *raftlog.Log, index uint64) (*clusterpb.Command, error) {
+	entries, err := log.Entries(index, index+1, math.MaxUint64)
 	if err != nil {
 		return nil, err
 	}
-	_, command, err := decodeEntry(entries[0].GetData())
+	header, command, _, err := decodeRaftEntry(entries[0])
+	if header.term != entries[0].GetTerm() {
+		command = nil
+	}
 	return command, err
+}
+
+// ReadCommand returns the store command at a committed index.
+func (r *Replica) ReadCommand(index uint64) (*clusterpb.Command, error) {
+	return ReadLogCommand(r.log, index)
 }
