@@ -34,11 +34,19 @@ type cutoverState struct {
 	previousBatchIndex uint64
 	// batchCount counts the batches since the coverage became full.
 	batchCount int
+	// lagging holds, by node ID, the latest progress of each replica that has delayed the cutover.
+	lagging map[uint64]replicaProgress
 
 	retryAt      time.Time
 	retryBackoff time.Duration
 	// attempt is nil unless this mover has proposed a Freeze that it may still commit.
 	attempt *attempt
+}
+
+// replicaProgress is the position of a replica's copy, and when it was first observed.
+type replicaProgress struct {
+	appliedIndex, copiedBytes uint64
+	observedAt                time.Time
 }
 
 // attempt is one try at the cutover.
@@ -145,13 +153,32 @@ func (m *Mover) findCutoverObstacle() string {
 	case m.destination.getLeader() == nil:
 		return fmt.Sprintf("group %d has no leader", m.move.Spec.Destination.Id)
 	}
-	for _, replica := range m.destination.listLiveMembers() {
+	isCurrent := func(replica *transfer.WatchedReplica) bool {
 		state := m.destination.getState(replica)
-		if !keyrange.IsFull(state.GetCoverage()) || state.AppliedIndex < m.cutover.previousBatchIndex {
+		return keyrange.IsFull(state.GetCoverage()) && state.AppliedIndex >= m.cutover.previousBatchIndex
+	}
+	// A follower that answers but has stalled, as on a hung disk, counts as one that is down.
+	canCommit := isCurrent(m.destination.getLeader()) && m.destination.hasMajority(isCurrent)
+	for _, replica := range m.destination.listLiveMembers() {
+		if !isCurrent(replica) && (!canCommit || !m.cutover.hasStalled(replica, m.calls.Now)) {
 			return fmt.Sprintf("node %d: catching up", replica.NodeID)
 		}
 	}
 	return ""
+}
+
+// hasStalled reports whether the copy of a replica that is behind has not changed for stallTimeout.
+func (c *cutoverState) hasStalled(replica *transfer.WatchedReplica, now time.Time) bool {
+	latest := replicaProgress{replica.GetState().GetAppliedIndex(), replica.Report.CopiedBytes, now}
+	previous, isKnown := c.lagging[replica.NodeID]
+	if isKnown && previous.appliedIndex == latest.appliedIndex && previous.copiedBytes == latest.copiedBytes {
+		return now.Sub(previous.observedAt) > stallTimeout
+	}
+	if c.lagging == nil {
+		c.lagging = map[uint64]replicaProgress{}
+	}
+	c.lagging[replica.NodeID] = latest
+	return false
 }
 
 // stepFrozen drives the attempt in progress, or unfreezes a partition that no attempt of this mover
