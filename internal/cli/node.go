@@ -75,6 +75,6 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.Var(newSizeValue(&config.FixedBulkRate), "fixed-bulk-rate", "for benchmarks: a constant rate in place of the pacing controller")
 	flags.StringVar(&config.Profile, "profile", "", "for benchmarks: emulate the disk, network and cores of native, reference or slow")
 	flags.StringVar(&config.FaultFile, "fault-file", "", "for tests: apply the faults that this file lists")
-	cmd.AddCommand(newNodeSubcommands()...)
+	cmd.AddCommand(append(newNodeSubcommands(), newNodeExportCommand())...)
 	return cmd
 }

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/salvage"
+)
+
+func newNodeExportCommand() *cobra.Command {
+	var temporaryParent string
+	in := &invocation{}
+	cmd := &cobra.Command{
+		Use:   "export DATA_DIRECTORY [PARTITION]",
+		Short: "List or export the partitions of a stopped node, after its group lost its majority",
+		Long: `Print a partition in a stopped node's data directory as JSON Lines, for "bulkmover import".
+Without PARTITION, list the partitions. The node's data is not changed.
+
+The export is as of the last entry in this node's log. It lacks any later write that the group
+acknowledged without this node, and can hold writes that were never acknowledged.`,
+		Example: "  bulkmover node export /var/lib/bulkmover/node-4\n  bulkmover node export /var/lib/bulkmover/node-4 users > users.jsonl",
+		Args:    cobra.RangeArgs(1, 2),
+		RunE: func(cmd *cobra.Command, arguments []string) (err error) {
+			in.ctx, in.stdout, in.stderr = cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr()
+			directory, err := salvage.Open(arguments[0], temporaryParent)
+			if err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, directory.Close()) }()
+			fmt.Fprintf(in.stderr, "The log ends at term %d, index %d, and is known to be committed through index %d. Later writes may be missing.\n",
+				directory.LastTerm, directory.LastIndex, directory.CommitIndex)
+			if len(arguments) == 2 {
+				return exportSalvagedPartition(in, directory, arguments[1])
+			}
+			partitions := directory.ListPartitions()
+			return in.printResult(map[string]any{"last_term": directory.LastTerm, "last_index": directory.LastIndex, "partitions": partitions}, func(table *textTable) {
+				table.addRow("PARTITION", "IN CUTOVER")
+				for _, listed := range partitions {
+					table.addRow(listed.Name, listed.InCutover)
+				}
+			})
+		},
+	}
+	cmd.Flags().StringVar(&temporaryParent, "temporary-directory", "", "copy the log and the partition's files into `DIR` (default: the system's temporary directory)")
+	cmd.Flags().BoolVar(&in.json, "json", false, "print the list as JSON")
+	return cmd
+}
+
+func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name string) error {
+	partitions := directory.ListPartitions()
+	index := slices.IndexFunc(partitions, func(listed salvage.Partition) bool { return listed.Name == name })
+	if index < 0 {
+		return fmt.Errorf("the node has no complete copy of partition %q", name)
+	}
+	if partitions[index].InCutover {
+		fmt.Fprintf(in.stderr, "Partition %q was in a cutover. If the move's other group serves it, that copy is newer.\n", name)
+	}
+	return directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
+		err := exportRecords(in.ctx, func(yield func(*bulkmoverpb.Record, error) bool) {
+			isContinued := true
+			err := view.Scan(nil, nil, func(key, value []byte) bool {
+				isContinued = yield(&bulkmoverpb.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)}, in.ctx.Err())
+				return isContinued
+			})
+			if err != nil && isContinued {
+				yield(nil, err)
+			}
+		}, in.stdout)
+		if state := view.GetState(); err == nil {
+			fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n", formatRecordCount(state.Summary.KeyCount), state.AppliedIndex, state.Summary.FormatDigest())
+		}
+		return err
+	})
+}
