@@ -84,13 +84,11 @@ func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 }
 
 // retryFS adapts Pebble to a full disk. Pebble keeps the memtables of a failed flush, but retries
-// without a delay, and it treats a failed manifest write as fatal.
+// without a delay, and it treats a failed manifest write as fatal, during Open too.
 type retryFS struct {
 	vfs.FS
 	// hasFailed is set by a background error and delays the next file creation.
 	hasFailed atomic.Bool
-	// isOpen is false during pebble.Open, which must fail instead of waiting for disk space.
-	isOpen atomic.Bool
 }
 
 func (fs *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -122,7 +120,7 @@ func (fs *retryFS) Unwrap() vfs.FS { return fs.FS }
 
 // waitForSpace reports whether the operation that returned err should be retried, after a delay.
 func (fs *retryFS) waitForSpace(err error) bool {
-	if !errors.Is(err, syscall.ENOSPC) || !fs.isOpen.Load() {
+	if !errors.Is(err, syscall.ENOSPC) {
 		return false
 	}
 	time.Sleep(retryDelay)

@@ -78,7 +78,6 @@ func (s *Store) openDatabase() error {
 		}
 		return s.classifyError(err)
 	}
-	fileSystem.isOpen.Store(true)
 	s.database = database
 	return nil
 }

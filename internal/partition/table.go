@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -75,6 +77,21 @@ func (t tableInput) ReadAt(_ context.Context, output []byte, offset int64) error
 	return nil
 }
 
+// checkFormat refuses other table formats: the footer of an older one has no checksum, and Pebble
+// panics if it is malformed.
+func (t tableInput) checkFormat(format sstable.TableFormat) error {
+	magic, version := format.AsTuple()
+	expected := append(binary.LittleEndian.AppendUint32(nil, version), magic...)
+	actual := make([]byte, len(expected))
+	if err := t.ReadAt(context.Background(), actual, max(t.size-int64(len(actual)), 0)); err != nil {
+		return err
+	}
+	if !bytes.Equal(actual, expected) {
+		return fmt.Errorf("table ends with %x, expected %x for format %s", actual, expected, format)
+	}
+	return nil
+}
+
 func (t tableInput) Close() error { return nil }
 func (t tableInput) Size() int64  { return t.size }
 
@@ -85,7 +102,11 @@ func (t tableInput) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHand
 
 // inspectTable calls inspect with an iterator over the table. It bypasses the block cache.
 func (e *Engine) inspectTable(source io.ReaderAt, size int64, inspect func(sstable.Iterator) error) error {
-	reader, err := sstable.NewReader(context.Background(), tableInput{source, size}, e.readerOptions)
+	input := tableInput{source, size}
+	if err := input.checkFormat(e.writerOptions.TableFormat); err != nil {
+		return err
+	}
+	reader, err := sstable.NewReader(context.Background(), input, e.readerOptions)
 	if err != nil {
 		return err
 	}
