@@ -204,7 +204,7 @@ func TestCommandsNameTheCauseOfARefusal(t *testing.T) {
 	c := startCluster(t, localcluster.Config{TLS: true})
 	plaintext, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binaryPath, Directory: t.TempDir(), GroupCount: 1})
 	requireNoError(t, err)
-	defer plaintext.Stop()
+	defer func() { requireNoError(t, plaintext.Stop()) }()
 	for flag, cause := range map[string]string{
 		"--certs=":               "the client needs certificates (--certs",
 		"--certs=" + t.TempDir(): "ca.crt: no such file",
