@@ -1569,7 +1569,9 @@ func (x *MoveRequest) GetId() uint64 {
 }
 
 type ListMovesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most ended moves to return, those with the highest IDs; 0 is no limit.
+	MaxEndedCount uint32 `protobuf:"varint,1,opt,name=max_ended_count,json=maxEndedCount,proto3" json:"max_ended_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1602,6 +1604,13 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
 	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListMovesRequest) GetMaxEndedCount() uint32 {
+	if x != nil {
+		return x.MaxEndedCount
+	}
+	return 0
 }
 
 type ListMovesResponse struct {
@@ -2264,8 +2273,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12(\n" +
 	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\x1d\n" +
 	"\vMoveRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x12\n" +
-	"\x10ListMovesRequest\"=\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\":\n" +
+	"\x10ListMovesRequest\x12&\n" +
+	"\x0fmax_ended_count\x18\x01 \x01(\rR\rmaxEndedCount\"=\n" +
 	"\x11ListMovesResponse\x12(\n" +
 	"\x05moves\x18\x01 \x03(\v2\x12.bulkmover.v1.MoveR\x05moves\"\xef\x01\n" +
 	"\x11UpdateMoveRequest\x12\x0e\n" +

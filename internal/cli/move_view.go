@@ -164,14 +164,8 @@ func (v moveView) writeActivity(table *textTable) {
 	if v.Cutover == cutoverManual {
 		table.addRow("Cutover:", fmt.Sprintf("manual; run 'bulkmover move cutover %d'", v.ID))
 	}
-	for _, replica := range v.Replicas {
-		health := "current"
-		if !replica.Live {
-			health = "down"
-		} else if !replica.Current {
-			health = "lagging"
-		}
-		table.addRow(fmt.Sprintf("Node %d:", replica.NodeID), v.formatCopied(replica.CopiedBytes)+", "+health)
+	for _, replica := range v.progress.GetReplicas() {
+		table.addRow(fmt.Sprintf("Node %d:", replica.NodeId), v.formatCopied(replica.CopiedBytes)+", "+replica.FormatHealth())
 	}
 }
 

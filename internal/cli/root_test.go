@@ -36,7 +36,7 @@ func TestUsageErrorsExitWithTwo(t *testing.T) {
 	for commandLine, cause := range map[string]string{
 		"":                                       "requires a subcommand",
 		"partition":                              "requires a subcommand",
-		"move strat":                             "did you mean start",
+		"move stant":                             "did you mean start",
 		"frobnicate":                             "unknown command",
 		"status --frobnicate":                    "unknown flag",
 		"status --endpoints localhost":           "HOST:PORT",

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -32,12 +34,12 @@ func (s *Service) GetMove(ctx context.Context, request *bulkmoverpb.MoveRequest)
 }
 
 // ListMoves returns the open moves and the history.
-func (s *Service) ListMoves(ctx context.Context, _ *bulkmoverpb.ListMovesRequest) (*bulkmoverpb.ListMovesResponse, error) {
+func (s *Service) ListMoves(ctx context.Context, request *bulkmoverpb.ListMovesRequest) (*bulkmoverpb.ListMovesResponse, error) {
 	current, err := s.getConfirmedSession(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return &bulkmoverpb.ListMovesResponse{Moves: current.listMoves(ctx, true)}, nil
+	return &bulkmoverpb.ListMovesResponse{Moves: current.listMoves(ctx, cmp.Or(int(request.GetMaxEndedCount()), math.MaxInt))}, nil
 }
 
 func (s *session) getMove(ctx context.Context, id uint64) (*bulkmoverpb.Move, error) {
@@ -51,15 +53,12 @@ func (s *session) getMove(ctx context.Context, id uint64) (*bulkmoverpb.Move, er
 	return s.buildMove(record), nil
 }
 
-func (s *session) listMoves(ctx context.Context, includeEnded bool) []*bulkmoverpb.Move {
+func (s *session) listMoves(ctx context.Context, maxEndedCount int) []*bulkmoverpb.Move {
 	s.waitForFirstProgress(ctx)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	ids := s.openMoveIDs
-	if includeEnded {
-		ids = slices.Concat(s.endedMoveIDs, s.openMoveIDs)
-		slices.Sort(ids)
-	}
+	ids := slices.Concat(s.endedMoveIDs[max(0, len(s.endedMoveIDs)-maxEndedCount):], s.openMoveIDs)
+	slices.Sort(ids)
 	moves := make([]*bulkmoverpb.Move, len(ids))
 	for index, id := range ids {
 		moves[index] = s.buildMove(s.moves[id])

@@ -262,7 +262,7 @@ func (s *Service) GetStatus(ctx context.Context, request *bulkmoverpb.GetStatusR
 		})
 	}
 	refreshes.Wait()
-	status.Moves, status.LoadHistory = current.listMoves(ctx, false), current.getHistory(request.GetHistoryGroup())
+	status.Moves, status.LoadHistory = current.listMoves(ctx, 0), current.getHistory(request.GetHistoryGroup())
 	if current.ctx.Err() != nil {
 		return nil, current.newEndedRefusal()
 	}

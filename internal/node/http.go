@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+
+	"github.com/porchester-graph/bulkmover/internal/webui"
 )
 
 func (n *node) newHTTPHandler() http.Handler {
@@ -16,6 +18,8 @@ func (n *node) newHTTPHandler() http.Handler {
 		}
 		fmt.Fprintln(writer, "ready")
 	})
+	mux.Handle("GET /metrics", n.newMetricsHandler())
+	webui.Register(mux, n.router.proxy.Admin())
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -57,6 +57,7 @@ type node struct {
 	router  *router
 	// credentials is nil without TLS.
 	credentials *security.Credentials
+	requests    *requestMetrics
 	// control is nil outside the control group.
 	control *control.Service
 }
@@ -112,7 +113,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 	transportConfig := transport.Config{ClusterID: config.ClusterID, Credentials: credentials, Dial: injector.Dial}
 	n := &node{
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), exports: transfer.NewExports(), load: newLoadTracker(),
-		budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: config.FixedBulkRate, Logger: config.Logger}),
+		requests: newRequestMetrics(), budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: config.FixedBulkRate, Logger: config.Logger}),
 	}
 	defer n.pool.Close()
 	defer n.exports.Close()
@@ -153,7 +154,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 }
 
 func (n *node) newServer(config transport.Config, healthServer *health.Server) *grpc.Server {
-	server := transport.NewServer(config, grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.router.intercept))
+	server := transport.NewServer(config, grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.router.intercept, n.requests.intercept))
 	bulkmoverpb.RegisterKVServer(server, kvServer{node: n})
 	if n.control != nil {
 		bulkmoverpb.RegisterAdminServer(server, n.control)

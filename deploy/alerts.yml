@@ -1,0 +1,89 @@
+# Prometheus rules for bulkmover. The scrape job must be named bulkmover.
+# docs/monitoring.md has a runbook entry for each alert. Test: promtool test rules alerts_test.yml
+groups:
+  - name: bulkmover
+    rules:
+      - record: group:bulkmover_request_duration_seconds:p99
+        expr: histogram_quantile(0.99, sum by (cluster_id, group, kind, le) (rate(bulkmover_request_duration_seconds_bucket[2m]))) > 0
+
+      - alert: BulkmoverNodeDown
+        expr: up{job="bulkmover"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer scrapes."}
+
+      - alert: BulkmoverGroupHasNoLeader
+        expr: max by (cluster_id, group) (bulkmover_raft_is_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} has no leader and serves no request."}
+
+      - alert: BulkmoverFrequentElections
+        expr: max by (cluster_id, group) (bulkmover_raft_term) - max by (cluster_id, group) (bulkmover_raft_term offset 15m) > 10
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} had more than 10 elections in 15 minutes."}
+
+      - alert: BulkmoverReplicaNotCurrent
+        expr: sum by (cluster_id, group) (bulkmover_group_members{health!="current"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} has had a member down or lagging for 30 minutes."}
+
+      - alert: BulkmoverDiskLow
+        expr: bulkmover_disk_available_bytes < 1e9
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} has under 1 GB of disk space beyond its margin and reservations."}
+
+      - alert: BulkmoverRequestsFailing
+        expr: |
+          sum by (cluster_id, group) (rate(bulkmover_requests_total{method=~"KV/.*", result=~"overloaded|unavailable|unknown"}[5m]))
+            / sum by (cluster_id, group) (rate(bulkmover_requests_total{method=~"KV/.*"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "More than 1% of the requests to group {{ $labels.group }} fail."}
+
+      # The baseline is the lower quartile of a day, which a move of up to 18 hours does not raise.
+      - alert: BulkmoverMoveSlowsForeground
+        expr: |
+          group:bulkmover_request_duration_seconds:p99 > 2 * quantile_over_time(0.25, group:bulkmover_request_duration_seconds:p99[1d])
+            and on (cluster_id, group) sum by (cluster_id, group) (rate(bulkmover_received_bytes_total{purpose="move"}[2m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} is receiving a move, and its {{ $labels.kind }} p99 is over twice its baseline."}
+
+      - alert: BulkmoverMoveStalled
+        expr: |
+          max by (cluster_id, partition) (bulkmover_move_bytes_per_second and ignoring (state) bulkmover_move_state{state="copying"}) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The move of {{ printf \"%q\" $labels.partition }} has copied nothing for 15 minutes."}
+
+      - alert: BulkmoverMoveNotConverging
+        expr: max by (cluster_id, partition) (bulkmover_move_state{state=~"catching_up|cutover"})
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The move of {{ printf \"%q\" $labels.partition }} has been catching up for 30 minutes."}
+
+      - alert: BulkmoverPauseAllowanceLow
+        expr: |
+          max by (cluster_id, partition) (bulkmover_move_pause_allowance_seconds > 0 and ignoring (state) bulkmover_move_state{state="paused"}) < 3600
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The paused move of {{ printf \"%q\" $labels.partition }} aborts within an hour unless it resumes."}
+
+      - alert: BulkmoverMoveFailed
+        expr: time() - max by (cluster_id) (bulkmover_last_move_failure_timestamp_seconds > 0) < 3600
+        labels: {severity: warning}
+        annotations: {summary: "A move aborted in the last hour without being cancelled."}
+
+      - alert: BulkmoverCutoverSlow
+        expr: |
+          max by (cluster_id) (bulkmover_last_cutover_duration_seconds > 2 and time() - bulkmover_last_cutover_timestamp_seconds < 3600)
+        labels: {severity: warning}
+        annotations: {summary: "The latest cutover refused writes for more than 2 seconds."}
+
+      - alert: BulkmoverCertificateExpiring
+        expr: (bulkmover_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of node {{ $labels.node }}, or its CA, expires within 14 days."}
