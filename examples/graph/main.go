@@ -1,0 +1,124 @@
+// Command graph stores a social graph as one partition per predicate, and extends and traverses it
+// while one predicate moves from group 1 to group 2. It checks every answer and drops its partitions.
+//
+//	bulkmover dev --dir /tmp/cluster    # in another terminal
+//	go run ./examples/graph
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
+)
+
+const (
+	follows, livesIn = "follows", "lives_in"
+
+	personCount, followCount, cityCount = 20_000, 5, 1009
+	// The rate limit makes this small move last a few seconds.
+	moveBytesPerSecond = 500_000
+)
+
+func main() {
+	endpoints := strings.Split(cmp.Or(os.Getenv("BULKMOVER_ENDPOINTS"), "127.0.0.1:7001"), ",")
+	cluster, err := client.New(endpoints, client.WithCertificates(os.Getenv("BULKMOVER_CERTS")), client.WithUnreachableTimeout(3*time.Second))
+	if err == nil {
+		err = runExample(context.Background(), cluster, os.Stdout)
+		cluster.Close()
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runExample(ctx context.Context, cluster *client.Client, output io.Writer) (err error) {
+	g := graph{cluster: cluster, namespace: "https://example.org/" + rand.Text()[:6] + "/"}
+	for _, predicate := range []string{follows, livesIn} {
+		name := g.getPartition(predicate)
+		if _, err := cluster.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: name, Group: 1}); err != nil {
+			return err
+		}
+		defer func() {
+			_, dropError := cluster.Admin().DropPartition(ctx, &bulkmoverpb.PartitionRequest{Name: name})
+			err = errors.Join(err, dropError)
+		}()
+	}
+	if err := loadPeople(ctx, g); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "Loaded %d people. Moving %s from group 1 to group 2.\n", personCount, g.getPartition(follows))
+	move, err := cluster.Admin().StartMove(ctx, &bulkmoverpb.StartMoveRequest{
+		Partition: g.getPartition(follows), DestinationGroup: 2, Options: &bulkmoverpb.MoveOptions{MaxRate: moveBytesPerSecond},
+	})
+	if err != nil {
+		return err
+	}
+	visitorCount := 0
+	for ; !client.HasEnded(move); visitorCount++ {
+		if err := g.addEdges(ctx, follows, edge{formatVisitor(visitorCount), formatPerson(visitorCount)}); err != nil {
+			return err
+		}
+		if err := checkVisitor(ctx, g, visitorCount); err != nil {
+			return err
+		}
+		if move, err = cluster.Admin().GetMove(ctx, &bulkmoverpb.MoveRequest{Id: move.Id}); err != nil {
+			return err
+		}
+	}
+	if move.Progress.State != bulkmoverpb.MoveState_MOVE_STATE_COMPLETED {
+		return fmt.Errorf("move %d aborted: %s", move.Id, move.Progress.AbortReason)
+	}
+	for visitor := range visitorCount {
+		if err := checkVisitor(ctx, g, visitor); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(output, "%d edges were added and traversed during the move, and again after it. Every answer was correct.\nThe cutover took %.0f ms.\n",
+		visitorCount, move.Progress.CutoverMs)
+	return nil
+}
+
+func formatPerson(person int) string   { return fmt.Sprint("person-", person%personCount) }
+func formatVisitor(visitor int) string { return fmt.Sprint("visitor-", visitor) }
+func formatCity(person int) string     { return fmt.Sprint("city-", person%personCount%cityCount) }
+
+// getFollowee defines the graph by a formula, so that every answer can be checked.
+func getFollowee(person, index int) int { return (31*person + 977*index + 1) % personCount }
+
+func loadPeople(ctx context.Context, g graph) error {
+	var followEdges, cityEdges []edge
+	for person := range personCount {
+		cityEdges = append(cityEdges, edge{formatPerson(person), formatCity(person)})
+		for index := range followCount {
+			followEdges = append(followEdges, edge{formatPerson(person), formatPerson(getFollowee(person, index))})
+		}
+	}
+	return errors.Join(g.addEdges(ctx, follows, followEdges...), g.addEdges(ctx, livesIn, cityEdges...))
+}
+
+// checkVisitor queries the cities of the people two steps from visitor, who follows one person.
+func checkVisitor(ctx context.Context, g graph, visitor int) error {
+	actual, err := g.traverse(ctx, formatVisitor(visitor), follows, follows, livesIn)
+	if err != nil {
+		return err
+	}
+	var expected []string
+	for index := range followCount {
+		expected = append(expected, formatCity(getFollowee(visitor, index)))
+	}
+	if slices.Sort(expected); !slices.Equal(actual, slices.Compact(expected)) {
+		return fmt.Errorf("the traversal from %s returned %v; expected %v", formatVisitor(visitor), actual, expected)
+	}
+	return nil
+}
