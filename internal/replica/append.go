@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,6 +22,8 @@ type appender struct {
 	mutex sync.Mutex
 	// queue is bounded by the leader's maxInflightBytes and by the proposal budget.
 	queue []*raftpb.Message
+	// isSyncRequested makes the next write sync, even if it has only a commit index.
+	isSyncRequested bool
 
 	// term and vote are the last ones written.
 	term, vote uint64
@@ -37,6 +40,14 @@ func (a *appender) enqueue(message *raftpb.Message) {
 	notify.Wake(a.wake)
 }
 
+// requestSync makes the commit index in the messages enqueued so far durable.
+func (a *appender) requestSync() {
+	a.mutex.Lock()
+	a.isSyncRequested = true
+	a.mutex.Unlock()
+	notify.Wake(a.wake)
+}
+
 // run returns at the first failure. After a failed sync the log's content is unknown, so the
 // replica must acknowledge nothing more.
 func (a *appender) run(ctx context.Context) error {
@@ -47,10 +58,10 @@ func (a *appender) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		a.mutex.Lock()
-		messages := a.queue
-		a.queue = nil
+		messages, needsSync := a.queue, a.isSyncRequested
+		a.queue, a.isSyncRequested = nil, false
 		a.mutex.Unlock()
-		if err := a.write(messages); err != nil {
+		if err := a.write(messages, needsSync); err != nil {
 			return fmt.Errorf("write the Raft log: %w", err)
 		}
 		hasLocalResponse := false
@@ -72,8 +83,10 @@ func (a *appender) run(ctx context.Context) error {
 	}
 }
 
-func (a *appender) write(messages []*raftpb.Message) error {
-	log, needsSync := a.replica.log, false
+func (a *appender) write(messages []*raftpb.Message, needsSync bool) error {
+	a.replica.appendStartedAt.Store(new(time.Now()))
+	defer a.replica.appendStartedAt.Store(nil)
+	log := a.replica.log
 	for _, message := range messages {
 		hardState := &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
 		if !raft.IsEmptyHardState(hardState) && (message.GetTerm() != a.term || message.GetVote() != a.vote) {

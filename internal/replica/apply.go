@@ -51,6 +51,8 @@ func (l *loop) applyEntry(entry *raftpb.Entry, now time.Time) error {
 	l.peers.observeMembers(l.catalog.GetMembers(), l.appliedIndex)
 	if configurationChange != nil {
 		l.raw.ApplyConfChange(configurationChange)
+		// A restart must not undo the change: the only replica that knows it is committed can be lost.
+		l.appender.requestSync()
 		change := command.GetChangeMember()
 		l.logger.Info("membership changed", "action", change.Action.String(), "member", change.NodeId)
 	}

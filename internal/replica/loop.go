@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -58,6 +59,28 @@ func (s snapshotSource) Snapshot() (*raftpb.Snapshot, error) {
 	return checkpoint.snapshot, err
 }
 
+// logReadFailure is the panic with which Entries ends the Raft loop. raft itself panics on such an error.
+type logReadFailure struct{ cause error }
+
+func (s snapshotSource) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Storage.Entries(low, high, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		panic(logReadFailure{err})
+	}
+	return entries, err
+}
+
+// recoverLogReadFailure, when deferred, turns a logReadFailure into errLostState.
+func recoverLogReadFailure(err *error) {
+	switch value := recover().(type) {
+	case nil:
+	case logReadFailure:
+		*err = fmt.Errorf("%w: %w", errLostState, value.cause)
+	default:
+		panic(value)
+	}
+}
+
 func newLoop(r *Replica) (*loop, error) {
 	l := &loop{Replica: r, replicaID: r.peers.getReplicaID(), lastID: rand.Uint64(), pending: map[uint64]*proposal{}, lastLeaderAt: time.Now()}
 	l.appender = newAppender(r)
@@ -73,7 +96,8 @@ func newLoop(r *Replica) (*loop, error) {
 	return l, err
 }
 
-func (l *loop) run(ctx context.Context) error {
+func (l *loop) run(ctx context.Context) (err error) {
+	defer recoverLogReadFailure(&err)
 	defer l.failPendingProposals(func(*proposal) bool { return true }, errStopped)
 	ticker := time.NewTicker(l.config.ElectionTimeout / electionTicks)
 	defer ticker.Stop()
@@ -84,7 +108,6 @@ func (l *loop) run(ctx context.Context) error {
 			}
 			l.startReadBatch()
 		}
-		var err error
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

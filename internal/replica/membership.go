@@ -17,18 +17,21 @@ import (
 const (
 	dutyInterval        = 100 * time.Millisecond
 	memberChangeTimeout = 3 * time.Second
+	// stalledAppendFactor, in election timeouts, is how long a leader waits for its own disk.
+	stalledAppendFactor = 2
 )
 
-// runLeaderDuties promotes learners, completes replacements, and hands the leadership to a current
-// replica while this one cannot serve a partition.
+// runLeaderDuties promotes learners, completes replacements, and hands the leadership over while this
+// replica cannot serve.
 func (r *Replica) runLeaderDuties(ctx context.Context) error {
 	return notify.RunPeriodically(ctx, dutyInterval, func() error {
-		if !r.GetLeadership().IsLeader || !r.IsCatalogCurrent() {
+		if !r.GetLeadership().IsLeader {
 			return nil
 		}
 		// Every step below is tried again at the next interval if it is refused.
-		if r.hasLaggingPartition() {
-			_ = r.TransferLeader(ctx, 0)
+		if nodeID, cause := r.findSuccessor(); nodeID != 0 {
+			r.logger.Warn("handing over the leadership", "to", nodeID, "cause", cause)
+			_ = r.TransferLeader(ctx, nodeID)
 		}
 		for _, member := range r.GetMembers() {
 			switch {
@@ -40,6 +43,33 @@ func (r *Replica) runLeaderDuties(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// findSuccessor returns a current voter that lacks the fault that keeps this leader from serving, or 0.
+// Such a leader still sends heartbeats, so no election replaces it.
+func (r *Replica) findSuccessor() (nodeID uint64, cause string) {
+	var lacksFault func(*clusterpb.ReplicaStatus) bool
+	switch startedAt := r.appendStartedAt.Load(); {
+	case startedAt != nil && time.Since(*startedAt) > stalledAppendFactor*r.config.ElectionTimeout:
+		cause = "a write to the log has stalled"
+		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetAppliedIndex() > r.getAppliedIndex() }
+	case r.disk.Load().freeBytes < minFreeBytesForWrites:
+		cause = "the disk is full"
+		lacksFault = func(status *clusterpb.ReplicaStatus) bool {
+			return status.GetNode().GetFreeDiskBytes() >= minFreeBytesForWrites
+		}
+	case r.IsCatalogCurrent() && r.hasLaggingPartition():
+		cause = "a partition is lagging"
+		lacksFault = func(*clusterpb.ReplicaStatus) bool { return true }
+	default:
+		return 0, ""
+	}
+	for _, member := range r.GetMembers() {
+		if member.Voter && member.NodeId != r.config.NodeID && r.isCurrent(member) && lacksFault(r.peers.getStatus(member)) {
+			return member.NodeId, cause
+		}
+	}
+	return 0, ""
 }
 
 // hasLaggingPartition reports whether the copy of a partition that the group owns is lagging.

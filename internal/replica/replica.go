@@ -105,6 +105,8 @@ type Replica struct {
 	// membershipMutex serializes configuration changes: raft ignores a second one in progress.
 	membershipMutex sync.Mutex
 	disk            atomic.Pointer[diskSpace]
+	// appendStartedAt is nil unless the append worker is writing.
+	appendStartedAt atomic.Pointer[time.Time]
 }
 
 // Open loads the replica's durable state and starts to open its stores.

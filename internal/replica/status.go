@@ -28,6 +28,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 		},
 	}
 	// Term fails only if the log changed between the calls; the next exchange corrects that.
+	status.FirstLogIndex, _ = r.log.FirstIndex()
 	status.LastLogIndex, _ = r.log.LastIndex()
 	status.LastLogTerm, _ = r.log.Term(status.LastLogIndex)
 	return status

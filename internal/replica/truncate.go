@@ -87,7 +87,11 @@ func (t *truncator) step(ctx context.Context) error {
 	}
 	oldest := t.checkpoints[0]
 	isOverRetention := r.log.GetSizeBytes() > r.config.LogRetentionBytes
-	if own.DurableIndex >= oldest.index && canTruncate(own.Members, getStatus, oldest.index, isOverRetention) {
+	// A peer that has truncated further has seen a durable majority, which this replica may be cut off from.
+	isTruncatedByPeer := isOverRetention && slices.ContainsFunc(own.Members, func(member *clusterpb.Member) bool {
+		return getStatus(member).GetFirstLogIndex() > oldest.index
+	})
+	if own.DurableIndex >= oldest.index && (isTruncatedByPeer || canTruncate(own.Members, getStatus, oldest.index, isOverRetention)) {
 		if err := r.log.Truncate(oldest.snapshot); err != nil {
 			return err
 		}

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 )
@@ -17,11 +15,10 @@ func (c *Copy) applyEntries(store *partition.Store, entries []Entry) error {
 		command := entry.Command
 		if command == nil {
 			var err error
-			if command, err = c.set.group.ReadCommand(entry.Index); errors.Is(err, raft.ErrCompacted) {
+			if command, err = c.set.group.ReadCommand(entry.Index); err != nil {
+				c.logger.Info("the log cannot supply a command; a repair replaces it", "index", entry.Index, "error", err)
 				c.dropCommands(entry.Index)
 				return nil
-			} else if err != nil {
-				return err
 			}
 		}
 		if command.GetWrite() == nil && len(writes) > 0 {

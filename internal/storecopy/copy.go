@@ -3,6 +3,7 @@ package storecopy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync"
@@ -15,7 +16,10 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/partition"
 )
 
-const errorBackoff = 250 * time.Millisecond
+const (
+	errorBackoff        = 250 * time.Millisecond
+	minFreeBytesForOpen = 1 << 20
+)
 
 // Copy is this replica's copy of one store.
 type Copy struct {
@@ -40,6 +44,8 @@ type Copy struct {
 	// repair's partial result.
 	usable                        atomic.Pointer[usablePeriod]
 	isRepairing, isWaitingForFile atomic.Bool
+	// isFailing is true from a failed step, as on a full disk, until the copy advances or is idle.
+	isFailing atomic.Bool
 
 	mutex sync.Mutex
 	// queue holds every command of the store in (requiredIndex, lastIndex], in order. A store whose
@@ -67,8 +73,10 @@ func (c *Copy) GetStore() *partition.Store {
 	return nil
 }
 
-// IsLagging reports whether the copy is under repair or waiting for a file.
-func (c *Copy) IsLagging() bool { return c.isRepairing.Load() || c.isWaitingForFile.Load() }
+// IsLagging reports whether the copy is under repair, waiting for a file or failing.
+func (c *Copy) IsLagging() bool {
+	return c.isRepairing.Load() || c.isWaitingForFile.Load() || c.isFailing.Load()
+}
 
 // FillReport sets the fields of report that describe the copy.
 func (c *Copy) FillReport(report *clusterpb.StoreReport) {
@@ -107,7 +115,7 @@ func (c *Copy) waitForIndex(ctx context.Context, index uint64) (*usablePeriod, e
 }
 
 func (c *Copy) newUnavailableError() error {
-	return bulkmoverpb.NewUnavailable("this replica's copy of store %d is under repair, waiting for a file or removed", c.id)
+	return bulkmoverpb.NewUnavailable("this replica's copy of store %d is lagging or removed", c.id)
 }
 
 // Read calls read with the store once it has applied index. The caller must discard what it read
@@ -169,11 +177,15 @@ func (c *Copy) run() {
 		err := c.step()
 		switch {
 		case err == nil || c.ctx.Err() != nil:
+			c.isFailing.Store(false)
 		case errors.Is(err, partition.ErrDamaged):
 			c.logger.Error("the store is damaged and will be copied again", "error", err)
 			c.isDamaged.Store(true)
 		default:
 			c.logger.Error("applying to the store failed", "error", err)
+			c.isFailing.Store(true)
+			c.changed.Broadcast()
+			c.releaseWriters()
 			_ = notify.Sleep(c.ctx, errorBackoff)
 		}
 	}
@@ -204,6 +216,7 @@ func (c *Copy) step() error {
 		return c.applyEntries(store, entries)
 	}
 	c.isWaitingForFile.Store(false)
+	c.isFailing.Store(false)
 	select {
 	case <-c.wake:
 	case <-c.ctx.Done():
@@ -217,6 +230,10 @@ func (c *Copy) openStore() error {
 		return err
 	}
 	defer release()
+	// Open writes a manifest, and would wait for the space without a way to cancel it.
+	if usage, err := c.set.config.FS.GetDiskUsage(c.set.config.Directory); err == nil && usage.AvailBytes < minFreeBytesForOpen {
+		return fmt.Errorf("the disk has %d bytes free; opening a store needs %d", usage.AvailBytes, minFreeBytesForOpen)
+	}
 	store, err := c.set.config.Engine.Open(c.set.getDirectory(c.id))
 	if err == nil {
 		// The log replay decides the limit; until then nothing that a move needs may be trimmed.

@@ -1,8 +1,8 @@
 // Package storecopy keeps one replica's copies of its group's stores in step with the log.
 //
 // The Raft loop hands each committed store command to Set.Enqueue, which never blocks. Each Copy
-// applies its own queue on its own goroutine, so a copy that waits for a file or is under repair
-// delays no other. Such a copy is lagging: it serves nothing, and is not counted as durable.
+// applies its own queue on its own goroutine, so a copy that waits for a file, is under repair or
+// fails delays no other. Such a copy is lagging: it serves nothing, and is not counted as durable.
 package storecopy
 
 import (
@@ -51,7 +51,7 @@ type Config struct {
 
 // Group is what copies need from their replica.
 type Group interface {
-	// ReadCommand returns the command at a committed index; raft.ErrCompacted if it is truncated.
+	// ReadCommand returns the command at a committed index; an error if it is truncated or damaged.
 	ReadCommand(index uint64) (*clusterpb.Command, error)
 	// GetPeers returns the other members.
 	GetPeers() *clusterpb.GroupAddress

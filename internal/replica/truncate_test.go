@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+func TestTruncationRule(t *testing.T) {
+	const index = 100
+	type statuses = [4]*clusterpb.ReplicaStatus
+	newStatus := func(durableIndex uint64, laggingIDs ...uint64) *clusterpb.ReplicaStatus {
+		return &clusterpb.ReplicaStatus{DurableIndex: durableIndex, LaggingStoreIds: laggingIDs}
+	}
+	durable := newStatus(index)
+	// The fourth member is a learner. The fifth has not joined.
+	members := append(newVoters(3), &clusterpb.Member{NodeId: 4, ReplicaId: getTestReplicaID(4)}, &clusterpb.Member{NodeId: 5})
+	for name, test := range map[string]struct {
+		statuses                          statuses
+		canWithinRetention, canPastItOnly bool
+		underReplicated                   []uint64
+	}{
+		"every replica is durable":        {statuses: statuses{durable, durable, durable, durable}, canWithinRetention: true},
+		"a voter is down":                 {statuses: statuses{durable, durable, nil, durable}, canPastItOnly: true},
+		"the learner is behind":           {statuses: statuses{durable, durable, durable, newStatus(index - 1)}, canPastItOnly: true},
+		"a voter lags in one store":       {statuses: statuses{durable, durable, newStatus(index, 7), durable}, canPastItOnly: true},
+		"two voters lag in other stores":  {statuses: statuses{durable, newStatus(index, 7), newStatus(index, 8), durable}, canPastItOnly: true},
+		"the learner makes no majority":   {statuses: statuses{durable, newStatus(index - 1), nil, durable}},
+		"two voters lag in the same one":  {statuses: statuses{durable, newStatus(index, 7), newStatus(index, 7, 8), durable}, underReplicated: []uint64{7}},
+		"one voter lags and one is down":  {statuses: statuses{durable, newStatus(index, 7), nil, durable}, underReplicated: []uint64{7}},
+		"one lags and one is not durable": {statuses: statuses{durable, newStatus(index, 7), newStatus(index - 1), durable}, underReplicated: []uint64{7}},
+	} {
+		getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
+			return append(test.statuses[:], nil)[member.NodeId-1]
+		}
+		actual := [2]bool{canTruncate(members, getStatus, index, false), canTruncate(members, getStatus, index, true)}
+		if expected := [2]bool{test.canWithinRetention, test.canWithinRetention || test.canPastItOnly}; actual != expected {
+			t.Errorf("%s: truncation within and past the retention is %v; expected %v", name, actual, expected)
+		}
+		if ids := listUnderReplicatedStores(members, getStatus, index); !slices.Equal(ids, test.underReplicated) {
+			t.Errorf("%s: the under-replicated stores are %v; expected %v", name, ids, test.underReplicated)
+		}
+	}
+}
