@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -14,11 +13,8 @@ import (
 
 // The faults in this file cost a node data. Each returns once the node has caught up.
 
-const (
-	removedText = "removed from its group"
-	// stopDelay lets the system calls of a paused process finish.
-	stopDelay = 100 * time.Millisecond
-)
+// stopDelay lets the system calls of a paused process finish.
+const stopDelay = 100 * time.Millisecond
 
 // changeDisk calls change while the node is down. If the log can become older without being empty, the
 // node starts with its peers up: an old disk whose witnesses are down cannot be detected.
@@ -71,11 +67,18 @@ func (f *fault) restoreOldDisk() (bool, error) {
 	return true, f.changeDisk(true, func() error { return replaceDirectory(directory, oldDirectory) })
 }
 
+// damageLog damages the log of a running node or one that is down. Only a start reads all of a log.
 func (f *fault) damageLog(damage damageFunction) (hasFired bool, err error) {
-	err = f.changeDisk(true, func() (err error) {
+	change := func() (err error) {
 		hasFired, err = f.damageFiles("log", damage)
 		return err
-	})
+	}
+	if f.random.IntN(2) == 0 {
+		err = change()
+		f.waitForOutage()
+		change = func() error { return nil }
+	}
+	err = errors.Join(err, f.changeDisk(true, change))
 	return hasFired, err
 }
 
@@ -115,7 +118,7 @@ func (f *fault) damageData(subdirectory string, damage damageFunction) (hasFired
 // replaceNode replaces a node that is running, or one that is lost.
 func (f *fault) replaceNode() (bool, error) {
 	old := f.node
-	f.nodes.allowExit(old.ID, removedText)
+	f.nodes.allowExit(old.ID, removalExit)
 	isLost := f.random.IntN(2) == 0
 	if isLost {
 		if err := f.cluster.KillNode(old.ID); err != nil {
@@ -129,17 +132,10 @@ func (f *fault) replaceNode() (bool, error) {
 	f.events.Printf("node %d replaces node %d; lost: %t", added.ID, old.ID, isLost)
 	request := &bulkmoverpb.ReplaceNodeRequest{OldNodeId: old.ID, NewNode: &bulkmoverpb.NodeAddress{Id: added.ID, Address: added.Address}}
 	err = f.waitUntil(fmt.Sprintf("node %d has replaced node %d", added.ID, old.ID), func(ctx context.Context) error {
-		status, err := f.admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
-		if err != nil {
-			return err
-		}
-		members := status.Groups[old.Group].Nodes
-		isMember := func(id uint64) bool {
-			return slices.ContainsFunc(members, func(member *bulkmoverpb.NodeStatus) bool { return member.Id == id })
-		}
-		if !isMember(added.ID) {
+		members, err := f.getMembers(ctx)
+		if err == nil && members[added.ID] == nil {
 			_, err = f.admin.ReplaceNode(ctx, request)
-		} else if !isMember(old.ID) {
+		} else if err == nil && members[old.ID] == nil {
 			return checkReady(ctx, added)
 		}
 		return errors.Join(err, fmt.Errorf("the members are %v", members))

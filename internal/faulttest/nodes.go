@@ -7,8 +7,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -28,14 +28,14 @@ type nodeSet struct {
 	claimed, losingGroups map[uint64]bool
 	// protectedGroups take no new fault, because an old log needs its witnesses.
 	protectedGroups map[uint64]bool
-	// allowedExits maps a node to a text that its log must end with if it exits.
-	allowedExits map[uint64]string
+	// allowedExits maps a node that may exit to the end of its log then.
+	allowedExits map[uint64]*regexp.Regexp
 }
 
 func newNodeSet() *nodeSet {
 	return &nodeSet{
 		members: map[uint64]localcluster.Node{}, leaders: map[uint64]uint64{}, claimed: map[uint64]bool{},
-		losingGroups: map[uint64]bool{}, protectedGroups: map[uint64]bool{}, allowedExits: map[uint64]string{},
+		losingGroups: map[uint64]bool{}, protectedGroups: map[uint64]bool{}, allowedExits: map[uint64]*regexp.Regexp{},
 	}
 }
 
@@ -47,13 +47,13 @@ func (s *nodeSet) update(change func()) {
 
 func (s *nodeSet) add(node localcluster.Node) { s.update(func() { s.members[node.ID] = node }) }
 
-func (s *nodeSet) allowExit(id uint64, logText string) {
-	s.update(func() { s.allowedExits[id] = logText })
+func (s *nodeSet) allowExit(id uint64, logEnd *regexp.Regexp) {
+	s.update(func() { s.allowedExits[id] = logEnd })
 }
 
-func (s *nodeSet) getAllowedExit(id uint64) (logText string) {
-	s.update(func() { logText = s.allowedExits[id] })
-	return logText
+func (s *nodeSet) getAllowedExit(id uint64) (logEnd *regexp.Regexp) {
+	s.update(func() { logEnd = s.allowedExits[id] })
+	return logEnd
 }
 
 // listMembers returns the members for which isSelected holds, in order of ID. isSelected runs under mutex.
@@ -122,7 +122,7 @@ func (r *run) listPeers(node localcluster.Node) []localcluster.Node {
 }
 
 func (r *run) handleNodeExit(id uint64, exitError error) {
-	if logText := r.nodes.getAllowedExit(id); logText == "" || !strings.Contains(exitError.Error(), logText) {
+	if logEnd := r.nodes.getAllowedExit(id); logEnd == nil || !logEnd.MatchString(exitError.Error()) {
 		r.fail(fmt.Errorf("unexpected exit: %w", exitError))
 	}
 }

@@ -1,9 +1,12 @@
 package faulttest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -19,11 +22,17 @@ const (
 
 	// lowFreeBytes is too little for transfers and enough for writes.
 	lowFreeBytes = 300 << 20
-
-	// The ends of the logs of the nodes that may exit.
-	syncFailureText = "input/output error"
-	fullDiskText    = "no space left on device"
 )
+
+// The ends of the logs of the nodes that may exit. A panic matches none.
+var (
+	failedSyncExit = regexp.MustCompile(`bulkmover: .*log.*input/output error$`)
+	fullDiskExit   = regexp.MustCompile(`bulkmover: .*log.*no space left on device$`)
+	removalExit    = regexp.MustCompile(`removed from its group.*$`)
+)
+
+// harmlessSyncFailure matches the log line of a failed sync on which no acknowledgement depends.
+var harmlessSyncFailure = regexp.MustCompile(`(cannot prepare a raft log segment|truncating the Raft log failed).*input/output error`)
 
 func (f *fault) waitForOutage() {
 	f.sleep(drawDuration(f.random, drawElement(f.random, []time.Duration{shortOutage, mediumOutage, mediumOutage, longOutage})))
@@ -69,7 +78,6 @@ func (f *fault) pauseNode() (bool, error) {
 }
 
 // applyFaults keeps faults in force for an outage, and reports whether the node's count of them rose.
-// It restarts a node that has exited; handleNodeExit decides whether it was allowed to.
 func (f *fault) applyFaults(faults faultinject.Faults, getCount func(faultinject.Status) uint64) (bool, error) {
 	id := f.node.ID
 	before, err := f.cluster.GetFaultStatus(id)
@@ -81,11 +89,7 @@ func (f *fault) applyFaults(faults faultinject.Faults, getCount func(faultinject
 		return false, err
 	}
 	after, err := f.cluster.GetFaultStatus(id)
-	hasFired := getCount(after) > getCount(before)
-	if err != nil || f.nodes.getAllowedExit(id) == "" {
-		return hasFired, err
-	}
-	return hasFired, f.restartIfExiting(hasFired && faults.FailNextSync == "log")
+	return getCount(after) > getCount(before), err
 }
 
 func (f *fault) blockNetwork(isOneWay bool) (bool, error) {
@@ -110,25 +114,73 @@ func (f *fault) blockNetwork(isOneWay bool) (bool, error) {
 
 func (f *fault) slowDisk() (bool, error) {
 	faults := faultinject.Faults{DiskBytesPerSecond: 1e6 + f.random.Uint64N(4e6), SyncDelay: drawDuration(f.random, 400*time.Millisecond)}
-	return f.applyFaults(faults, func(status faultinject.Status) uint64 { return status.SlowedDiskOperationCount })
+	return f.applyFaults(faults, getSlowedCount)
 }
 
-// lowerDiskSpace has no count: the node must stop its transfers without a failed write.
+func (f *fault) stallDisk() (bool, error) {
+	return f.applyFaults(faultinject.Faults{SyncDelay: time.Hour}, getSlowedCount)
+}
+
+func getSlowedCount(status faultinject.Status) uint64 { return status.SlowedDiskOperationCount }
+
+// lowerDiskSpace has fired if the cluster's status shows it.
 func (f *fault) lowerDiskSpace() (bool, error) {
-	faults := faultinject.Faults{DiskCapacityBytes: faultinject.MeasureDirectory(f.node.DataDirectory) + lowFreeBytes}
-	_, err := f.applyFaults(faults, func(faultinject.Status) uint64 { return 0 })
-	return true, err
+	err := f.cluster.SetFaults(f.node.ID, faultinject.Faults{DiskCapacityBytes: faultinject.MeasureDirectory(f.node.DataDirectory) + lowFreeBytes})
+	f.sleep(mediumOutage)
+	f.waitForOutage()
+	ctx, cancel := context.WithTimeout(f.ctx, callTimeout)
+	defer cancel()
+	members, _ := f.getMembers(ctx)
+	member := members[f.node.ID]
+	return member.GetLive() && member.GetFreeDiskBytes() < 2*lowFreeBytes, errors.Join(err, f.cluster.SetFaults(f.node.ID, faultinject.Faults{}))
 }
 
-// fillDisk takes all free space at once, as another program can. A node whose log fails may exit.
+// getMembers returns the status of each member of the node's group, by ID.
+func (f *fault) getMembers(ctx context.Context) (map[uint64]*bulkmoverpb.NodeStatus, error) {
+	status, err := f.admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	members := map[uint64]*bulkmoverpb.NodeStatus{}
+	for _, member := range status.Groups[f.node.Group].Nodes {
+		members[member.Id] = member
+	}
+	return members, nil
+}
+
+// fillDisk takes all free space at once, as another program can, sometimes while the node is down. A
+// node that cannot write its log may exit.
 func (f *fault) fillDisk() (bool, error) {
-	f.nodes.allowExit(f.node.ID, fullDiskText)
-	return f.applyFaults(faultinject.Faults{DiskCapacityBytes: 1}, func(status faultinject.Status) uint64 { return status.RejectedWriteCount })
+	f.nodes.allowExit(f.node.ID, fullDiskExit)
+	faults := faultinject.Faults{DiskCapacityBytes: 1}
+	if f.random.IntN(3) == 0 {
+		if err := errors.Join(f.cluster.KillNode(f.node.ID), f.cluster.SetFaults(f.node.ID, faults), f.cluster.StartNode(f.node.ID)); err != nil {
+			return false, err
+		}
+	}
+	hasFired, err := f.applyFaults(faults, func(status faultinject.Status) uint64 { return status.RejectedWriteCount })
+	return hasFired, errors.Join(err, f.restartIfExited())
 }
 
-func (f *fault) failSync(subdirectory, exitText string) (bool, error) {
-	f.nodes.allowExit(f.node.ID, exitText)
+func (f *fault) failSync(subdirectory string) (bool, error) {
 	return f.applyFaults(faultinject.Faults{FailNextSync: subdirectory}, func(status faultinject.Status) uint64 { return status.FailedSyncCount })
+}
+
+// failLogSync requires the node to exit, unless the sync was that of a spare segment or a manifest.
+func (f *fault) failLogSync() (bool, error) {
+	f.nodes.allowExit(f.node.ID, failedSyncExit)
+	earlierLog, _ := os.ReadFile(f.node.LogFile)
+	hasFired, err := f.failSync("log")
+	if !hasFired || err != nil {
+		return false, err
+	}
+	err = f.waitUntil(fmt.Sprintf("node %d exits", f.node.ID), func(context.Context) error {
+		if content, _ := os.ReadFile(f.node.LogFile); f.isRunning(f.node.ID) && !harmlessSyncFailure.Match(bytes.TrimPrefix(content, earlierLog)) {
+			return errors.New("it is running")
+		}
+		return nil
+	})
+	return true, errors.Join(err, f.restartIfExited())
 }
 
 func (f *fault) transferLeader() (bool, error) {
@@ -141,14 +193,8 @@ func (f *fault) transferLeader() (bool, error) {
 	return err == nil && leaderID != f.node.ID, nil
 }
 
-// restartIfExiting starts the node if a failed write has ended it, as it must have if mustExit.
-func (f *fault) restartIfExiting(mustExit bool) error {
-	if mustExit {
-		if err := f.waitForExit(); err != nil {
-			return err
-		}
-	}
-	// A node that is going to exit does so without waiting for its peers.
+// restartIfExited restarts a node that a failed write has ended, which does not wait for its peers.
+func (f *fault) restartIfExited() error {
 	f.sleep(mediumOutage)
 	if f.isRunning(f.node.ID) {
 		return nil
