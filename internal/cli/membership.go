@@ -16,7 +16,27 @@ func init() {
 
 // newNodeSubcommands returns the subcommands of "node" that change a group's membership.
 func newNodeSubcommands() []*cobra.Command {
-	return []*cobra.Command{newNodeReplaceCommand(), newNodeRemoveCommand()}
+	return []*cobra.Command{newNodeAddCommand(), newNodeReplaceCommand(), newNodeRemoveCommand()}
+}
+
+func newNodeAddCommand() *cobra.Command {
+	var group uint64
+	cmd := newClientCommand(&cobra.Command{
+		Use:     "add ID=HOST:PORT --group G",
+		Short:   "Add a node to a group",
+		Long:    "Add a node. It joins as a learner and becomes a voter once it is current.",
+		Example: "  bulkmover node add 13=10.0.0.13:7001 --group 1",
+		Args:    requireArguments("ID=HOST:PORT"),
+	}, func(in *invocation) error {
+		address, err := parseNodeAddress("node", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		return in.printGroup(in.client.Admin().ReplaceNode(in.ctx, &bulkmoverpb.ReplaceNodeRequest{Group: group, NewNode: address}))
+	})
+	cmd.Flags().Uint64Var(&group, "group", 0, "the node's group")
+	requireFlags(cmd, "group")
+	return cmd
 }
 
 func newNodeReplaceCommand() *cobra.Command {
@@ -31,6 +51,9 @@ func newNodeReplaceCommand() *cobra.Command {
 		id, err := parseID("node", in.arguments[0])
 		if err != nil {
 			return err
+		}
+		if id == 0 {
+			return newUsageError("NODE is 0; node IDs start at 1")
 		}
 		address, err := parseNodeAddress("--with", replacement)
 		if err != nil {
@@ -62,7 +85,7 @@ func newGroupCommand() *cobra.Command {
 	var peers []string
 	add := newClientCommand(&cobra.Command{
 		Use:     "add GROUP --peers ID=HOST:PORT,...",
-		Short:   "Register a data group whose nodes are running",
+		Short:   "Register a data group whose nodes are running; a new group does so itself",
 		Example: "  bulkmover group add 3 --peers 10=10.0.0.10:7001,11=10.0.0.11:7001,12=10.0.0.12:7001",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation) error {

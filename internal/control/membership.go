@@ -116,7 +116,7 @@ func (s *session) checkNewNode(groupID uint64, node *bulkmoverpb.NodeAddress) er
 }
 
 // ReplaceNode permits the new node to join, and returns without waiting for it. The group removes the
-// old node once the new one votes.
+// old node, if the request names one, once the new one votes.
 func (s *Service) ReplaceNode(ctx context.Context, request *bulkmoverpb.ReplaceNodeRequest) (*bulkmoverpb.GroupStatus, error) {
 	current, err := s.beginAction(ctx, "ReplaceNode", request)
 	if err != nil {
@@ -129,7 +129,10 @@ func (s *Service) ReplaceNode(ctx context.Context, request *bulkmoverpb.ReplaceN
 	if node.Id == request.OldNodeId {
 		return nil, bulkmoverpb.NewInvalid("node %d cannot replace itself; to replace only its disk, restart it with an empty data directory", node.Id)
 	}
-	target, err := current.findGroupOfNode(request.OldNodeId)
+	target, err := current.getGroup(request.Group)
+	if request.OldNodeId != 0 {
+		target, err = current.findGroupOfNode(request.OldNodeId)
+	}
 	if err != nil {
 		return nil, err
 	}
