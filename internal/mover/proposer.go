@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
@@ -24,24 +25,29 @@ type proposer struct {
 	address string
 	handle  proposalHandler
 	retryAt time.Time
+	// command is the latest one. isDecided is true if the group has accepted or rejected it.
+	command   *clusterpb.Command
+	isDecided bool
 }
 
 func (p *proposer) isIdle() bool {
 	return !p.calls.IsOutstanding(p.callID) && !p.calls.Now.Before(p.retryAt)
 }
 
-// propose sends command to address and returns true, unless the proposer is busy. handle may be nil.
+// propose sends command to address and returns true, unless the proposer is busy. If handle is nil, the
+// caller watches its catalog for the effect, and a decided command is not sent again: a caller
+// whose catalog is stale would fill the log with it.
 func (p *proposer) propose(address string, command *clusterpb.Command, handle proposalHandler) bool {
-	if !p.isIdle() {
+	if !p.isIdle() || p.handle == nil && p.isDecided && proto.Equal(command, p.command) {
 		return false
 	}
-	p.address, p.handle = address, handle
+	p.address, p.command, p.handle = address, command, handle
 	p.callID = transfer.StartCall(p.calls, address, command, proposalTimeout, p.complete)
 	return true
 }
 
 func (p *proposer) complete(response *clusterpb.ProposeResponse, err error) {
-	if err != nil {
+	if p.isDecided = err == nil || isRejection(err); err != nil {
 		p.retryAt = p.calls.Now.Add(proposalBackoff)
 	}
 	if p.handle != nil {
