@@ -133,3 +133,23 @@ func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
 		}
 	})
 }
+
+// The follower repairs slowly and reaches only the leader, so it cannot see a durable majority itself.
+func TestLogOfACutOffRepairingFollowerIsBounded(t *testing.T) {
+	config := newConfig(1, 30)
+	config.changeIndexLimit = 100_000
+	s := runScenario(t, config, requestInterval, func(s *simulation) {
+		s.runFor(15 * time.Second)
+		followers := s.groups[0].listFollowers()
+		heal := s.cutLinks(followers[:1], followers[1:], true)
+		followers[0].rateDivisor = 100
+		followers[0].wipeDisk()()
+		s.runFor(2 * time.Minute)
+		if s.requireEvents("repair from an empty store"); s.counts["repair finished"] > 0 {
+			s.failf("the repair ended before the log could grow")
+		}
+		followers[0].rateDivisor = 1
+		heal()
+	})
+	checkFlatResources(t, s, 2*s.logRetention)
+}

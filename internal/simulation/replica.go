@@ -172,13 +172,14 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 	}
 	isDurable := func(peer *node) bool { return peer != nil && n.canReach(peer) && peer.getDurableIndex() >= index }
 	var underReplicatedIDs []uint64
-	isDurableEverywhere := true
+	isDurableEverywhere, isTruncatedByPeer := true, false
 	for _, member := range n.members {
 		peer := n.group.findReplica(member)
 		isDurableEverywhere = isDurableEverywhere && isDurable(peer)
 		if peer == nil || !n.canReach(peer) {
 			continue
 		}
+		isTruncatedByPeer = isTruncatedByPeer || peer.snapshot.index >= index
 		for _, id := range peer.listLaggingStores() {
 			isDurableEverywhere = false
 			if !n.hasQuorum(func(voter *node) bool { return isDurable(voter) && !voter.copies[id].isLagging() }) {
@@ -186,7 +187,8 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 			}
 		}
 	}
-	if !isDurableEverywhere && (len(n.log) <= n.logRetention || !isDurable(n) || !n.hasQuorum(isDurable) || len(underReplicatedIDs) > 0) {
+	isDurableOnMajority := isTruncatedByPeer || n.hasQuorum(isDurable) && len(underReplicatedIDs) == 0
+	if !isDurableEverywhere && (len(n.log) <= n.logRetention || !isDurable(n) || !isDurableOnMajority) {
 		if len(n.log) > abandonFactor*n.logRetention {
 			n.abandonIncomingMoves(underReplicatedIDs)
 		}
