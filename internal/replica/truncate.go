@@ -87,10 +87,7 @@ func (t *truncator) step(ctx context.Context) error {
 	}
 	oldest := t.checkpoints[0]
 	isOverRetention := r.log.GetSizeBytes() > r.config.LogRetentionBytes
-	// A peer that has truncated further has seen a durable majority, which this replica may be cut off from.
-	isTruncatedByPeer := isOverRetention && slices.ContainsFunc(own.Members, func(member *clusterpb.Member) bool {
-		return getStatus(member).GetFirstLogIndex() > oldest.index
-	})
+	isTruncatedByPeer := isOverRetention && canFollowPeerTruncation(own, getStatus, oldest.index)
 	if own.DurableIndex >= oldest.index && (isTruncatedByPeer || canTruncate(own.Members, getStatus, oldest.index, isOverRetention)) {
 		if err := r.log.Truncate(oldest.snapshot); err != nil {
 			return err
@@ -133,6 +130,14 @@ func canTruncate(members []*clusterpb.Member, getStatus statusGetter, index uint
 	}
 	return catalog.HasMajority(members, func(member *clusterpb.Member) bool { return getStatus(member).GetDurableIndex() >= index }) &&
 		len(listUnderReplicatedStores(members, getStatus, index)) == 0
+}
+
+// canFollowPeerTruncation reports whether a peer's log starts past index. That peer has seen a durable
+// majority, which this replica may be cut off from, or has only restored a snapshot. Because of the
+// latter, a replica with a lagging store keeps its log: that may be the store's second copy.
+func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus statusGetter, index uint64) bool {
+	return len(own.LaggingStoreIds) == 0 &&
+		slices.ContainsFunc(own.Members, func(member *clusterpb.Member) bool { return getStatus(member).GetFirstLogIndex() > index })
 }
 
 // listUnderReplicatedStores returns the stores that lag somewhere and that no majority holds through

@@ -43,3 +43,13 @@ func TestTruncationRule(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyCompleteReplicaFollowsPeerTruncation(t *testing.T) {
+	getStatus := func(*clusterpb.Member) *clusterpb.ReplicaStatus { return &clusterpb.ReplicaStatus{FirstLogIndex: 101} }
+	canFollow := func(index uint64, laggingIDs ...uint64) bool {
+		return canFollowPeerTruncation(&clusterpb.ReplicaStatus{Members: newVoters(3), LaggingStoreIds: laggingIDs}, getStatus, index)
+	}
+	if actual, expected := [3]bool{canFollow(100), canFollow(101), canFollow(100, 7)}, [3]bool{true, false, false}; actual != expected {
+		t.Errorf("truncation is allowed: %v; expected %v", actual, expected)
+	}
+}
