@@ -1840,9 +1840,12 @@ func (x *AddGroupRequest) GetNodes() []*NodeAddress {
 }
 
 type ReplaceNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OldNodeId     uint64                 `protobuf:"varint,1,opt,name=old_node_id,json=oldNodeId,proto3" json:"old_node_id,omitempty"`
-	NewNode       *NodeAddress           `protobuf:"bytes,2,opt,name=new_node,json=newNode,proto3" json:"new_node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 adds new_node to group and removes no node.
+	OldNodeId uint64       `protobuf:"varint,1,opt,name=old_node_id,json=oldNodeId,proto3" json:"old_node_id,omitempty"`
+	NewNode   *NodeAddress `protobuf:"bytes,2,opt,name=new_node,json=newNode,proto3" json:"new_node,omitempty"`
+	// Ignored unless old_node_id is 0.
+	Group         uint64 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1889,6 +1892,13 @@ func (x *ReplaceNodeRequest) GetNewNode() *NodeAddress {
 		return x.NewNode
 	}
 	return nil
+}
+
+func (x *ReplaceNodeRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 type RemoveNodeRequest struct {
@@ -2293,10 +2303,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"R\n" +
 	"\x0fAddGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"j\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\x80\x01\n" +
 	"\x12ReplaceNodeRequest\x12\x1e\n" +
 	"\vold_node_id\x18\x01 \x01(\x04R\toldNodeId\x124\n" +
-	"\bnew_node\x18\x02 \x01(\v2\x19.bulkmover.v1.NodeAddressR\anewNode\",\n" +
+	"\bnew_node\x18\x02 \x01(\v2\x19.bulkmover.v1.NodeAddressR\anewNode\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\x04R\x05group\",\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"F\n" +
 	"\x15TransferLeaderRequest\x12\x14\n" +
