@@ -13,6 +13,8 @@ import (
 const (
 	electionTimeout = 300 * time.Millisecond
 	logSyncDuration = 400 * time.Microsecond
+	// maxUnacknowledgedDuration stands for flow control: a silent follower then gets only heartbeats.
+	maxUnacknowledgedDuration = time.Second
 )
 
 var errNotLeader = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, nil, "this node is not the leader")
@@ -34,7 +36,8 @@ type raftState struct {
 	// leader is nil while the node knows none.
 	leader                          *node
 	lastContactAt, electionDeadline time.Duration
-	// followers is the leader's, by replica ID.
+	// electedAt and followers, which is by replica ID, are the leader's.
+	electedAt              time.Duration
 	followers              map[uint64]followerProgress
 	isReplicationScheduled bool
 	proposals              map[*entry]responder
@@ -132,7 +135,7 @@ func (n *node) runElection(isTransfer bool) {
 		voter.resetElectionTimer()
 	}
 	n.countEvent("leader elected", n)
-	n.followers = map[uint64]followerProgress{}
+	n.electedAt, n.followers = n.now, map[uint64]followerProgress{}
 	n.followLeader(n.term, n)
 	n.appendEntry(nil)
 }
@@ -177,11 +180,15 @@ func (n *node) scheduleReplication() {
 }
 
 func (n *node) replicateLog() {
-	sent, sender := n.disk, n.process
+	sender := n.process
 	for _, member := range n.members {
 		follower := n.group.findReplica(member)
 		if follower == nil || follower == n {
 			continue
+		}
+		sent := n.disk
+		if n.now-max(n.followers[member.ReplicaId].acknowledgedAt, n.electedAt) > maxUnacknowledgedDuration {
+			sent = disk{term: n.term}
 		}
 		n.sendMessage(n, follower, func() {
 			if follower.replicaID != member.ReplicaId {
