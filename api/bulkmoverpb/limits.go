@@ -39,8 +39,11 @@ func ValidateRecord(key, value []byte) error {
 
 // ValidateMutations returns a final refusal if a mutation or the whole batch is outside its limits.
 func ValidateMutations(mutations []*Mutation) error {
-	if len(mutations) == 0 || len(mutations) > MaxBatchKeys {
-		return NewInvalid("batch has %d mutations; it must have 1 to %d", len(mutations), MaxBatchKeys)
+	if len(mutations) == 0 {
+		return NewInvalid("batch has no mutation")
+	}
+	if len(mutations) > MaxBatchKeys {
+		return NewInvalid("batch has more mutations than the limit of %d", MaxBatchKeys)
 	}
 	totalBytes := 0
 	for _, mutation := range mutations {

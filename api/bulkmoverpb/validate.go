@@ -1,5 +1,7 @@
 package bulkmoverpb
 
+import "google.golang.org/protobuf/encoding/protowire"
+
 // ValidateRequest checks the limits of request. It returns the partition that a KV request is
 // routed by, and an empty name for a request to the control group.
 func ValidateRequest(request any) (partition string, err error) {
@@ -46,7 +48,7 @@ func ValidateRequest(request any) (partition string, err error) {
 
 func validateKeys(keys [][]byte) error {
 	if len(keys) > MaxBatchKeys {
-		return NewInvalid("MultiGet has %d keys; the limit is %d", len(keys), MaxBatchKeys)
+		return NewInvalid("MultiGet has more keys than the limit of %d", MaxBatchKeys)
 	}
 	totalBytes := 0
 	for _, key := range keys {
@@ -68,4 +70,28 @@ func validateScanBounds(request *ScanRequest) error {
 		return NewInvalid("scan bound is %d bytes; the limit is %d", size, maxBoundBytes)
 	}
 	return nil
+}
+
+// TruncateExcessElements cuts an encoded BatchRequest or MultiGetRequest after the first element over
+// MaxBatchKeys, so ValidateRequest still refuses it. Decoding all of a message of empty elements would
+// take 50 times its size in memory. Any other message is returned whole.
+func TruncateExcessElements(encoded []byte, message any) []byte {
+	const elementField = 2 // mutations, or keys
+	switch message.(type) {
+	case *BatchRequest, *MultiGetRequest:
+	default:
+		return encoded
+	}
+	for offset, count := 0, 0; offset < len(encoded); {
+		number, wireType, length := protowire.ConsumeField(encoded[offset:])
+		if length < 0 {
+			break // The decoder reports the error.
+		}
+		if offset += length; number == elementField && wireType == protowire.BytesType {
+			if count++; count > MaxBatchKeys {
+				return encoded[:offset]
+			}
+		}
+	}
+	return encoded
 }

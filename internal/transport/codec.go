@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
 // codec is gRPC's protobuf codec with two changes that do not affect the wire format: its buffers
@@ -38,7 +40,7 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	case proto.Message:
 		buffer := data.MaterializeToBuffer(buffers)
 		defer buffer.Free()
-		return proto.Unmarshal(buffer.ReadOnlyData(), value)
+		return proto.Unmarshal(bulkmoverpb.TruncateExcessElements(buffer.ReadOnlyData(), value), value)
 	}
 	return fmt.Errorf("cannot decode into %T: it is not a protobuf message", value)
 }
