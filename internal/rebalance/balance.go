@@ -66,8 +66,8 @@ type candidate struct {
 func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
 	heaviest := slices.MaxFunc(source.partitions, func(a, b *partition) int { return cmp.Compare(a.load, b.load) })
 	if source.load <= heaviest.load*(1+tolerance) {
-		return nil, fmt.Sprintf("Partition %q is %.0f%% of the load of group %d; moving it would only relocate the hot spot.",
-			heaviest.Name, 100*heaviest.load/source.load, source.id)
+		return nil, fmt.Sprintf("Group %d stays above the mean: partition %q is %.0f%% of its projected load, and moving it would only relocate the hot spot.",
+			source.id, heaviest.Name, 100*heaviest.load/source.load)
 	}
 	var candidates []*candidate
 	bestGain := 0.0
@@ -82,7 +82,7 @@ func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
 		}
 	}
 	for _, each := range candidates {
-		if each.gain >= bestGain*similarGainFraction && (selected == nil || each.StoredBytes < selected.StoredBytes) {
+		if each.gain >= bestGain*similarGainFraction && (selected == nil || each.LogicalBytes < selected.LogicalBytes) {
 			selected = each
 		}
 	}

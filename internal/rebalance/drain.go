@@ -22,7 +22,7 @@ func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 	}
 	partitions := slices.Clone(source.partitions)
 	slices.SortStableFunc(partitions, func(a, b *partition) int {
-		return cmp.Or(cmp.Compare(b.load, a.load), cmp.Compare(b.StoredBytes, a.StoredBytes))
+		return cmp.Or(cmp.Compare(b.load, a.load), cmp.Compare(b.LogicalBytes, a.LogicalBytes))
 	})
 	for _, moved := range partitions {
 		getCost := getLoad

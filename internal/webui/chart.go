@@ -3,6 +3,7 @@ package webui
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +24,8 @@ type chart struct {
 	IncomingRatePath, TotalRatePath string
 	ReadPath, WritePath             string
 	Ticks                           []tick
+	// ClippedLatencyMs is the highest p99 if that is above the axis, and otherwise 0.
+	ClippedLatencyMs float64
 }
 
 // tick is one step along each of the three axes.
@@ -37,11 +40,17 @@ func newChart(samples []*bulkmoverpb.LoadSample) *chart {
 		return nil
 	}
 	// The initial values keep the noise of an idle group from filling the plot.
-	maxRate, maxLatency := 1e6, 1.0
+	maxRate, latencies := 1e6, []float64{1}
 	for _, sample := range samples {
-		maxRate, maxLatency = max(maxRate, float64(getTotalRate(sample))), max(maxLatency, float64(sample.ReadP99Ms), float64(sample.WriteP99Ms))
+		maxRate = max(maxRate, float64(getTotalRate(sample)))
+		if latency := max(sample.ReadP99Ms, sample.WriteP99Ms); latency > 0 {
+			latencies = append(latencies, float64(latency))
+		}
 	}
-	maxRate, maxLatency = roundAxisLimit(maxRate), roundAxisLimit(maxLatency)
+	// A few spikes are clipped, since they would flatten the rest of the lines.
+	slices.Sort(latencies)
+	highestLatency := latencies[len(latencies)-1]
+	maxRate, maxLatency := roundAxisLimit(maxRate), roundAxisLimit(min(highestLatency, 3*latencies[len(latencies)*9/10]))
 	endUnixMs := samples[len(samples)-1].UnixMs
 	spanMs := max(endUnixMs-samples[0].UnixMs, minSpanMs)
 	getX := func(sample *bulkmoverpb.LoadSample) float64 {
@@ -64,7 +73,7 @@ func newChart(samples []*bulkmoverpb.LoadSample) *chart {
 				command = 'M'
 				continue
 			}
-			fmt.Fprintf(&path, "%c%.1f %.1fh0", command, getX(sample), plotHeight*(1-float64(getLatency(sample))/maxLatency))
+			fmt.Fprintf(&path, "%c%.1f %.1fh0", command, getX(sample), plotHeight*max(0, 1-float64(getLatency(sample))/maxLatency))
 			command = 'L'
 		}
 		return path.String()
@@ -72,6 +81,9 @@ func newChart(samples []*bulkmoverpb.LoadSample) *chart {
 	c := &chart{
 		IncomingRatePath: drawArea((*bulkmoverpb.LoadSample).GetIncomingRate), TotalRatePath: drawArea(getTotalRate),
 		ReadPath: drawLine((*bulkmoverpb.LoadSample).GetReadP99Ms), WritePath: drawLine((*bulkmoverpb.LoadSample).GetWriteP99Ms),
+	}
+	if highestLatency > maxLatency {
+		c.ClippedLatencyMs = highestLatency
 	}
 	for index := range tickCount + 1 {
 		fraction := float64(index) / tickCount
