@@ -159,6 +159,16 @@ func TestLocalBenchMovesBackAndForthAndRestartsAFollower(t *testing.T) {
 	}
 }
 
+func TestBenchFailsAfterTheMoveTimeout(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	output, err := newCommand(t, directory, tinyBenchArguments+" --quick --max-rate 1kB/s --move-timeout 1s -- --chunk-size 1MiB").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "move timeout of 1s") {
+		t.Errorf("the benchmark ended with %v; expected a move timeout:\n%s", err, output)
+	}
+	expectEntries(t, directory)
+}
+
 // startCluster returns the --endpoints flag of a new cluster of two data groups, and a client of it.
 func startCluster(t *testing.T) (string, *client.Client) {
 	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: getBinary(t), Directory: t.TempDir(), GroupCount: 2})

@@ -62,6 +62,8 @@ type Config struct {
 	MoveCount int    `json:"move_count"`
 	RunCount  int    `json:"run_count"`
 	MaxRate   uint64 `json:"max_rate"`
+	// MoveTimeout, unless it is 0, fails a run whose moves take longer.
+	MoveTimeout time.Duration `json:"move_timeout_ns"`
 
 	// A run is Warmup, two periods of Baseline, the moves and After. All are whole seconds.
 	Warmup   time.Duration `json:"warmup_ns"`

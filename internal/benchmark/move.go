@@ -21,11 +21,16 @@ const (
 // performMoves runs all moves at once. It calls onKillFraction once if a kill is configured, when the
 // first move has copied that fraction, and returns after that call.
 func (r *run) performMoves(ctx context.Context, onKillFraction func()) error {
-	group, ctx := errgroup.WithContext(ctx)
+	if r.MoveTimeout != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.MoveTimeout)
+		defer cancel()
+	}
+	group, groupContext := errgroup.WithContext(ctx)
 	for moveIndex := range r.result.Moves {
 		isKillPending := moveIndex == 0 && r.Kill != ""
 		group.Go(func() error {
-			return r.performMove(ctx, moveIndex, func(progress *bulkmoverpb.MoveProgress) {
+			return r.performMove(groupContext, moveIndex, func(progress *bulkmoverpb.MoveProgress) {
 				hasReached := progress.GetTotalBytes() > 0 && float64(progress.CopiedBytes) >= r.KillFraction*float64(progress.TotalBytes)
 				if isKillPending && (hasReached || progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED) {
 					isKillPending = false
@@ -34,7 +39,11 @@ func (r *run) performMoves(ctx context.Context, onKillFraction func()) error {
 			})
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("the moves did not complete within the move timeout of %v: %w", r.MoveTimeout, err)
+	}
+	return err
 }
 
 func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*bulkmoverpb.MoveProgress)) error {

@@ -108,6 +108,7 @@ node. It ignores $` + endpointsVariable + `.`,
 	flags.IntVar(&config.MoveCount, "moves", 1, "the number of concurrent moves; they share groups only if there are too few")
 	flags.IntVar(&config.RunCount, "runs", 1, "the number of runs, back and forth on the same data; 0 only loads, with --keep-data")
 	flags.Var(newSizeValue(&config.MaxRate), "max-rate", "limit each move to `RATE`; 0 is no limit")
+	flags.DurationVar(&config.MoveTimeout, "move-timeout", 30*time.Minute, "fail if a run's moves take longer; 0 is no limit")
 	flags.DurationVar(&config.Warmup, "warmup", 5*time.Second, "the traffic before the baselines")
 	flags.DurationVar(&config.Baseline, "baseline", 15*time.Second, "the length of each of the two baselines")
 	flags.DurationVar(&config.After, "after", time.Minute, "the traffic after the moves")

@@ -16,7 +16,7 @@ import (
 )
 
 // demoMaxRate keeps the move on the screen for long enough to watch it.
-const demoMaxRate = 30e6
+const demoMaxRate = 10e6
 
 func init() { registerCommand(newDemoCommand) }
 
@@ -37,13 +37,13 @@ func runDemo(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	rates := benchmark.Rates{Reads: 300, Writes: 100}
+	rates := benchmark.Rates{Reads: 100, Writes: 30}
 	config := benchmark.Config{
 		ClusterConfig: benchmark.ClusterConfig{
 			Binary: binary, Profile: "native", GroupIDs: benchmark.ListGroupIDs(2), Seed: drawBenchSeed(),
-			NodeArguments: []string{"--chunk-size", "4MiB"},
+			NodeArguments: []string{"--chunk-size", "1MiB"},
 		},
-		Shape: workload.ShapeBlobs, Size: 100e6, OtherSize: 2e6, MoveCount: 1, RunCount: 1, MaxRate: demoMaxRate,
+		Shape: workload.ShapeBlobs, Size: 30e6, OtherSize: 1e6, MoveCount: 1, RunCount: 1, MaxRate: demoMaxRate, MoveTimeout: 2 * time.Minute,
 		Baseline: time.Second, After: time.Second, OtherRates: rates, MovingRates: rates, SkipPreparation: true,
 	}
 	var mutex sync.Mutex
