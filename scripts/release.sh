@@ -32,7 +32,7 @@ build_archive() {
   local platform=$1 cgo_enabled=$2 suffix=$3
   local name=bulkmover-$version-${platform/\//-}$suffix
   mkdir "$work_directory/$name"
-  GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=$cgo_enabled go build -trimpath -o "$work_directory/$name/bulkmover" \
+  GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=$cgo_enabled go build -trimpath -buildvcs=true -o "$work_directory/$name/bulkmover" \
     -ldflags "-s -w -X github.com/porchester-graph/bulkmover/internal/cli.releaseVersion=$version" ./cmd/bulkmover
   git archive HEAD docs deploy $(git ls-files README.md 'LICENSE*') | tar -x -C "$work_directory/$name"
   cp -R "$work_directory/completion" "$work_directory/$name"

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 func startFileServer(t testing.TB, source func(send func([]byte) error) error) (address string) {
@@ -118,10 +119,34 @@ func FuzzDecodeFrame(f *testing.F) {
 }
 
 // BenchmarkOpenFile reports the CPU time of sender and receiver together.
+func newTLSConfig(t testing.TB) Config {
+	config, directory := testConfig, t.TempDir()
+	authority, err := security.OpenAuthority(t.TempDir(), config.ClusterID)
+	if err == nil {
+		err = authority.Issue(directory, security.Request{Role: security.RoleNode, Name: "node", Hosts: []string{"127.0.0.1"}, Lifetime: time.Hour})
+	}
+	if err == nil {
+		config.Credentials, err = security.Load(directory)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return config
+}
+
 func BenchmarkOpenFile(b *testing.B) {
+	b.Run("plaintext", func(b *testing.B) { measureOpenFile(b, testConfig) })
+	b.Run("tls", func(b *testing.B) { measureOpenFile(b, newTLSConfig(b)) })
+}
+
+func measureOpenFile(b *testing.B, config Config) {
 	content, destination := make([]byte, 32<<20), make([]byte, 256<<10)
-	address := startFileServer(b, func(send func([]byte) error) error { return send(content) })
-	pool := newTestPool(b, testConfig)
+	address := startConfiguredServer(b, config, func(server *grpc.Server) {
+		RegisterFileSource(server, func(_ context.Context, _ *clusterpb.ReadFileRequest, send func([]byte) error) error {
+			return send(content)
+		})
+	})
+	pool := newTestPool(b, config)
 	b.SetBytes(int64(len(content)))
 	b.ReportAllocs()
 	startSeconds := getCPUSeconds()

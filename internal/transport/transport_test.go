@@ -31,7 +31,11 @@ func listenOnLoopback(t testing.TB) net.Listener {
 }
 
 func startServer(t testing.TB, register func(*grpc.Server)) (address string) {
-	listener, server := listenOnLoopback(t), NewServer(testConfig)
+	return startConfiguredServer(t, testConfig, register)
+}
+
+func startConfiguredServer(t testing.TB, config Config, register func(*grpc.Server)) (address string) {
+	listener, server := listenOnLoopback(t), NewServer(config)
 	register(server)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
