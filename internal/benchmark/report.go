@@ -128,6 +128,8 @@ type LatencyResult struct {
 	AfterRatio  Number `json:"after_ratio"`
 	// JumpRatio compares the traffic jump during the move with the one during the baseline.
 	JumpRatio Number `json:"jump_ratio"`
+	// RepairRatio covers the time from the restart of a killed node until it is current.
+	RepairRatio Number `json:"repair_ratio"`
 
 	MoveRequestCount uint64 `json:"move_request_count"`
 	MoveFailureCount uint64 `json:"move_failure_count"`

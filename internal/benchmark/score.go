@@ -116,6 +116,7 @@ func (r *RunResult) computeLatencies(config *Config) {
 			}
 			if len(latency.timeline) > 0 {
 				latency.computeRatios(config, r.MoveStartSecond, r.MoveEndSecond)
+				latency.RepairRatio = latency.computeP99(r.getRepairSeconds()) / latency.BaselineP99Ms
 				r.Latencies = append(r.Latencies, latency)
 			}
 		}
@@ -129,6 +130,14 @@ func (r *RunResult) computeLatencies(config *Config) {
 			addRole(group, roleDestination, nil)
 		}
 	}
+}
+
+// getRepairSeconds returns the Unix seconds [start, end) of a killed node's repair; empty without a kill.
+func (r *RunResult) getRepairSeconds() (start, end int64) {
+	if r.Kill == nil {
+		return 0, 0
+	}
+	return r.MoveStartSecond + int64(r.Kill.RestartedAtSeconds), r.MoveStartSecond + int64(r.Kill.CurrentAtSeconds) + 1
 }
 
 func (l *LatencyResult) computeP99(start, end int64) Number {

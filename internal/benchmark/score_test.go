@@ -86,11 +86,12 @@ func TestRatiosUseTheirOwnPeriods(t *testing.T) {
 	// With the jump's, 3 of 40 windows are slow, so the third slowest is the 95th percentile.
 	setLatency(run, "group-2/read", 100, 101, 8000)
 	setLatency(run, "group-2/read", 200, 201, 9000)
+	run.Kill = &KillResult{RestartedAtSeconds: 79.5, CurrentAtSeconds: 80.5}
 	run.computeScore(&config, &Roofline{StoredRate: 250})
 	latency := run.Latencies[2]
-	actual := [...]Number{latency.NoiseRatio, latency.MoveRatio, latency.WindowRatio, latency.AfterRatio, latency.JumpRatio}
-	if expected := [...]Number{2, 1.5, 1.5, 1.25, 1.5}; actual != expected {
-		t.Errorf("noise, move, window, after and jump ratios are %v; expected %v", actual, expected)
+	actual := [...]Number{latency.NoiseRatio, latency.MoveRatio, latency.WindowRatio, latency.AfterRatio, latency.JumpRatio, latency.RepairRatio}
+	if expected := [...]Number{2, 1.5, 1.5, 1.25, 1.5, 8}; actual != expected {
+		t.Errorf("noise, move, window, after, jump and repair ratios are %v; expected %v", actual, expected)
 	}
 	if rate := run.Moves[0].RooflineRate; rate != 500 {
 		t.Errorf("roofline is %v logical MB/s; expected 500", rate)

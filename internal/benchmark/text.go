@@ -102,10 +102,10 @@ func (b *textBuilder) addLatencies(run *RunResult) {
 	if len(run.Latencies) == 0 {
 		return
 	}
-	b.addLine("\np99\tbaseline ms\tmove ms\tmove ratio\t5 s window ratio\tafter ratio\tjump ratio\tnoise ratio\tfailed")
+	b.addLine("\np99\tbaseline ms\tmove ms\tmove ratio\t5 s window ratio\tafter ratio\tjump ratio\trepair ratio\tnoise ratio\tfailed")
 	for _, l := range run.Latencies {
-		b.addLine("group %d %s %ss\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%d of %d", l.Group, l.Role, l.Operation, l.BaselineP99Ms, l.MoveP99Ms,
-			l.MoveRatio, l.WindowRatio, l.AfterRatio, l.JumpRatio, l.NoiseRatio, l.MoveFailureCount, l.MoveRequestCount)
+		b.addLine("group %d %s %ss\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%d of %d", l.Group, l.Role, l.Operation, l.BaselineP99Ms, l.MoveP99Ms,
+			l.MoveRatio, l.WindowRatio, l.AfterRatio, l.JumpRatio, l.RepairRatio, l.NoiseRatio, l.MoveFailureCount, l.MoveRequestCount)
 	}
 	b.addLine("generator send delay p99 %v ms; history outcomes %v", run.SendDelayP99Ms, run.HistoryOutcomes)
 	b.addStreamErrors(run.Streams)
