@@ -70,27 +70,23 @@ func (s *Store) hasRecordBetween(firstKey, lastKey []byte) (bool, error) {
 	return hasRecord, iterator.Close()
 }
 
+// readRecords needs no snapshot, because its caller is the only mutator. It uses no iterator: a seek
+// visits every level, whereas a point read stops at the first that has the key.
 func (s *Store) readRecords(records []trackedRecord) error {
-	iterator, err := s.database.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	defer iterator.Close()
 	hasher := hasherPool.Get().(*recordHasher)
 	defer hasherPool.Put(hasher)
 	var dataKey []byte
 	for index := range records {
 		record := &records[index]
 		dataKey = appendDataKey(dataKey[:0], record.key)
-		value, found, err := seekValue(iterator, dataKey)
+		err := s.visitValue(dataKey, func(value []byte) {
+			record.digest = hasher.computeDigest(record.key, value)
+			if record.hasCondition {
+				record.value = bytes.Clone(value)
+			}
+		})
 		if err != nil {
 			return err
-		}
-		if found {
-			record.digest = hasher.computeDigest(record.key, value)
-		}
-		if record.hasCondition {
-			record.value = bytes.Clone(value)
 		}
 	}
 	return nil

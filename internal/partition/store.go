@@ -164,15 +164,21 @@ func (s *Store) Get(key []byte) (value []byte, found bool, err error) {
 		return nil, false, err
 	}
 	defer s.release()
-	value, closer, err := s.database.Get(encodeDataKey(key))
+	err = s.visitValue(encodeDataKey(key), func(stored []byte) { value, found = bytes.Clone(stored), true })
+	return value, found, s.classifyError(err)
+}
+
+// visitValue calls visit if storedKey exists. The value is valid only during the call.
+func (s *Store) visitValue(storedKey []byte, visit func(value []byte)) error {
+	value, closer, err := s.database.Get(storedKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
+		return nil
 	}
 	if err != nil {
-		return nil, false, s.classifyError(err)
+		return err
 	}
-	defer closer.Close()
-	return bytes.Clone(value), true, nil
+	visit(value)
+	return closer.Close()
 }
 
 // Flush makes every mutation that has returned durable. If it fails, the store keeps the data in
