@@ -82,7 +82,7 @@ func (t transportCredentials) ClientHandshake(ctx context.Context, address strin
 	}
 	_ = t.reload() // The previous certificates stay in use.
 	secured, config := t.newHandshake(host)
-	secured.Conn = tls.Client(socket, config)
+	secured.Conn = tls.Client(&batchingSocket{Conn: socket}, config)
 	if err := secured.HandshakeContext(ctx); errors.As(err, &tls.RecordHeaderError{}) {
 		return nil, nil, errors.New("the node does not use TLS, but the caller has certificates")
 	} else if err != nil {
@@ -95,7 +95,7 @@ func (t transportCredentials) ServerHandshake(socket net.Conn) (net.Conn, creden
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	secured, config := t.newHandshake("")
-	secured.Conn = tls.Server(socket, config)
+	secured.Conn = tls.Server(&batchingSocket{Conn: socket}, config)
 	err := secured.HandshakeContext(ctx)
 	if err == nil {
 		return secured.register()
@@ -154,6 +154,18 @@ func (c *connection) closeIfInvalid(current *bundle, logger *slog.Logger) {
 		logger.Warn("closing a connection whose certificate is no longer valid", "peer", c.RemoteAddr().String(), "error", err)
 		_ = c.Close()
 	}
+}
+
+// Write is called by one goroutine, with at most gRPC's write buffer.
+func (c *connection) Write(data []byte) (byteCount int, err error) {
+	if len(data) <= maxRecordBytes {
+		return c.Conn.Write(data)
+	}
+	err = c.NetConn().(*batchingSocket).writeBatch(func() (err error) {
+		byteCount, err = c.Conn.Write(data)
+		return err
+	})
+	return byteCount, err
 }
 
 // Close omits the TLS close alert, whose write can block for seconds; HTTP/2 frames have their own lengths.

@@ -134,6 +134,22 @@ func newTLSConfig(t testing.TB) Config {
 	return config
 }
 
+func TestOpenFileReturnsContentThroughTLS(t *testing.T) {
+	expected, config := make([]byte, 5<<20+1), newTLSConfig(t)
+	_, _ = rand.NewChaCha8([32]byte{2}).Read(expected)
+	if actual, err := readFile(t.Context(), newTestPool(t, config), startContentServer(t, config, expected)); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("read %d bytes with error %v; expected the %d that were sent", len(actual), err, len(expected))
+	}
+}
+
+func startContentServer(t testing.TB, config Config, content []byte) (address string) {
+	return startConfiguredServer(t, config, func(server *grpc.Server) {
+		RegisterFileSource(server, func(_ context.Context, _ *clusterpb.ReadFileRequest, send func([]byte) error) error {
+			return send(content)
+		})
+	})
+}
+
 func BenchmarkOpenFile(b *testing.B) {
 	b.Run("plaintext", func(b *testing.B) { measureOpenFile(b, testConfig) })
 	b.Run("tls", func(b *testing.B) { measureOpenFile(b, newTLSConfig(b)) })
@@ -141,11 +157,7 @@ func BenchmarkOpenFile(b *testing.B) {
 
 func measureOpenFile(b *testing.B, config Config) {
 	content, destination := make([]byte, 32<<20), make([]byte, 256<<10)
-	address := startConfiguredServer(b, config, func(server *grpc.Server) {
-		RegisterFileSource(server, func(_ context.Context, _ *clusterpb.ReadFileRequest, send func([]byte) error) error {
-			return send(content)
-		})
-	})
+	address := startContentServer(b, config, content)
 	pool := newTestPool(b, config)
 	b.SetBytes(int64(len(content)))
 	b.ReportAllocs()
