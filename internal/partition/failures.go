@@ -3,6 +3,7 @@ package partition
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -46,7 +47,8 @@ func (s *Store) classifyError(err error) error {
 		return err
 	}
 	if !errors.Is(err, ErrDamaged) {
-		if !pebble.IsCorruptionError(err) {
+		// A table that is truncated while it is open gives io.EOF.
+		if !pebble.IsCorruptionError(err) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 			return err
 		}
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)

@@ -55,6 +55,10 @@ func (t *truncator) run(ctx context.Context) error {
 	t.latest.capturedAt = time.Now()
 	return notify.RunPeriodically(ctx, truncationInterval, func() error {
 		if err := t.step(ctx); err != nil && ctx.Err() == nil {
+			// Sync repeats the error if it has failed the log for good.
+			if err := t.replica.log.Sync(); err != nil {
+				return fmt.Errorf("write the Raft log: %w", err)
+			}
 			t.replica.logger.Error("truncating the Raft log failed", "error", err)
 			return notify.Sleep(ctx, time.Second)
 		}

@@ -182,8 +182,9 @@ func (c *Copy) run() {
 			c.logger.Error("the store is damaged and will be copied again", "error", err)
 			c.isDamaged.Store(true)
 		default:
-			c.logger.Error("applying to the store failed", "error", err)
-			c.isFailing.Store(true)
+			if !c.isFailing.Swap(true) {
+				c.logger.Error("applying to the store failed, and will be retried", "error", err)
+			}
 			c.changed.Broadcast()
 			c.releaseWriters()
 			_ = notify.Sleep(c.ctx, errorBackoff)

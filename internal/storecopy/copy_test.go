@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -230,4 +231,34 @@ func TestIdleStoreDoesNotPinTheLog(t *testing.T) {
 	if status := set.GetStatus(200); status.DurableIndex != 100 {
 		t.Errorf("the durable index is %d with an unflushed write at index 101; expected 100", status.DurableIndex)
 	}
+}
+
+// Pebble reports a read past the end of an open table as io.EOF, not as corruption.
+func TestTableTruncatedWhileOpenStartsRepair(t *testing.T) {
+	directory := createStore(t)
+	set, closeSet := openSet(t, vfs.Default, directory)
+	defer closeSet()
+	set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
+	entry, random := newWriteEntry(testLastIndex+1), rand.NewChaCha8([32]byte{})
+	for index := range 1000 {
+		mutation := &bulkmoverpb.Mutation{Key: fmt.Append(nil, "large", index), Value: make([]byte, 1000)}
+		_, _ = random.Read(mutation.Value)
+		entry.Command.GetWrite().Mutations = append(entry.Command.GetWrite().Mutations, mutation)
+	}
+	set.Enqueue(testStoreID, entry)
+	requireNoError(t, set.Flush(t.Context(), entry.Index, map[uint64]uint64{testStoreID: entry.Index}))
+	local := set.Get(testStoreID)
+	_, _, err := local.GetStore().Get([]byte("large0"))
+	requireNoError(t, err)
+	tables, err := filepath.Glob(filepath.Join(directory, "stores", "*", "*.sst"))
+	requireNoError(t, err)
+	for _, path := range tables {
+		if info, err := os.Stat(path); err == nil && info.Size() > 100_000 {
+			requireNoError(t, os.Truncate(path, info.Size()/2))
+		}
+	}
+	if keyCount, err := countKeys(t.Context(), local); !errors.Is(err, partition.ErrDamaged) {
+		t.Fatalf("the scan returned %d keys and error %v; expected %v", keyCount, err, partition.ErrDamaged)
+	}
+	waitUntil(t, "a repair", func() bool { return set.Maintain(t.Context(), true) == nil && local.isRepairing.Load() })
 }
