@@ -12,9 +12,9 @@ const (
 	reclaimInterval = time.Second
 	// idleIntervalCount is the number of intervals without a mutation that make a store idle.
 	idleIntervalCount = 3
-	// baseMemtableBytes is what Pebble allocates for a store that it has just opened. These arenas
-	// become resident only as they are written, and count against no limit.
-	baseMemtableBytes = 768 << 10
+	// baseMemtableBytes is what Pebble allocates for a store that it has just opened. It cannot be
+	// freed, so it counts against no limit.
+	baseMemtableBytes = 256 << 10
 	// maxStoreCount is the number of stores above which their base memtables shrink the block cache.
 	maxStoreCount = 4096
 )

@@ -216,12 +216,5 @@ func (s *Store) getIngestPath(inputIndex int) string {
 
 // removeIngestFiles removes the inputs that a failed or interrupted ingest left behind.
 func (s *Store) removeIngestFiles() error {
-	fs := s.engine.fs
-	names, err := fs.List(s.directory)
-	for _, name := range names {
-		if strings.HasPrefix(name, ingestFilePrefix) {
-			err = errors.Join(err, fs.Remove(fs.PathJoin(s.directory, name)))
-		}
-	}
-	return err
+	return s.removeFiles(func(name string) bool { return strings.HasPrefix(name, ingestFilePrefix) })
 }

@@ -58,6 +58,17 @@ func (e *Engine) removeDirectory(ctx context.Context, directory string, pacer pa
 	return e.fs.RemoveAll(directory)
 }
 
+// removeFiles removes the matching files from the store's directory.
+func (s *Store) removeFiles(isMatch func(name string) bool) error {
+	names, err := s.engine.fs.List(s.directory)
+	for _, name := range names {
+		if isMatch(name) {
+			err = errors.Join(err, s.engine.fs.Remove(s.engine.fs.PathJoin(s.directory, name)))
+		}
+	}
+	return err
+}
+
 func ignoreNotExist(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -63,6 +64,10 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 }
 
 func (s *Store) openDatabase() error {
+	// Pebble creates an empty write-ahead log despite DisableWAL. Its replay would triple the memtables.
+	if err := s.removeFiles(func(name string) bool { return strings.HasSuffix(name, ".log") }); ignoreNotExist(err) != nil {
+		return err
+	}
 	scheduler := s.engine.compactions.newScheduler()
 	fileSystem := &retryFS{FS: outputFS{FS: s.engine.fs, scheduler: scheduler}}
 	options := s.engine.baseOptions.Clone()
