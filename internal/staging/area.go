@@ -118,7 +118,8 @@ type stagedFile struct {
 	// verifiedModTime is the modification time at which the checksum matched; zero after a restart.
 	verifiedModTime time.Time
 	isApplied       bool
-	// retainedSince is the time of MarkApplied if isApplied, else that of the last Stage or of Open.
+	// retainedSince is the time of MarkApplied if isApplied, else that of the last Stage or of Open;
+	// zero for an ingested file that Open found.
 	retainedSince time.Time
 }
 
@@ -184,6 +185,11 @@ func (a *Area) loadStore(s *store) error {
 	for _, name := range names {
 		if id, isValid := parseFileName(name); isValid {
 			s.files[id] = &stagedFile{id: id, store: s, retainedSince: a.getTime()}
+			// Only an ingest links a file, and a restart must not add such files to the limits. The
+			// ingest may have been interrupted, so the file stays until its store is idle.
+			if info, err := a.fs.Stat(a.fs.PathJoin(s.directory, name)); err == nil && hasOtherLink(info) {
+				s.files[id].retainedSince = time.Time{}
+			}
 		} else if err := a.fs.RemoveAll(a.fs.PathJoin(s.directory, name)); err != nil {
 			return err
 		}

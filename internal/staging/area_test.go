@@ -446,3 +446,19 @@ func TestConcurrentOperationsLeakNothing(t *testing.T) {
 		requireEntryCount(t, a.fs, a.getStoreDirectory(storeID), 0)
 	}
 }
+
+func TestIngestedFileExpiresAfterRestartOnceStoreIsIdle(t *testing.T) {
+	directory := t.TempDir()
+	a, err := Open(vfs.Default, directory)
+	requireError(t, err, nil)
+	ingested, unapplied := newTestFile(1, 1000), newTestFile(2, 1000)
+	requireError(t, errors.Join(ingested.stageIn(a, testStoreID), unapplied.stageIn(a, testStoreID)), nil)
+	requireError(t, os.Link(a.GetPath(testStoreID, ingested.File), t.TempDir()+"/link"), nil)
+	a, err = Open(vfs.Default, directory)
+	requireError(t, err, nil)
+	requireError(t, a.Collect(t.Context(), time.Now(), func(uint64) bool { return false }, pacing.Unlimited{}), nil)
+	requireEntryCount(t, a.fs, a.getStoreDirectory(testStoreID), 2)
+	requireError(t, a.Collect(t.Context(), time.Now(), isAlwaysIdle, pacing.Unlimited{}), nil)
+	requireEntryCount(t, a.fs, a.getStoreDirectory(testStoreID), 1)
+	requireContent(t, a, unapplied)
+}

@@ -114,6 +114,11 @@ func (a *Area) claimExpiredFile(expired expiredFile) bool {
 	return true
 }
 
+func hasOtherLink(info os.FileInfo) bool {
+	status, hasStatus := info.Sys().(*syscall.Stat_t)
+	return hasStatus && status.Nlink > 1
+}
+
 // paceRemoval charges pacer for the blocks that unlinking path frees: none if it has another link.
 func (a *Area) paceRemoval(ctx context.Context, path string, pacer pacing.Pacer) error {
 	info, err := a.fs.Stat(path)
@@ -122,7 +127,7 @@ func (a *Area) paceRemoval(ctx context.Context, path string, pacer pacing.Pacer)
 	} else if err != nil {
 		return err
 	}
-	if status, hasStatus := info.Sys().(*syscall.Stat_t); hasStatus && status.Nlink > 1 {
+	if hasOtherLink(info) {
 		return nil
 	}
 	for remainingBytes := info.Size(); remainingBytes > 0; remainingBytes -= writeBytes {
