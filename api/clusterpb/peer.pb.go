@@ -309,10 +309,11 @@ type ReplicaStatus struct {
 	// The last entry of the sender's log.
 	LastLogTerm  uint64 `protobuf:"varint,14,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
 	LastLogIndex uint64 `protobuf:"varint,15,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
-	// The index of the first entry that the sender's log holds or will hold.
-	FirstLogIndex uint64 `protobuf:"varint,16,opt,name=first_log_index,json=firstLogIndex,proto3" json:"first_log_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The index through which the sender's process has truncated its log, because a majority held it
+	// durably. Restoring a snapshot does not raise it.
+	TruncatedIndex uint64 `protobuf:"varint,16,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -443,9 +444,9 @@ func (x *ReplicaStatus) GetLastLogIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetFirstLogIndex() uint64 {
+func (x *ReplicaStatus) GetTruncatedIndex() uint64 {
 	if x != nil {
-		return x.FirstLogIndex
+		return x.TruncatedIndex
 	}
 	return 0
 }
@@ -1768,7 +1769,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1f\n" +
 	"\vmatch_index\x18\x03 \x01(\x04R\n" +
-	"matchIndex\"\xf6\x05\n" +
+	"matchIndex\"\xf7\x05\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -1785,8 +1786,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x04node\x18\v \x01(\v2\x18.bulkmover.v1.NodeStatusR\x04node\x12:\n" +
 	"\x06pacing\x18\f \x01(\v2\".bulkmover.cluster.v1.PacingReportR\x06pacing\x12\"\n" +
 	"\rlast_log_term\x18\x0e \x01(\x04R\vlastLogTerm\x12$\n" +
-	"\x0elast_log_index\x18\x0f \x01(\x04R\flastLogIndex\x12&\n" +
-	"\x0ffirst_log_index\x18\x10 \x01(\x04R\rfirstLogIndex\x1a[\n" +
+	"\x0elast_log_index\x18\x0f \x01(\x04R\flastLogIndex\x12'\n" +
+	"\x0ftruncated_index\x18\x10 \x01(\x04R\x0etruncatedIndex\x1a[\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"\x7f\n" +

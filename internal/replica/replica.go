@@ -86,6 +86,8 @@ type Replica struct {
 	stopped    chan struct{}
 	isRunning  atomic.Bool
 	leadership atomic.Pointer[Leadership]
+	// truncatedIndex is this process's latest truncation; a restored snapshot does not count.
+	truncatedIndex atomic.Uint64
 	// changed announces each change of leadership and each catalog command other than a write.
 	changed notify.Signal
 

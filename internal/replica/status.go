@@ -20,7 +20,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	status := &clusterpb.ReplicaStatus{
 		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, Founders: metadata.Founders, Witnesses: metadata.Witnesses,
 		Members: members, LeaderNodeId: r.GetLeadership().NodeID, AppliedIndex: appliedIndex,
-		DurableIndex: copies.DurableIndex, LaggingStoreIds: copies.LaggingIDs, Pacing: r.config.Budget.GetReport(),
+		DurableIndex: copies.DurableIndex, TruncatedIndex: r.truncatedIndex.Load(), LaggingStoreIds: copies.LaggingIDs, Pacing: r.config.Budget.GetReport(),
 		Node: &bulkmoverpb.NodeStatus{
 			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
 			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
@@ -28,7 +28,6 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 		},
 	}
 	// Term fails only if the log changed between the calls; the next exchange corrects that.
-	status.FirstLogIndex, _ = r.log.FirstIndex()
 	status.LastLogIndex, _ = r.log.LastIndex()
 	status.LastLogTerm, _ = r.log.Term(status.LastLogIndex)
 	return status

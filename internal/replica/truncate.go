@@ -96,6 +96,7 @@ func (t *truncator) step(ctx context.Context) error {
 		if err := r.log.Truncate(oldest.snapshot); err != nil {
 			return err
 		}
+		r.truncatedIndex.Store(oldest.index)
 		r.copies.SkipTruncatedCommands(oldest.lastIndexes)
 	} else if r.log.GetSizeBytes() > abandonFactor*r.config.LogRetentionBytes {
 		r.abandonIncomingMoves(ctx, listUnderReplicatedStores(own.Members, getStatus, oldest.index))
@@ -136,12 +137,10 @@ func canTruncate(members []*clusterpb.Member, getStatus statusGetter, index uint
 		len(listUnderReplicatedStores(members, getStatus, index)) == 0
 }
 
-// canFollowPeerTruncation reports whether a peer's log starts past index. That peer has seen a durable
-// majority, which this replica may be cut off from, or has only restored a snapshot. Because of the
-// latter, a replica with a lagging store keeps its log: that may be the store's second copy.
+// canFollowPeerTruncation reports whether a peer has truncated through index. That peer has seen a
+// durable majority, which this replica may be cut off from, most of all while its own store lags.
 func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus statusGetter, index uint64) bool {
-	return len(own.LaggingStoreIds) == 0 &&
-		slices.ContainsFunc(own.Members, func(member *clusterpb.Member) bool { return getStatus(member).GetFirstLogIndex() > index })
+	return slices.ContainsFunc(own.Members, func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index })
 }
 
 // listUnderReplicatedStores returns the stores that lag somewhere and that no majority holds through

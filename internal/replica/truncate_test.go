@@ -44,12 +44,12 @@ func TestTruncationRule(t *testing.T) {
 	}
 }
 
-func TestOnlyCompleteReplicaFollowsPeerTruncation(t *testing.T) {
-	getStatus := func(*clusterpb.Member) *clusterpb.ReplicaStatus { return &clusterpb.ReplicaStatus{FirstLogIndex: 101} }
+func TestReplicaFollowsPeerTruncation(t *testing.T) {
+	getStatus := func(*clusterpb.Member) *clusterpb.ReplicaStatus { return &clusterpb.ReplicaStatus{TruncatedIndex: 100} }
 	canFollow := func(index uint64, laggingIDs ...uint64) bool {
 		return canFollowPeerTruncation(&clusterpb.ReplicaStatus{Members: newVoters(3), LaggingStoreIds: laggingIDs}, getStatus, index)
 	}
-	if actual, expected := [3]bool{canFollow(100), canFollow(101), canFollow(100, 7)}, [3]bool{true, false, false}; actual != expected {
+	if actual, expected := [3]bool{canFollow(100), canFollow(101), canFollow(100, 7)}, [3]bool{true, false, true}; actual != expected {
 		t.Errorf("truncation is allowed: %v; expected %v", actual, expected)
 	}
 }
