@@ -213,7 +213,12 @@ func (n *node) acceptLog(leader *node, sent *disk) {
 	base := sent.snapshot
 	if base.index > n.commitIndex && (base.index > n.getLastIndex() || n.getTerm(base.index) != base.term) {
 		n.countEvent("snapshot installed", n)
-		n.snapshot, n.log, n.commitIndex = base, nil, base.index
+		// A leader sends its present catalog, through which no majority need be durable yet.
+		installed := base
+		if leader.isLeader() && leader.term == sent.term && leader.appliedIndex > base.index {
+			installed = n.newSnapshot(leader.catalog, leader.appliedIndex, leader.appliedTerm)
+		}
+		n.snapshot, n.log, n.commitIndex = installed, nil, installed.index
 	}
 	lastIndex := base.index + uint64(len(sent.log))
 	for index := max(base.index, n.commitIndex) + 1; index <= lastIndex; index++ {

@@ -110,6 +110,7 @@ func runRandomScenario(s *simulation) {
 // TestRandomFaults runs a quick share of seeds. The full run is -seeds 10000, and
 // -first-seed N -seeds 1 -print-trace shows one.
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	var runs errgroup.Group
 	runs.SetLimit(min(runtime.GOMAXPROCS(0), 6))
 	var mutex sync.Mutex

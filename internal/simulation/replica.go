@@ -31,6 +31,8 @@ type truncationState struct {
 	checkpoints           []checkpoint
 	latestCheckpointIndex uint64
 	latestCheckpointAt    time.Duration
+	// truncatedIndex is the process's latest truncation; a restored snapshot does not count.
+	truncatedIndex uint64
 }
 
 func (n *node) scheduleApply() {
@@ -179,7 +181,7 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 		if peer == nil || !n.canReach(peer) {
 			continue
 		}
-		isTruncatedByPeer = isTruncatedByPeer || peer.snapshot.index >= index
+		isTruncatedByPeer = isTruncatedByPeer || peer.truncatedIndex >= index
 		for _, id := range peer.listLaggingStores() {
 			isDurableEverywhere = false
 			if !n.hasQuorum(func(voter *node) bool { return isDurable(voter) && !voter.copies[id].isLagging() }) {
@@ -195,7 +197,7 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 		return false
 	}
 	n.counts["log truncated"]++
-	n.log, n.snapshot = n.log[index-n.snapshot.index:], oldest.snapshot
+	n.log, n.snapshot, n.truncatedIndex = n.log[index-n.snapshot.index:], oldest.snapshot, index
 	for _, id := range listKeys(oldest.lastIndexes) {
 		if local := n.copies[id]; local.isLagging() {
 			local.dropCommands(oldest.lastIndexes[id])

@@ -17,6 +17,13 @@ const (
 
 func getChunkCount(byteCount uint64) int { return int(byteCount/chunkRecordBytes) + 1 }
 
+func startLongTest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short: the test simulates about an hour on one goroutine")
+	}
+	t.Parallel()
+}
+
 func checkFlatResources(t *testing.T, s *simulation, maxLogLength int) {
 	t.Helper()
 	t.Logf("%s of simulated time; at most %d log entries and %d MiB of staged files on a node", s.now.Round(time.Second), s.peakLogLength, s.peakStagingBytes>>20)
@@ -27,7 +34,7 @@ func checkFlatResources(t *testing.T, s *simulation, maxLogLength int) {
 
 // The source's leader, and with it the mover, is killed after each tenth of the partition.
 func TestTwoTerabyteMove(t *testing.T) {
-	t.Parallel()
+	startLongTest(t)
 	const sizeBytes, killCount = 2000 * gigabyte, 9
 	chunkCount := getChunkCount(sizeBytes)
 	s := runScenario(t, newConfig(1, chunkCount), 100*time.Millisecond, func(s *simulation) {
@@ -52,6 +59,7 @@ func TestTwoTerabyteMove(t *testing.T) {
 // A destination follower is down from 50 GB to 550 GB of a 600 GB move, while the other partition of
 // its group is written. It returns with the move still running.
 func TestFollowerMisses500Gigabytes(t *testing.T) {
+	t.Parallel()
 	const sizeBytes, missedBytes = 600 * gigabyte, 500 * gigabyte
 	interruptions := map[string][]func(follower *node){
 		"uninterrupted": nil,
@@ -67,7 +75,7 @@ func TestFollowerMisses500Gigabytes(t *testing.T) {
 	}
 	for _, name := range listKeys(interruptions) {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			startLongTest(t)
 			config := newConfig(1, getChunkCount(sizeBytes))
 			config.partitions = append(config.partitions, partitionShape{keyCount: 2000, largeRecordBytes: 10 << 20, smallRecordBytes: 1000})
 			config.changeIndexLimit = 100_000
