@@ -1,0 +1,89 @@
+# The cost of exporting a chunk
+
+The machine and the stores are those of [partition-store.md](partition-store.md). It was busy, so compare
+figures only within a table.
+
+## The problem
+
+A move of 200 MB/s asks 67 MB/s of each of three source replicas, which have 4 cores and a disk of
+250 MiB/s and also serve clients. An export must fit into that without taking the foreground's cache or
+its turn at the disk.
+
+## Where the time goes
+
+`BenchmarkExportChunk` runs one export at a time from the page cache, including the read-back digest.
+
+| Shape | MB/s | CPU s/GB | Cores at 67 MB/s | File bytes per logical byte | Allocated per GB |
+| --- | --- | --- | --- | --- | --- |
+| `blobs` | 245, 284, 272 | 4.8, 4.6, 4.7 | 0.3 | 1.00 | 74 MB |
+| `edges` | 93, 85, 89 | 13.6, 15.0, 14.0 | 0.95 | 0.66 | 34 MB |
+| `mixed` | 310, 447, 418 | 3.0, 2.7, 2.9 | 0.2 | 1.00 | 1,050 MB |
+
+For `edges`, Pebble's table writer takes 36% of the CPU (7% is compression), its merging iterator 33%, the
+read-back 14%, and waking the writer's goroutine for each block 8%. The garbage of `mixed` is Pebble's
+column encoder allocating anew for large blocks. None of the variants below removed much of this without a
+cost elsewhere, and all three shapes fit, so the exporter is unchanged.
+
+## Table format and block size
+
+Each variant exported a store, and a second store ingested the result and served point reads. Medians of
+three alternating rounds; export in CPU s/GB, reads in CPU µs.
+
+| Format | `edges` export | uniform read | cached read | `blobs` export | uniform read | cached read |
+| --- | --- | --- | --- | --- | --- | --- |
+| Columns, 32 KiB | 13.3 | 24.6 | 6.9 | 2.7 | 24.7 | 5.8 |
+| **Columns, 16 KiB** | 11.3 | 16.6 | 4.9 | 2.7 | 17.5 | 8.0 |
+| Columns, 8 KiB | 13.9 | 18.2 | 5.6 | 3.3 | 20.0 | 7.3 |
+| Rows, 16 KiB | 8.6 | 24.7 | 8.6 | 1.8 | 23.6 | 10.0 |
+| Rows, 8 KiB | 8.8 | 19.4 | 6.5 | 2.4 | 21.0 | 9.0 |
+| Rows, 4 KiB | 8.8 | 15.5 | 8.3 | 2.3 | 16.2 | 8.4 |
+
+The row format exports for 15 to 35% less, which is 0.17 cores on `edges` for the duration of a move. The
+destination then pays for as long as it keeps the files: slower reads at 16 KiB, or four times the index at
+4 KiB. The row format's footer also has no checksum. Rows of 4 KiB are the first thing to try if source CPU
+ever limits a move.
+
+Compression, one run each on `edges`: MinLZ 15.2 CPU s/GB and 0.66 file bytes per logical byte, Snappy 14.1
+and 0.68, none 11.3 and 0.93. Disk and network are scarcer than that CPU, so MinLZ stays. On `blobs` the
+three are within 10%.
+
+## Readahead
+
+By default Pebble hands a sequential scan to the kernel's readahead. This machine's `read_ahead_kb` is
+8,192, so a paced export reached the disk in bursts of many MiB. With `SysReadahead` Pebble asks for at most
+256 KiB at a time. `BenchmarkReadsDuringExport` makes uncached point reads on the `reference` disk during an
+export at 67 MB/s:
+
+| Mode | p99 without the export, ms | p99 with it, ms |
+| --- | --- | --- |
+| Kernel readahead | 34, 11, 20 | 56, 46, 77 |
+| **256 KiB** | 32, 12, 18 | 17, 15, 14 |
+
+The baseline is high and uneven because the disk was shared. The export's CPU is the same in both modes
+(4.4 to 4.6 s/GB).
+
+## The block cache
+
+I expected exports to evict the foreground's blocks, because a Pebble iterator cannot bypass the cache, and
+planned a merging reader of our own. The measurement says otherwise: Pebble's CLOCK-Pro policy keeps blocks
+that are read again. In `BenchmarkCacheHitsDuringExport`, Zipfian reads miss 0.215 blocks each without an
+export, and 0.218 while 3 GB pass through a cache of 320 MiB. Nothing was built. Eviction from the kernel's
+page cache was not measured: this machine has too much memory for it.
+
+## File reuse
+
+The idea is to send a bottom-level table unchanged, with a small overlay from the upper levels. The prototype
+measured its floor: it read every table of the store, computed its checksum and scanned it for the digest. It
+did not build overlays or correct the digest for the records that they replace. One run each:
+
+| Shape | Reuse, CPU s/GB | Rewriting | Bytes sent, against rewriting | Bytes in L6 | In L6 with zero sequence numbers |
+| --- | --- | --- | --- | --- | --- |
+| `blobs` | 0.7 | 4.4 | 1.09 | 78% | 35% |
+| `edges` | 1.9 | 12.8 | 1.16 | 75% | 34% |
+| `mixed` | 1.3 | 2.8 | 1.08 | 78% | 44% |
+
+Only the last column can be ingested. A table that Pebble moved to L6 without rewriting keeps its sequence
+numbers, and a load in key order produces mostly those. So reuse would save at most 30% of the export's CPU,
+not 85%. It would also send and write the dead records of the files that it reuses, and for `blobs` the
+receiver's disk is the limit: 200 MB/s is already 76% of it. And it needs a chunk with two files and an apply
+in two steps, because overlapping files cannot share an ingest. It was not shipped.
