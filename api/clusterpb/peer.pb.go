@@ -531,6 +531,10 @@ type ReplicaMetadata struct {
 	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Founders      []*Member              `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
 	Witnesses     map[uint64]*Witness    `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The newest committed membership that the replica has heard of, and a catalog index that has it.
+	// Admission needs it, and precedes the replay of the log.
+	Members       []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	MembersIndex  uint64    `protobuf:"varint,6,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +595,20 @@ func (x *ReplicaMetadata) GetWitnesses() map[uint64]*Witness {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *ReplicaMetadata) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetMembersIndex() uint64 {
+	if x != nil {
+		return x.MembersIndex
+	}
+	return 0
 }
 
 type JoinRequest struct {
@@ -1795,13 +1813,15 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10pressure_seconds\x18\x01 \x01(\x01R\x0fpressureSeconds\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\tR\x06signal\x12\x18\n" +
 	"\aprobing\x18\x03 \x01(\bR\aprobing\x12\x12\n" +
-	"\x04busy\x18\x04 \x01(\bR\x04busy\"\xc2\x02\n" +
+	"\x04busy\x18\x04 \x01(\bR\x04busy\"\x9f\x03\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x128\n" +
 	"\bfounders\x18\x03 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\bfounders\x12R\n" +
-	"\twitnesses\x18\x04 \x03(\v24.bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntryR\twitnesses\x1a[\n" +
+	"\twitnesses\x18\x04 \x03(\v24.bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntryR\twitnesses\x126\n" +
+	"\amembers\x18\x05 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12#\n" +
+	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x1a[\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"E\n" +
@@ -1982,66 +2002,67 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	6,  // 6: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
 	29, // 7: bulkmover.cluster.v1.ReplicaMetadata.founders:type_name -> bulkmover.cluster.v1.Member
 	26, // 8: bulkmover.cluster.v1.ReplicaMetadata.witnesses:type_name -> bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
-	31, // 9: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	32, // 10: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	33, // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	34, // 12: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	34, // 13: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	29, // 14: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	35, // 15: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	36, // 16: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	37, // 17: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	38, // 18: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	38, // 19: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	38, // 20: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	27, // 21: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 22: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	39, // 23: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	37, // 24: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	28, // 25: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	28, // 26: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	0,  // 27: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	39, // 28: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	37, // 29: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	4,  // 30: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	4,  // 31: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	1,  // 32: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 33: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	5,  // 34: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	8,  // 35: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	40, // 36: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	41, // 37: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	42, // 38: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	10, // 39: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	11, // 40: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	12, // 41: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	14, // 42: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	16, // 43: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	18, // 44: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	20, // 45: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	22, // 46: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	23, // 47: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	43, // 48: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 49: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	5,  // 50: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	43, // 51: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	43, // 52: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	43, // 53: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	9,  // 54: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	44, // 55: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	45, // 56: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	13, // 57: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	15, // 58: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	17, // 59: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	19, // 60: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	21, // 61: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
-	43, // 62: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	43, // 63: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
-	48, // [48:64] is the sub-list for method output_type
-	32, // [32:48] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	29, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	31, // 10: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	32, // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	33, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	34, // 13: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	34, // 14: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	29, // 15: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	35, // 16: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	36, // 17: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	37, // 18: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	38, // 19: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	38, // 20: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	38, // 21: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	27, // 22: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 23: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	39, // 24: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	37, // 25: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	28, // 26: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	28, // 27: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	0,  // 28: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	39, // 29: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	37, // 30: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	4,  // 31: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
+	4,  // 32: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
+	1,  // 33: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
+	2,  // 34: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	5,  // 35: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
+	8,  // 36: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
+	40, // 37: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	41, // 38: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	42, // 39: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	10, // 40: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	11, // 41: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	12, // 42: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	14, // 43: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	16, // 44: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 45: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	20, // 46: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	22, // 47: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	23, // 48: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	43, // 49: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 50: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	5,  // 51: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	43, // 52: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	43, // 53: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	43, // 54: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	9,  // 55: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	44, // 56: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	45, // 57: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	13, // 58: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	15, // 59: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	17, // 60: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	19, // 61: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	21, // 62: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
+	43, // 63: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	43, // 64: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
+	49, // [49:65] is the sub-list for method output_type
+	33, // [33:49] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }

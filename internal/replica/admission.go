@@ -49,7 +49,7 @@ func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
 	}
 	metadata := &clusterpb.ReplicaMetadata{FormatVersion: metadataFormatVersion, ReplicaId: newReplicaID(r.config.NodeID)}
 	if data := r.log.GetMetadata(); data == nil {
-		err = r.saveMetadata(metadata)
+		err = writeMetadata(r.log, metadata)
 	} else if err = proto.Unmarshal(data, metadata); err == nil && metadata.FormatVersion != metadataFormatVersion {
 		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d", metadata.FormatVersion, metadataFormatVersion)
 	}
@@ -74,13 +74,20 @@ func (r *Replica) replaceLog() (err error) {
 	return err
 }
 
-func (r *Replica) saveMetadata(metadata *clusterpb.ReplicaMetadata) error {
+// saveMetadata makes the current metadata durable, and with it every earlier append.
+func (r *Replica) saveMetadata() error {
+	r.metadataMutex.Lock()
+	defer r.metadataMutex.Unlock()
+	return writeMetadata(r.log, r.peers.getMetadata())
+}
+
+func writeMetadata(log *raftlog.Log, metadata *clusterpb.ReplicaMetadata) error {
 	data, err := proto.Marshal(metadata)
 	if err == nil {
-		err = r.log.SetMetadata(data)
+		err = log.SetMetadata(data)
 	}
 	if err == nil {
-		err = r.log.Sync()
+		err = log.Sync()
 	}
 	return err
 }
@@ -105,7 +112,7 @@ func (r *Replica) waitForAdmission(ctx context.Context) error {
 }
 
 func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err error) {
-	members, _ := r.peers.getMembers()
+	members := r.peers.getMembers()
 	var founders []*clusterpb.Member
 	for _, member := range members {
 		known := r.peers.getPeer(member.NodeId)
@@ -133,7 +140,7 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 		return "", r.bootstrap(founders)
 	}
 	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.Founders = founders })
-	if err := r.saveMetadata(r.peers.getMetadata()); err != nil {
+	if err := r.saveMetadata(); err != nil {
 		return "", err
 	}
 	if err := r.requestJoin(ctx); err != nil {
@@ -177,7 +184,7 @@ func (r *Replica) bootstrap(founders []*clusterpb.Member) error {
 		return err
 	}
 	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.Founders = founders })
-	if err := r.saveMetadata(r.peers.getMetadata()); err != nil {
+	if err := r.saveMetadata(); err != nil {
 		return err
 	}
 	return r.restoreSnapshot(snapshot)
@@ -212,7 +219,7 @@ func (r *Replica) checkWitness() error {
 	}
 	// A replica's first catalog lists it, so a later membership without it is a removal.
 	hasCatalog := r.getAppliedIndex() > 0
-	if members, _ := r.peers.getMembers(); hasCatalog && catalog.FindMember(members, r.config.NodeID).GetReplicaId() != metadata.ReplicaId {
+	if hasCatalog && catalog.FindMember(r.peers.getMembers(), r.config.NodeID).GetReplicaId() != metadata.ReplicaId {
 		return fmt.Errorf("%w: replica %x is no longer a member", errLostState, metadata.ReplicaId)
 	}
 	return nil
@@ -225,7 +232,7 @@ func (r *Replica) runWitnessChecks(ctx context.Context) error {
 	var savedAt time.Time
 	return notify.RunPeriodically(ctx, exchangeInterval, func() error {
 		if metadata := r.peers.getMetadata(); time.Since(savedAt) >= witnessSaveInterval && !proto.Equal(metadata, saved) {
-			if err := r.saveMetadata(metadata); err != nil {
+			if err := r.saveMetadata(); err != nil {
 				return fmt.Errorf("write the Raft log: %w", err)
 			}
 			saved, savedAt = metadata, time.Now()
@@ -260,5 +267,5 @@ func (r *Replica) discardObsoleteLog() error {
 	if err := r.replaceLog(); err != nil {
 		return err
 	}
-	return errors.Join(r.saveMetadata(r.peers.getMetadata()), r.log.Close())
+	return errors.Join(r.saveMetadata(), r.log.Close())
 }

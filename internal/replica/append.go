@@ -22,7 +22,7 @@ type appender struct {
 	mutex sync.Mutex
 	// queue is bounded by the leader's maxInflightBytes and by the proposal budget.
 	queue []*raftpb.Message
-	// isSyncRequested makes the next write sync, even if it has only a commit index.
+	// isSyncRequested makes the next write store the metadata and sync.
 	isSyncRequested bool
 
 	// term and vote are the last ones written.
@@ -40,7 +40,7 @@ func (a *appender) enqueue(message *raftpb.Message) {
 	notify.Wake(a.wake)
 }
 
-// requestSync makes the commit index in the messages enqueued so far durable.
+// requestSync makes the membership durable, and the commit index in the messages enqueued so far.
 func (a *appender) requestSync() {
 	a.mutex.Lock()
 	a.isSyncRequested = true
@@ -58,10 +58,10 @@ func (a *appender) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		a.mutex.Lock()
-		messages, needsSync := a.queue, a.isSyncRequested
+		messages, isSyncRequested := a.queue, a.isSyncRequested
 		a.queue, a.isSyncRequested = nil, false
 		a.mutex.Unlock()
-		if err := a.write(messages, needsSync); err != nil {
+		if err := a.write(messages, isSyncRequested); err != nil {
 			return fmt.Errorf("write the Raft log: %w", err)
 		}
 		hasLocalResponse := false
@@ -83,10 +83,10 @@ func (a *appender) run(ctx context.Context) error {
 	}
 }
 
-func (a *appender) write(messages []*raftpb.Message, needsSync bool) error {
+func (a *appender) write(messages []*raftpb.Message, isSyncRequested bool) error {
 	a.replica.appendStartedAt.Store(new(time.Now()))
 	defer a.replica.appendStartedAt.Store(nil)
-	log := a.replica.log
+	log, needsSync := a.replica.log, false
 	for _, message := range messages {
 		hardState := &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
 		if !raft.IsEmptyHardState(hardState) && (message.GetTerm() != a.term || message.GetVote() != a.vote) {
@@ -101,6 +101,9 @@ func (a *appender) write(messages []*raftpb.Message, needsSync bool) error {
 			return err
 		}
 		needsSync = needsSync || len(message.GetEntries()) > 0
+	}
+	if isSyncRequested {
+		return a.replica.saveMetadata()
 	}
 	// A new commit index alone needs no sync: the leader repeats it.
 	if !needsSync {

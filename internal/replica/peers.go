@@ -51,10 +51,9 @@ type peerSet struct {
 	logger        *slog.Logger
 
 	mutex sync.RWMutex
-	// metadata is what the replica stores with its log.
+	// metadata is what the replica stores with its log. Its members are the newest heard of, or the seeds.
 	metadata *clusterpb.ReplicaMetadata
-	// members is the newest membership heard of, at membersIndex; before that, the seeds.
-	members      []*clusterpb.Member
+	// membersIndex is the highest catalog index known to have those members; 0 for the seeds.
 	membersIndex uint64
 	// addresses also keeps the nodes that have left members, because the local log can be behind.
 	addresses map[uint64]string
@@ -73,7 +72,11 @@ func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
 	for _, seed := range config.Seeds {
 		seeds = append(seeds, &clusterpb.Member{NodeId: seed.Id, Address: seed.Address})
 	}
+	stored, storedIndex := metadata.Members, metadata.MembersIndex
 	p.observeMembers(seeds, 0)
+	if storedIndex > 0 {
+		p.observeMembers(stored, storedIndex)
+	}
 	return p
 }
 
@@ -84,20 +87,25 @@ func (p *peerSet) observeMembers(members []*clusterpb.Member, index uint64) {
 	if len(members) == 0 || index < p.membersIndex {
 		return
 	}
-	p.members, p.membersIndex = members, index
+	p.membersIndex = index
+	// An unchanged membership keeps its stored index, so that an idle replica writes nothing.
+	isEqual := func(a, b *clusterpb.Member) bool { return proto.Equal(a, b) }
+	if p.metadata.MembersIndex == 0 || !slices.EqualFunc(members, p.metadata.Members, isEqual) {
+		p.metadata.Members, p.metadata.MembersIndex = members, index
+	}
 	for _, member := range members {
 		p.addresses[member.NodeId] = member.Address
 	}
 }
 
-func (p *peerSet) getMembers() (members []*clusterpb.Member, index uint64) {
+func (p *peerSet) getMembers() []*clusterpb.Member {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	return p.members, p.membersIndex
+	return p.metadata.Members
 }
 
 func (p *peerSet) listNodes() []*bulkmoverpb.NodeAddress {
-	members, _ := p.getMembers()
+	members := p.getMembers()
 	return clusterpb.NewGroupAddress(p.group, members).Nodes
 }
 
@@ -143,7 +151,7 @@ func (p *peerSet) hasReached(nodeID, index uint64) bool {
 
 // findHolder returns a live member whose copy of a store is not lagging, or 0.
 func (p *peerSet) findHolder(storeID uint64) uint64 {
-	members, _ := p.getMembers()
+	members := p.getMembers()
 	for _, member := range members {
 		if status := p.getStatus(member); status.GetLeaderNodeId() != 0 && member.Voter && !slices.Contains(status.LaggingStoreIds, storeID) {
 			return member.NodeId
@@ -155,7 +163,7 @@ func (p *peerSet) findHolder(storeID uint64) uint64 {
 // hasVoterAhead reports whether a live voter's log is more up to date than one that ends at index
 // in term.
 func (p *peerSet) hasVoterAhead(term, index uint64) bool {
-	members, _ := p.getMembers()
+	members := p.getMembers()
 	return slices.ContainsFunc(members, func(member *clusterpb.Member) bool {
 		status := p.getStatus(member)
 		return member.Voter && (status.GetLastLogTerm() > term || status.GetLastLogTerm() == term && status.GetLastLogIndex() > index)
@@ -231,7 +239,7 @@ func (p *peerSet) recordWitness(replicaID uint64, seen *clusterpb.Witness) {
 	defer p.mutex.Unlock()
 	witness := p.metadata.Witnesses[replicaID]
 	if witness == nil {
-		if member := catalog.FindMember(p.members, getNodeID(replicaID)); member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
+		if member := catalog.FindMember(p.metadata.Members, getNodeID(replicaID)); member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
 			return
 		}
 		witness = &clusterpb.Witness{}
@@ -254,7 +262,7 @@ func (p *peerSet) getMetadata() *clusterpb.ReplicaMetadata {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for replicaID := range p.metadata.Witnesses {
-		member := catalog.FindMember(p.members, getNodeID(replicaID))
+		member := catalog.FindMember(p.metadata.Members, getNodeID(replicaID))
 		if p.membersIndex > 0 && member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
 			delete(p.metadata.Witnesses, replicaID)
 		}

@@ -106,7 +106,9 @@ type Replica struct {
 
 	// membershipMutex serializes configuration changes: raft ignores a second one in progress.
 	membershipMutex sync.Mutex
-	disk            atomic.Pointer[diskSpace]
+	// metadataMutex keeps an older copy of the metadata from being stored after a newer one.
+	metadataMutex sync.Mutex
+	disk          atomic.Pointer[diskSpace]
 	// appendStartedAt is nil unless the append worker is writing.
 	appendStartedAt atomic.Pointer[time.Time]
 }

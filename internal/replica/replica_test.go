@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -213,4 +214,31 @@ func TestCommittedPromotionSurvivesPowerLoss(t *testing.T) {
 	waitUntilDurable(2, 1)
 	r.messages <- newMessageFromLeader(raftpb.MsgHeartbeat, 2)
 	waitUntilDurable(2, 2)
+}
+
+// The log's snapshot lists the founders until the first truncation, whatever has replaced them.
+func TestRestartKeepsMembershipAndWitnessesPastTheSnapshot(t *testing.T) {
+	r, fs := newTestReplica(t, newVoters(3))
+	members := newVoters(4)
+	members[1].ReplicaId++
+	members = slices.Delete(members, 2, 3)
+	r.peers.observeMembers(members, 9)
+	r.peers.recordWitness(members[2].ReplicaId, &clusterpb.Witness{Term: 7})
+	requireNoError(t, newAppender(r).write(nil, true))
+
+	config := r.config
+	config.FS = fs.CrashClone(vfs.CrashCloneCfg{})
+	config.FS.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40})
+	restarted, err := Open(config)
+	requireNoError(t, err)
+	defer restarted.Close()
+	for _, member := range members[1:] {
+		restarted.peers.peers[member.NodeId] = &peer{status: &clusterpb.ReplicaStatus{ReplicaId: member.ReplicaId}, isLive: true, hasEnded: true}
+	}
+	if waitReason, err := restarted.tryAdmission(t.Context()); waitReason != "" || err != nil {
+		t.Errorf("admission waits because %q, with error %v; expected neither", waitReason, err)
+	}
+	if witness := restarted.GetStatus().Witnesses[members[2].ReplicaId]; witness.GetTerm() != 7 {
+		t.Errorf("the witness of the newest member is %v; expected term 7", witness)
+	}
 }
