@@ -20,24 +20,20 @@ type Supervisor struct {
 	execute transfer.Executor
 	logger  *slog.Logger
 
-	// mutex guards movers, and is held during each Step of one.
-	mutex  sync.Mutex
-	movers map[uint64]*Mover
+	// progress maps the move ID of each running mover to its immutable report after its latest Step.
+	progress sync.Map
 }
 
 // NewSupervisor returns a supervisor that has not started.
 func NewSupervisor(local *replica.Replica, config Config, execute transfer.Executor, logger *slog.Logger) *Supervisor {
-	return &Supervisor{replica: local, config: config, execute: execute, logger: logger, movers: map[uint64]*Mover{}}
+	return &Supervisor{replica: local, config: config, execute: execute, logger: logger}
 }
 
 // GetProgress returns the report of the running mover of move id, or nil.
 func (s *Supervisor) GetProgress(id uint64) *bulkmoverpb.MoveProgress {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if running := s.movers[id]; running != nil {
-		return running.GetProgress()
-	}
-	return nil
+	value, _ := s.progress.Load(id)
+	progress, _ := value.(*bulkmoverpb.MoveProgress)
+	return progress
 }
 
 // Run returns once ctx has ended and every mover has stopped.
@@ -84,6 +80,8 @@ func (s *Supervisor) runTerm(ctx context.Context, leadership replica.Leadership)
 func (s *Supervisor) runMover(ctx context.Context, id uint64) {
 	calls := transfer.NewCalls(time.Now())
 	s.logger.Info("mover started", "move", id)
+	defer s.progress.Delete(id)
+	var running *Mover
 	var decision clusterpb.OutgoingMove_Decision
 	_ = transfer.Run(ctx, calls, s.execute, func() bool {
 		var move *clusterpb.OutgoingMove
@@ -95,17 +93,13 @@ func (s *Supervisor) runMover(ctx context.Context, id uint64) {
 			decision = move.Decision
 			s.logger.Info("move decided", "move", id, "decision", decision.String(), "abort_reason", move.AbortReason)
 		}
-		sourceGroup := s.replica.GetGroupAddress()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.movers[id] == nil {
-			s.movers[id] = New(calls, s.config, move)
+		if running == nil {
+			running = New(calls, s.config, move)
 		}
-		return s.movers[id].Step(move, sourceGroup)
+		isDone := running.Step(move, s.replica.GetGroupAddress())
+		s.progress.Store(id, running.GetProgress())
+		return isDone
 	})
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.movers, id)
 }
 
 func (s *Supervisor) runResolver(ctx context.Context, name string, id uint64) {
