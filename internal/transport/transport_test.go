@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -137,5 +139,25 @@ func TestCodecRoundTripsAtPoolBoundaries(t *testing.T) {
 			}
 			encoded.Free()
 		}
+	}
+}
+
+// BenchmarkSmallCall makes one call at a time, so that no two share a TLS record.
+func BenchmarkSmallCall(b *testing.B) {
+	for name, config := range map[string]Config{"plaintext": testConfig, "tls": newTLSConfig(b)} {
+		b.Run(name, func(b *testing.B) {
+			address := startConfiguredServer(b, config, func(server *grpc.Server) { grpc_health_v1.RegisterHealthServer(server, health.NewServer()) })
+			connection, err := newTestPool(b, config).Get(address, ClassControl)
+			startSeconds := getCPUSeconds()
+			for b.Loop() {
+				if err == nil {
+					_, err = grpc_health_v1.NewHealthClient(connection).Check(b.Context(), &grpc_health_v1.HealthCheckRequest{})
+				}
+			}
+			if err != nil {
+				b.Fatal(err)
+			}
+			b.ReportMetric((getCPUSeconds()-startSeconds)*1e6/float64(b.N), "cpu-µs/op")
+		})
 	}
 }
