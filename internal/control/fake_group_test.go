@@ -196,7 +196,7 @@ func (n *fakeNode) GetOutgoingMove(_ context.Context, request *clusterpb.GetOutg
 	if move == nil {
 		return &clusterpb.GetOutgoingMoveResponse{}, nil
 	}
-	progress := &bulkmoverpb.MoveProgress{State: stateCopying, CopiedBytes: n.copiedBytes, TotalBytes: fakeLogicalBytes}
+	progress := &bulkmoverpb.MoveProgress{State: stateCopying, CopiedBytes: n.copiedBytes, TotalBytes: fakeLogicalBytes, Rate: 1}
 	switch {
 	case move.Decision == catalog.Aborted:
 		progress.State, progress.AbortReason = stateAborted, move.AbortReason

@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	runningMovePollInterval  = 100 * time.Millisecond
-	retainedMovePollInterval = time.Second
+	minMovePollInterval = 100 * time.Millisecond
+	maxMovePollInterval = time.Second
+	// The moves with more than imminentEndMs left share maxProgressPollsPerSecond.
+	imminentEndMs             = 3000
+	maxProgressPollsPerSecond = 200
 )
 
 // moveTracker is the worker that reconciles one move's record with its source group. Only it ends a
@@ -72,15 +75,24 @@ func (s *session) runTracker(tracker *moveTracker) {
 			s.Logger.Warn("cannot reconcile a move with its source", "move", tracker.id, "source_group", tracker.source.id, "error", err)
 		}
 		previousError = err
-		interval := runningMovePollInterval
-		// Only this goroutine writes tracker.replicas.
-		if hasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging) {
-			interval = retainedMovePollInterval
-		}
-		if !sleepFor(s.ctx, interval, tracker.wakeup) {
+		if !sleepFor(s.ctx, s.getPollInterval(tracker, record), tracker.wakeup) {
 			return
 		}
 	}
+}
+
+// getPollInterval is short for a move that may end soon, since a poll delays its acknowledgement.
+func (s *session) getPollInterval(tracker *moveTracker, record *clusterpb.MoveRecord) time.Duration {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	options := record.Move.Options
+	switch {
+	case hasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging):
+		return maxMovePollInterval
+	case isRunning(record) && (options.Paused || options.HoldCutover || tracker.progress.EstimateTimeLeftMs() > imminentEndMs):
+		return min(max(time.Duration(len(s.trackers))*time.Second/maxProgressPollsPerSecond, minMovePollInterval), maxMovePollInterval)
+	}
+	return minMovePollInterval
 }
 
 // getMoveSpec returns the move's record and the request that its source must hold; nil if evicted.

@@ -13,8 +13,8 @@ const (
 	// A move must lower the higher load of its two groups by this fraction of the partition's load.
 	// Below that it mostly relocates a hot spot.
 	minGainFraction = 0.25
-	// Of the moves within this fraction of the best gain, the one with the fewest bytes is chosen.
-	similarGainFraction = 0.8
+	// Of the moves with at least this fraction of the best gain, the one with the fewest bytes is chosen.
+	similarGainFraction = 0.5
 )
 
 // PlanBalance returns at most maxMoveCount moves, each of which unloads the most loaded group that can
