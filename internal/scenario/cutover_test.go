@@ -5,7 +5,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -131,6 +134,37 @@ func (c *testCluster) repeatCutover(runCutover func() (hasFired bool)) {
 		}
 	}
 	c.t.Fatalf("none of %d cutovers was observed at the planned step", maxCutoverCount)
+}
+
+func TestCutoverWaitsForLeaderThatLacksThePartition(t *testing.T) {
+	c := startCluster(t)
+	model, resident := c.loadPartition("moving", sourceGroup, partitionBytes/2), c.newRecordSet("resident", destinationGroup)
+	stopTraffic := c.startTraffic(model)
+	id := c.startReadyMove(model.Partition, destinationGroup)
+	c.waitUntilCurrent(destinationGroup)
+	nodes := listFounders(destinationGroup)
+	absent, elected, holder := nodes[0], nodes[1], nodes[2]
+	// The write leaves the holder's log behind, so only the node without the files can be elected.
+	c.applyToNodes(c.KillNode, holder)
+	resident.putRecord("key", "value")
+	c.applyToNodes(c.KillNode, elected, absent)
+	for _, directory := range []string{"stores", "staging"} {
+		c.requireNoError(os.RemoveAll(filepath.Join(c.getNode(elected).DataDirectory, directory, fmt.Sprint(id))))
+	}
+	c.setFaults(faultinject.Faults{DiskBytesPerSecond: 2 << 20}, elected)
+	logLength := len(c.readNodeLog(elected))
+	c.releaseMove(id)
+	c.applyToNodes(c.StartNode, elected, holder)
+	c.waitForCompletion(id)
+	c.checkWriteGap("leader without the partition", stopTraffic())
+	hasLed := strings.Contains(c.readNodeLog(elected)[logLength:], fmt.Sprintf("leader=%d ", elected))
+	if repairBytes := c.getReplicaStatus(elected).Node.ReceivedRepairBytes; !hasLed || repairBytes == 0 {
+		t.Errorf("node %d has led: %v, and has fetched %d bytes; expected both", elected, hasLed, repairBytes)
+	}
+	c.setFaults(faultinject.Faults{}, elected)
+	c.applyToNodes(c.StartNode, absent)
+	c.checkPartition(model, destinationGroup)
+	resident.checkRecords(destinationGroup)
 }
 
 func TestWritesDuringFreezeAreAppliedOrRefused(t *testing.T) {

@@ -206,11 +206,11 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	stalled := []uint64{c.getLeader(sourceGroup), c.getLeader(destinationGroup)}
 	c.setFaults(faultinject.Faults{SyncDelay: time.Hour}, stalled...)
 	c.finishMove(id)
-	t.Logf("write gap %v", stopTraffic())
+	c.checkWriteGap("stalled disks", stopTraffic())
 	c.checkModel(model, destinationGroup)
 	for _, node := range stalled {
-		if c.getFaultStatus(node).SlowedDiskOperationCount == 0 {
-			t.Errorf("no sync of node %d was delayed", node)
+		if c.getLeader(c.getNode(node).Group) == node {
+			t.Errorf("node %d still leads", node)
 		}
 	}
 	c.setFaults(faultinject.Faults{}, stalled...)

@@ -66,11 +66,11 @@ func TestLeaderAndDeadNodeAreReplacedDuringMove(t *testing.T) {
 	}
 }
 
-func TestMoveCompletesAfterEveryDestinationNodeIsReplaced(t *testing.T) {
+func TestMoveCompletesAfterEveryDataNodeIsReplaced(t *testing.T) {
 	c := startCluster(t)
 	c.runDuringMove(func() {
-		for _, id := range listFounders(destinationGroup) {
-			c.replaceNode(destinationGroup, id)
+		for _, id := range slices.Concat(listFounders(destinationGroup), listFounders(sourceGroup)) {
+			c.replaceNode(c.getNode(id).Group, id)
 		}
 	})
 }

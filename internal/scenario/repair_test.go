@@ -28,7 +28,8 @@ const (
 	maxLogRetentionCount, maxInFlightLogBytes = 4, 10 << 20
 	// Staging holds 512 MiB of applied files, and a window for each of two concurrent repairs.
 	maxStagingBytes = 512<<20 + 2*transfer.WindowChunks*transfer.ChunkBytes
-	maxRSSBytes     = 1536 << 20
+	// The block cache and the memtables share 768 MiB, and exports have 320 MiB.
+	maxRSSBytes = 1536 << 20
 )
 
 // resourcePeaks holds the highest values that any sampled node reported.
