@@ -13,13 +13,16 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/faulttest"
 )
 
+// maxConcurrentFaults is the number of nodes, each of which takes one fault at a time.
+const maxConcurrentFaults = 12
+
 func init() { registerCommand(newFaultTestCommand) }
 
 func newFaultTestCommand() *cobra.Command {
 	var config faulttest.Config
 	var isJSON bool
 	cmd := &cobra.Command{
-		Use:   "fault-test",
+		Use:   "fault-test [flags] [-- NODE_FLAGS...]",
 		Short: "Move partitions under load and random faults in a temporary cluster, and check every answer",
 		Long: `Start 12 nodes on free loopback ports, and move partitions between three groups while clients read and
 write them. Meanwhile nodes are killed, paused, cut off and replaced, and their disks are slowed, filled,
@@ -27,17 +30,24 @@ wiped, rolled back and corrupted. The run ends once the moves have completed and
 fired, or at the first violation.
 
 After a failure the directory keeps events.log, history.json, and each node's log, goroutines and data.`,
-		Example: "  bulkmover fault-test --moves 200 --seed 7",
-		Args:    requireArguments(),
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if config.MoveCount < 1 {
+		Example: `  bulkmover fault-test --moves 200 --seed 7
+  bulkmover fault-test --concurrent-faults 9 -- --election-timeout 150ms --fixed-bulk-rate 200MB/s`,
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			switch {
+			case len(arguments) > 0 && cmd.ArgsLenAtDash() != 0:
+				return newUsageError("unexpected argument %q; flags for the nodes follow --", arguments[0])
+			case config.MoveCount < 1:
 				return newUsageError("--moves is %d; it must be at least 1", config.MoveCount)
+			case config.ConcurrentFaults < 1 || config.ConcurrentFaults > maxConcurrentFaults:
+				return newUsageError("--concurrent-faults is %d; it must be 1 to %d", config.ConcurrentFaults, maxConcurrentFaults)
 			}
+			config.NodeArguments = arguments
 			return runFaultTest(cmd, config, isJSON)
 		},
 	}
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 0, "the seed of the load and the faults (default: random)")
 	cmd.Flags().IntVar(&config.MoveCount, "moves", 50, "the number of moves that must complete")
+	cmd.Flags().IntVar(&config.ConcurrentFaults, "concurrent-faults", 5, "the most faults at a time")
 	cmd.Flags().StringVar(&config.Directory, "dir", "", "an empty directory, which is kept (default: a temporary one, kept only after a failure)")
 	cmd.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
 	return cmd

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,6 @@ import (
 const (
 	dataGroupCount       = 3
 	movingPartitionCount = 3
-	faultWorkerCount     = 5
 
 	pollInterval = 50 * time.Millisecond
 	callTimeout  = 5 * time.Second
@@ -50,6 +50,10 @@ type Config struct {
 	Seed      uint64
 	// The run continues until MoveCount moves have completed and each kind of fault has fired.
 	MoveCount int
+	// ConcurrentFaults is the most faults at a time.
+	ConcurrentFaults int
+	// NodeArguments are appended to every node's command.
+	NodeArguments []string
 	// Events receives a line for each move and fault, as events.log does.
 	Events io.Writer
 }
@@ -111,7 +115,7 @@ func (r *run) runWithCluster() (err error) {
 	}
 	r.cluster, err = localcluster.Start(r.ctx, localcluster.Config{
 		Binary: r.config.Binary, Directory: r.config.Directory, GroupCount: dataGroupCount,
-		EnableFaults: true, NodeArguments: nodeArguments, OnNodeExit: r.handleNodeExit,
+		EnableFaults: true, NodeArguments: slices.Concat(nodeArguments, r.config.NodeArguments), OnNodeExit: r.handleNodeExit,
 	})
 	if err != nil {
 		return err
@@ -153,7 +157,7 @@ func (r *run) runPhases() {
 	for _, partition := range r.partitions[:min(len(r.partitions), movingPartitionCount)] {
 		disturbances.Go(func() { r.runMoves(faultContext, partition) })
 	}
-	for worker := range faultWorkerCount {
+	for worker := range r.config.ConcurrentFaults {
 		disturbances.Go(func() { r.runFaults(faultContext, r.newRandom(fmt.Sprint("faults ", worker))) })
 	}
 	r.fail(r.waitForCoverage())

@@ -25,7 +25,7 @@ type faultKind struct {
 
 var faultKinds = []faultKind{
 	{"kill", 6, false, (*fault).killNode},
-	{"kill of a whole group", 1, false, (*fault).killGroup},
+	{"kill of a whole group", 3, false, (*fault).killGroup},
 	{"terminate", 2, false, (*fault).terminateNode},
 	{"pause", 4, false, (*fault).pauseNode},
 	{"one-way network partition", 3, false, func(f *fault) (bool, error) { return f.blockNetwork(true) }},
@@ -57,7 +57,7 @@ const (
 )
 
 const (
-	maxFaultInterval = 2 * time.Second
+	maxFaultInterval = 500 * time.Millisecond
 	triggerTimeout   = 3 * time.Second
 	// maxCopyDelay spreads faults over the first windows of chunks.
 	maxCopyDelay = 500 * time.Millisecond
@@ -89,7 +89,7 @@ func (r *run) runFaults(ctx context.Context, random *rand.Rand) {
 	for notify.Sleep(ctx, drawDuration(random, maxFaultInterval)) == nil {
 		kind := r.drawFaultKind(random)
 		trigger, group := r.waitForTrigger(random)
-		if r.suspendCount.Load() > 0 {
+		if r.suspendCount.Load() > 0 || ctx.Err() != nil {
 			continue
 		}
 		node, release := r.nodes.claim(random, group, kind.losesData)
