@@ -62,7 +62,7 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.StringSliceVar(&config.ControlAddresses, "control", nil, "the control group's nodes, as `HOST:PORT,...`")
 	flags.StringVar(&config.DataDirectory, "data-directory", "", "the directory for the log, the stores and staged files")
 	flags.StringVar(&config.ListenAddress, "listen", "", "the gRPC address (default: this node's address in --peers)")
-	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "the HTTP address for health checks (default: none)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "the address for health probes, metrics, the status page and profiling (default: none)")
 	addCertificatesFlag(cmd, &config.CertificateDirectory)
 	flags.BoolVar(&config.Insecure, "insecure", false, "permit plaintext beyond loopback, which gives anyone who can connect full access")
 	flags.Var(newSizeValue(&config.CacheBytes), "cache-size", "the block cache that the node's partitions share")
