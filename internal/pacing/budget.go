@@ -3,6 +3,7 @@ package pacing
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -18,13 +19,6 @@ const (
 	// A node is busy above this usage, and for settleDuration afterwards.
 	busyBytesPerSecond = 3 * minBytesPerSecond
 	settleDuration     = 200 * time.Millisecond
-	// A probe holds the group's bulk work until probeIntervals of baseline are measured.
-	probeIntervals = 12
-	probeTimeout   = 3 * time.Second
-	// A probe also follows when the excess pressure reaches probeExcessSeconds: the cause may not be
-	// bulk work.
-	probeExcessSeconds = 20
-	minProbeSpacing    = 5 * time.Second
 	// deletionBytesPerSecond paces the removal of files, which moves no data.
 	deletionBytesPerSecond = 1 << 30
 )
@@ -63,7 +57,7 @@ type Budget struct {
 	latencies [signalCount]*histogram.Histogram
 
 	mutex      sync.Mutex
-	monitors   [signalCount]monitor
+	sensor     sensor
 	controller controller
 	// report is replaced, never modified.
 	report *clusterpb.PacingReport
@@ -74,11 +68,6 @@ type Budget struct {
 	signal, limit string
 	// busyAt and groupBusyAt are when this node, and any member, was last busy.
 	busyAt, groupBusyAt time.Time
-	// excessSeconds is the pressure beyond the allowance since the last probe.
-	excessSeconds  float64
-	probeStartedAt time.Time
-	// probeIntervalsLeft is 0 unless this node is probing.
-	probeIntervalsLeft int
 }
 
 type peerReport struct {
@@ -188,15 +177,19 @@ func (b *Budget) step(now time.Time) {
 			b.groupBusyAt = now
 		}
 	}
-	pressureSeconds := b.measurePressure(intervals, now)
+	pressureSeconds, signal := b.sensor.step(intervals, now.Sub(b.groupBusyAt) >= controlInterval)
+	if pressureSeconds > 0 {
+		b.signal = signal.String()
+	}
 	b.report = &clusterpb.PacingReport{
 		PressureSeconds: b.report.PressureSeconds + pressureSeconds, Signal: b.signal,
-		Probing: b.probeIntervalsLeft > 0, Busy: now.Sub(b.busyAt) < settleDuration,
+		Probing: b.sensor.isProbing(), Busy: now.Sub(b.busyAt) < settleDuration,
 	}
 	pressureSeconds, b.peerPressureSeconds = pressureSeconds+b.peerPressureSeconds, 0
 	if isGroupProbing || b.report.Probing {
 		b.transfers.setRate(minBytesPerSecond)
 		b.limit = "measuring baseline latency"
+		b.config.Logger.Debug("pacing probe")
 		return
 	}
 	b.controller.step(usedBytesPerSecond, pressureSeconds)
@@ -206,40 +199,7 @@ func (b *Budget) step(now time.Time) {
 	}
 	if b.report.Busy {
 		b.config.Logger.Debug("pacing", "rate_mb", int(b.controller.bytesPerSecond/1e6), "used_mb", int(usedBytesPerSecond/1e6),
-			"pressure_seconds", pressureSeconds, "signal", b.signal, "growth", b.controller.growth,
-			"slow_read_ms", b.monitors[ReadLatency].slowMs, "slow_write_ms", b.monitors[WriteLatency].slowMs)
+			"pressure", math.Round(b.controller.pressure*10)/10, "signal", b.signal,
+			"slow_read_ms", math.Round(b.sensor.monitors[ReadLatency].slowMs*10)/10, "slow_write_ms", math.Round(b.sensor.monitors[WriteLatency].slowMs*10)/10)
 	}
-}
-
-// measurePressure adds an interval to the baselines if the group did no bulk work in it, and otherwise
-// returns its pressure. It starts and ends this node's probes.
-func (b *Budget) measurePressure(intervals [signalCount]*histogram.Histogram, now time.Time) (pressureSeconds float64) {
-	isQuiet := now.Sub(b.groupBusyAt) >= controlInterval
-	needsProbe := b.excessSeconds > probeExcessSeconds
-	for signal, interval := range intervals {
-		monitor := &b.monitors[signal]
-		monitor.observeTraffic(interval)
-		if isQuiet {
-			monitor.addBaseline(interval, now)
-			continue
-		}
-		needsProbe = needsProbe || monitor.needsBaseline(now)
-		if pressure := monitor.getPressure(interval); pressure > pressureSeconds {
-			pressureSeconds, b.signal = pressure, Signal(signal).String()
-		}
-	}
-	b.excessSeconds = max(0, b.excessSeconds+min(pressureSeconds, maxCut/gain)-controlInterval.Seconds())
-	switch {
-	case b.probeIntervalsLeft > 0 && now.Sub(b.probeStartedAt) > probeTimeout:
-		b.probeIntervalsLeft = 0
-	case b.probeIntervalsLeft > 0 && isQuiet:
-		b.probeIntervalsLeft--
-	case needsProbe && !isQuiet && now.Sub(b.probeStartedAt) > minProbeSpacing:
-		b.probeIntervalsLeft, b.probeStartedAt, b.excessSeconds = probeIntervals, now, 0
-		for signal := range b.monitors {
-			b.monitors[signal].discardBaseline()
-		}
-		b.config.Logger.Debug("pacing probe")
-	}
-	return pressureSeconds
 }

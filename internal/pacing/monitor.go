@@ -10,42 +10,41 @@ import (
 const (
 	// A request is slow if it takes over slowFactor times the baseline's p99, and over minSlowLatency
 	// more. While at most 1% are slow, p99 is within that factor; allowedSlowFraction leaves a margin.
-	slowFactor          = 1.35
+	slowFactor          = 1.6
 	minSlowLatency      = 200 * time.Microsecond
-	allowedSlowFraction = 0.008
+	allowedSlowFraction = 0.009
 
 	// The baseline is the latest maxBaselineIntervals intervals without bulk work.
 	maxBaselineIntervals = int(20 * time.Second / controlInterval)
-	baselineLifetime     = 5 * time.Minute
 	// With fewer requests than this, in the baseline or per second, a p99 has no meaning.
 	minBaselineRequests  = 50
 	minRequestsPerSecond = 25
 	// The baseline is obsolete once the request rate differs from its rate by this factor.
 	trafficChangeFactor = 2.5
 	trafficTimeConstant = time.Second
+	signalTimeConstant  = 3 * time.Second
 )
 
 // monitor compares the latency of one kind of request with its latency without bulk work.
 type monitor struct {
-	// baseline is oldest first. Its last interval was added at measuredAt.
-	baseline   []*histogram.Histogram
-	measuredAt time.Time
+	// baseline is oldest first.
+	baseline []*histogram.Histogram
 	// slowMs and baselineRate summarize baseline, unless isSummaryStale. slowMs is 0 if it is too small.
 	slowMs, baselineRate float64
 	isSummaryStale       bool
 	// requestRate is a moving average, per second.
 	requestRate float64
+	// pressure is a moving average of the slow requests, in allowances.
+	pressure float64
 }
 
 // addBaseline records an interval without bulk work.
-func (m *monitor) addBaseline(interval *histogram.Histogram, now time.Time) {
+func (m *monitor) addBaseline(interval *histogram.Histogram) {
 	if len(m.baseline) >= maxBaselineIntervals {
 		m.baseline = slices.Delete(m.baseline, 0, 1)
 	}
-	m.baseline, m.measuredAt, m.isSummaryStale = append(m.baseline, interval), now, true
+	m.baseline, m.isSummaryStale = append(m.baseline, interval), true
 }
-
-func (m *monitor) discardBaseline() { m.baseline, m.isSummaryStale = nil, true }
 
 func (m *monitor) observeTraffic(interval *histogram.Histogram) {
 	rate := float64(interval.GetCount()) / controlInterval.Seconds()
@@ -68,18 +67,34 @@ func (m *monitor) summarizeBaseline() {
 	}
 }
 
-// needsBaseline reports whether there is traffic that the baseline does not describe.
-func (m *monitor) needsBaseline(now time.Time) bool {
+// isBaselineObsolete reports whether there is traffic that the baseline does not describe.
+func (m *monitor) isBaselineObsolete() bool {
 	m.summarizeBaseline()
 	isTrafficSimilar := m.requestRate < m.baselineRate*trafficChangeFactor && m.baselineRate < m.requestRate*trafficChangeFactor
-	return m.requestRate >= minRequestsPerSecond && (!isTrafficSimilar || now.Sub(m.measuredAt) > baselineLifetime)
+	return m.requestRate >= minRequestsPerSecond && !isTrafficSimilar
 }
 
-// getPressure returns the slow requests of interval, in seconds of the allowance for them.
-func (m *monitor) getPressure(interval *histogram.Histogram) float64 {
-	if m.summarizeBaseline(); m.slowMs == 0 {
-		return 0
+// measurePressure returns the slow requests of interval, in seconds of the allowance for them.
+func (m *monitor) measurePressure(interval *histogram.Histogram) (seconds float64) {
+	if m.summarizeBaseline(); m.slowMs > 0 {
+		requestRate := max(m.requestRate, float64(interval.GetCount())/controlInterval.Seconds()/2, minRequestsPerSecond)
+		seconds = float64(interval.CountAbove(m.slowMs)) / (allowedSlowFraction * requestRate)
 	}
-	requestRate := max(m.requestRate, float64(interval.GetCount())/controlInterval.Seconds()/2, minRequestsPerSecond)
-	return float64(interval.CountAbove(m.slowMs)) / (allowedSlowFraction * requestRate)
+	m.pressure += (seconds - m.pressure*controlInterval.Seconds()) / signalTimeConstant.Seconds()
+	return seconds
+}
+
+// endProbe judges the baseline by its last intervalCount intervals. They replace it if it was obsolete
+// or is too fast for them. Otherwise it stays: stalls come in bursts, so a short sample usually
+// underestimates a p99.
+func (m *monitor) endProbe(intervalCount int, wasObsolete bool) {
+	older := monitor{baseline: m.baseline[:max(0, len(m.baseline)-intervalCount)], isSummaryStale: true}
+	older.summarizeBaseline()
+	var probe histogram.Histogram
+	for _, interval := range m.baseline[len(older.baseline):] {
+		probe.Merge(interval)
+	}
+	if wasObsolete || float64(probe.CountAbove(older.slowMs)) > allowedSlowFraction*float64(probe.GetCount()) {
+		m.baseline, m.isSummaryStale = m.baseline[len(older.baseline):], true
+	}
 }

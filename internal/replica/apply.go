@@ -48,6 +48,7 @@ func (l *loop) applyEntry(entry *raftpb.Entry, now time.Time) error {
 		return nil
 	}
 	defer l.changed.Broadcast()
+	l.emptyAppends.flush(l.sendMessage)
 	l.peers.observeMembers(l.catalog.GetMembers(), l.appliedIndex)
 	if configurationChange != nil {
 		l.raw.ApplyConfChange(configurationChange)

@@ -44,7 +44,8 @@ type loop struct {
 	unproposed []*proposal
 	pending    map[uint64]*proposal
 	// readBatches holds the reads that wait for their index or for the catalog to reach it.
-	readBatches []*readBatch
+	readBatches  []*readBatch
+	emptyAppends emptyAppends
 }
 
 // snapshotSource is the log, except that its snapshot is the current catalog. The stored one can
@@ -83,7 +84,7 @@ func recoverLogReadFailure(err *error) {
 
 func newLoop(r *Replica) (*loop, error) {
 	l := &loop{Replica: r, replicaID: r.peers.getReplicaID(), lastID: rand.Uint64(), pending: map[uint64]*proposal{}, lastLeaderAt: time.Now()}
-	l.appender = newAppender(r)
+	l.appender, l.emptyAppends = newAppender(r), emptyAppends{}
 	var err error
 	l.raw, err = raft.NewRawNode(&raft.Config{
 		ID: l.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
@@ -151,6 +152,7 @@ func (r *Replica) runInLoop(ctx context.Context, request func(*loop)) error {
 }
 
 func (l *loop) tick() {
+	l.emptyAppends.flush(l.sendMessage)
 	l.raw.Tick()
 	now := time.Now()
 	if l.GetLeadership().NodeID != 0 {
@@ -227,6 +229,7 @@ func (l *loop) handleReady(ready raft.Ready) error {
 				return err
 			}
 			l.stepResponses(message)
+		case l.emptyAppends.tryDefer(message):
 		case l.isVoteSafe(message):
 			l.sendMessage(message)
 			if message.GetType() == raftpb.MsgSnap {
