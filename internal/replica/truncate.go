@@ -17,7 +17,10 @@ const (
 	truncationInterval = 100 * time.Millisecond
 	// A checkpoint is taken after half of the log retention, or after this long if there was a write.
 	checkpointInterval = 30 * time.Second
-	maxCheckpoints     = 8
+	// Past the retention the interval is shorter: a peer whose checkpoint is slightly later than this
+	// replica's cannot truncate until this one has flushed through it.
+	overRetentionCheckpointInterval = time.Second
+	maxCheckpoints                  = 8
 	// At abandonFactor times the log retention, incoming moves that prevent truncation are given up.
 	// At logCapFactor times, writes are refused.
 	abandonFactor = 3
@@ -109,7 +112,11 @@ func (t *truncator) captureIfDue() error {
 	r.catalogMutex.RLock()
 	newBytes := r.appliedBytes - t.latest.appliedBytes
 	r.catalogMutex.RUnlock()
-	if newBytes == 0 || newBytes < r.config.LogRetentionBytes/2 && time.Since(t.latest.capturedAt) < checkpointInterval {
+	interval := checkpointInterval
+	if r.log.GetSizeBytes() > r.config.LogRetentionBytes {
+		interval = overRetentionCheckpointInterval
+	}
+	if newBytes == 0 || newBytes < r.config.LogRetentionBytes/2 && time.Since(t.latest.capturedAt) < interval {
 		return nil
 	}
 	captured, err := r.captureCheckpoint()
