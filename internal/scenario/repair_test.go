@@ -86,6 +86,20 @@ func (c *testCluster) sampleResources(retentionBytes uint64) (checkPeaks func(ph
 	}
 }
 
+// overflowLog loads a new partition of 3 log retentions while a destination follower is down, and waits
+// until its peers have truncated their logs past it.
+func (c *testCluster) overflowLog(follower, retentionBytes uint64) *workload.Model {
+	c.t.Helper()
+	model := c.loadPartition("created", destinationGroup, 3*retentionBytes)
+	for _, id := range listPeers(follower) {
+		c.waitUntil(func() error {
+			logBytes := c.getReplicaStatus(id).Node.LogBytes
+			return checkCondition(logBytes < 2*retentionBytes, "the log of node %d is %d bytes", id, logBytes)
+		})
+	}
+	return model
+}
+
 // requireSnapshot fails unless a node has caught up from a Raft snapshot, which shows that the log was
 // truncated past it.
 func (c *testCluster) requireSnapshot(id uint64) {
@@ -122,7 +136,7 @@ func TestFollowerReceivesOnlyWhatItMissed(t *testing.T) {
 			stopTraffic := c.startTraffic(resident)
 			c.finishMove(id)
 			c.applyToNodes(c.destroyNode, listFounders(sourceGroup)...)
-			created := c.loadPartition("created", destinationGroup, 3*retentionBytes)
+			created := c.overflowLog(follower, retentionBytes)
 			checkPeaks("follower down")
 			changedBytes := (c.getPartition(resident.Partition).Version - residentVersion) * valueBytes
 			missedBytes := c.getPartition(model.Partition).LogicalBytes - report.CopiedBytes + c.getPartition(created.Partition).LogicalBytes + changedBytes
@@ -190,7 +204,7 @@ func TestFollowerIsRepairedDuringMove(t *testing.T) {
 	c.runDuringMove(func() {
 		follower := c.getFollower(destinationGroup)
 		c.applyToNodes(c.KillNode, follower)
-		c.loadPartition("created", destinationGroup, 3*logRetentionBytes)
+		c.overflowLog(follower, logRetentionBytes)
 		c.applyToNodes(c.StartNode, follower)
 		c.requireSnapshot(follower)
 		// The follower is still under repair or has just finished, and the third node is lost for a while.
