@@ -451,17 +451,16 @@ func (x *ReplicaStatus) GetTruncatedIndex() uint64 {
 	return 0
 }
 
-// PacingReport connects the pacing controllers of a group.
+// PacingReport connects a group's members to its leader's pacing controller.
 type PacingReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The slow requests that the sender has served, in seconds of its allowance for them. It only rises.
-	PressureSeconds float64 `protobuf:"fixed64,1,opt,name=pressure_seconds,json=pressureSeconds,proto3" json:"pressure_seconds,omitempty"`
-	// The kind of request that was slow most recently.
-	Signal string `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
-	// Whether the sender asks every member to hold bulk work, so that it can measure its baseline.
-	Probing bool `protobuf:"varint,3,opt,name=probing,proto3" json:"probing,omitempty"`
-	// Whether the sender is doing enough bulk work to affect the foreground.
-	Busy          bool `protobuf:"varint,4,opt,name=busy,proto3" json:"busy,omitempty"`
+	// The sender's recent bulk work.
+	UsedBytesPerSecond float64 `protobuf:"fixed64,1,opt,name=used_bytes_per_second,json=usedBytesPerSecond,proto3" json:"used_bytes_per_second,omitempty"`
+	// The rate, and the signal that limits it; empty if none does. Followers adopt the leader's.
+	BytesPerSecond float64 `protobuf:"fixed64,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	Limit          string  `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Whether every member must hold bulk work, so that the sender can measure its baseline.
+	Probing       bool `protobuf:"varint,4,opt,name=probing,proto3" json:"probing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,16 +495,23 @@ func (*PacingReport) Descriptor() ([]byte, []int) {
 	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *PacingReport) GetPressureSeconds() float64 {
+func (x *PacingReport) GetUsedBytesPerSecond() float64 {
 	if x != nil {
-		return x.PressureSeconds
+		return x.UsedBytesPerSecond
 	}
 	return 0
 }
 
-func (x *PacingReport) GetSignal() string {
+func (x *PacingReport) GetBytesPerSecond() float64 {
 	if x != nil {
-		return x.Signal
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *PacingReport) GetLimit() string {
+	if x != nil {
+		return x.Limit
 	}
 	return ""
 }
@@ -513,13 +519,6 @@ func (x *PacingReport) GetSignal() string {
 func (x *PacingReport) GetProbing() bool {
 	if x != nil {
 		return x.Probing
-	}
-	return false
-}
-
-func (x *PacingReport) GetBusy() bool {
-	if x != nil {
-		return x.Busy
 	}
 	return false
 }
@@ -1808,12 +1807,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0ftruncated_index\x18\x10 \x01(\x04R\x0etruncatedIndex\x1a[\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"\x7f\n" +
-	"\fPacingReport\x12)\n" +
-	"\x10pressure_seconds\x18\x01 \x01(\x01R\x0fpressureSeconds\x12\x16\n" +
-	"\x06signal\x18\x02 \x01(\tR\x06signal\x12\x18\n" +
-	"\aprobing\x18\x03 \x01(\bR\aprobing\x12\x12\n" +
-	"\x04busy\x18\x04 \x01(\bR\x04busy\"\x9f\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\fPacingReport\x121\n" +
+	"\x15used_bytes_per_second\x18\x01 \x01(\x01R\x12usedBytesPerSecond\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x18\n" +
+	"\aprobing\x18\x04 \x01(\bR\aprobing\"\x9f\x03\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

@@ -1,9 +1,10 @@
 package pacing
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
-	"math"
+	"maps"
 	"sync"
 	"time"
 
@@ -16,9 +17,9 @@ const (
 	controlInterval = 100 * time.Millisecond
 	// A peer's report is ignored after reportLifetime.
 	reportLifetime = time.Second
-	// A node is busy above this usage, and for settleDuration afterwards.
+	// A group is busy while a member's usage is above this, and for settleDuration afterwards.
 	busyBytesPerSecond = 3 * minBytesPerSecond
-	settleDuration     = 200 * time.Millisecond
+	settleDuration     = 250 * time.Millisecond
 	// deletionBytesPerSecond paces the removal of files, which moves no data.
 	deletionBytesPerSecond = 1 << 30
 )
@@ -46,8 +47,8 @@ type Config struct {
 
 // Budget is the one limit on a node's bulk work. It is safe for concurrent use.
 //
-// The node that serves a group's requests counts the slow ones, and every member lowers its rate in
-// proportion, because a request waits for the followers too.
+// A group's leader counts its slow requests and sets the rate of every member: a request waits for the
+// followers too, and a move waits for its slowest receiver.
 type Budget struct {
 	config              Config
 	transfers, deletion *bucket
@@ -62,30 +63,26 @@ type Budget struct {
 	// report is replaced, never modified.
 	report *clusterpb.PacingReport
 	peers  map[uint64]peerReport
-	// peerPressureSeconds has been reported by peers since the last step.
-	peerPressureSeconds float64
-	// signal was the latest source of pressure, here or at a peer. limit is GetLimit's result.
-	signal, limit string
-	// busyAt and groupBusyAt are when this node, and any member, was last busy.
-	busyAt, groupBusyAt time.Time
+	// signal was the latest source of pressure.
+	signal Signal
+	// groupBusyAt is when any member was last busy.
+	groupBusyAt time.Time
 }
 
 type peerReport struct {
 	*clusterpb.PacingReport
+	isLeader   bool
 	receivedAt time.Time
 }
 
 // NewBudget returns a budget whose rate is constant until Run is called.
 func NewBudget(config Config) *Budget {
-	b := &Budget{
-		config: config, transfers: newBucket(initialBytesPerSecond), deletion: newBucket(deletionBytesPerSecond),
+	rate := cmp.Or(float64(config.FixedBytesPerSecond), initialBytesPerSecond)
+	return &Budget{
+		config: config, transfers: newBucket(rate), deletion: newBucket(deletionBytesPerSecond),
 		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(),
-		report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{},
+		report: &clusterpb.PacingReport{BytesPerSecond: rate}, peers: map[uint64]peerReport{},
 	}
-	if config.FixedBytesPerSecond > 0 {
-		b.transfers.setRate(float64(config.FixedBytesPerSecond))
-	}
-	return b
 }
 
 // NewPacer returns the pacer for one file, export or scan of the job with jobID.
@@ -115,36 +112,18 @@ func (b *Budget) GetReport() *clusterpb.PacingReport {
 	return b.report
 }
 
-// ObservePeer takes another member's report, which may be nil or older than the previous one.
-func (b *Budget) ObservePeer(nodeID uint64, report *clusterpb.PacingReport) {
+// ObservePeer takes another member's report, which may be nil.
+func (b *Budget) ObservePeer(nodeID uint64, isLeader bool, report *clusterpb.PacingReport) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	previous, now := b.peers[nodeID], time.Now()
-	if now.Sub(previous.receivedAt) < reportLifetime {
-		increase := report.GetPressureSeconds() - previous.GetPressureSeconds()
-		if increase < 0 {
-			return
-		}
-		if increase > 0 {
-			b.peerPressureSeconds, b.signal = b.peerPressureSeconds+increase, report.Signal
-		}
-	}
-	b.peers[nodeID] = peerReport{report, now}
+	b.peers[nodeID] = peerReport{report, isLeader, time.Now()}
 }
 
 // GetLimit returns the signal that limits this node's bulk work, or "".
-func (b *Budget) GetLimit() string {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.limit
-}
+func (b *Budget) GetLimit() string { return b.GetReport().Limit }
 
-// GetRate returns the controller's rate in bytes per second.
-func (b *Budget) GetRate() float64 {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.controller.bytesPerSecond
-}
+// GetRate returns the rate in bytes per second.
+func (b *Budget) GetRate() float64 { return b.GetReport().BytesPerSecond }
 
 // Run adjusts the rate until ctx ends.
 func (b *Budget) Run(ctx context.Context) {
@@ -152,54 +131,64 @@ func (b *Budget) Run(ctx context.Context) {
 		return
 	}
 	_ = notify.RunPeriodically(ctx, controlInterval, func() error {
-		b.step(time.Now())
+		b.step(time.Now(), float64(b.transfers.takeUsage())/controlInterval.Seconds())
 		return nil
 	})
 }
 
-func (b *Budget) step(now time.Time) {
+func (b *Budget) step(now time.Time, usedBytesPerSecond float64) {
 	b.latencyMutex.Lock()
 	intervals := b.latencies
 	b.latencies = [signalCount]*histogram.Histogram{{}, {}}
 	b.latencyMutex.Unlock()
-	usedBytesPerSecond := float64(b.transfers.takeUsage()) / controlInterval.Seconds()
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if usedBytesPerSecond > busyBytesPerSecond {
-		b.busyAt, b.groupBusyAt = now, now
-	}
-	isGroupProbing := false
-	for nodeID, peer := range b.peers {
-		if now.Sub(peer.receivedAt) > reportLifetime {
-			delete(b.peers, nodeID)
-		} else if isGroupProbing = isGroupProbing || peer.GetProbing(); peer.GetBusy() {
-			b.groupBusyAt = now
+	report, highestUsage := &clusterpb.PacingReport{UsedBytesPerSecond: usedBytesPerSecond}, usedBytesPerSecond
+	var leader *clusterpb.PacingReport
+	maps.DeleteFunc(b.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receivedAt) > reportLifetime })
+	for _, peer := range b.peers {
+		if highestUsage = max(highestUsage, peer.GetUsedBytesPerSecond()); peer.isLeader {
+			leader = peer.PacingReport
 		}
 	}
-	pressureSeconds, signal := b.sensor.step(intervals, now.Sub(b.groupBusyAt) >= controlInterval)
-	if pressureSeconds > 0 {
-		b.signal = signal.String()
+	if highestUsage > busyBytesPerSecond {
+		b.groupBusyAt = now
 	}
-	b.report = &clusterpb.PacingReport{
-		PressureSeconds: b.report.PressureSeconds + pressureSeconds, Signal: b.signal,
-		Probing: b.sensor.isProbing(), Busy: now.Sub(b.busyAt) < settleDuration,
+	measured := b.sensor.step(intervals, now.Sub(b.groupBusyAt) > settleDuration)
+	if leader.GetBytesPerSecond() > 0 {
+		b.controller.bytesPerSecond, report.Limit, report.Probing = leader.BytesPerSecond, leader.Limit, leader.Probing
+	} else {
+		report.Limit, report.Probing = b.control(measured, highestUsage), b.sensor.isProbing()
 	}
-	pressureSeconds, b.peerPressureSeconds = pressureSeconds+b.peerPressureSeconds, 0
-	if isGroupProbing || b.report.Probing {
+	report.BytesPerSecond, b.report = b.controller.bytesPerSecond, report
+	if report.Probing {
 		b.transfers.setRate(minBytesPerSecond)
-		b.limit = "measuring baseline latency"
+	} else {
+		b.transfers.setRate(report.BytesPerSecond)
+	}
+}
+
+// control advances the controller by one interval, and returns the limit.
+func (b *Budget) control(measured reading, usedBytesPerSecond float64) (limit string) {
+	if b.sensor.isProbing() {
 		b.config.Logger.Debug("pacing probe")
-		return
+		return "measuring baseline latency"
 	}
-	b.controller.step(usedBytesPerSecond, pressureSeconds)
-	b.transfers.setRate(b.controller.bytesPerSecond)
-	if b.limit = ""; b.controller.usage > 0.85*b.controller.bytesPerSecond && b.controller.growth < maxGrowth {
-		b.limit = b.signal
+	if measured.hasNewBaseline {
+		b.controller.forgetPressure()
 	}
-	if b.report.Busy {
+	if measured.pressureSeconds > 0 {
+		b.signal = measured.signal
+	}
+	b.controller.step(usedBytesPerSecond, measured.pressureSeconds)
+	if usedBytesPerSecond > busyBytesPerSecond {
 		b.config.Logger.Debug("pacing", "rate_mb", int(b.controller.bytesPerSecond/1e6), "used_mb", int(usedBytesPerSecond/1e6),
-			"pressure", math.Round(b.controller.pressure*10)/10, "signal", b.signal,
-			"slow_read_ms", math.Round(b.sensor.monitors[ReadLatency].slowMs*10)/10, "slow_write_ms", math.Round(b.sensor.monitors[WriteLatency].slowMs*10)/10)
+			"debt_seconds", int(b.controller.debtSeconds), "signal", b.signal.String(),
+			"slow_read_ms", float32(b.sensor.monitors[ReadLatency].slowMs), "slow_write_ms", float32(b.sensor.monitors[WriteLatency].slowMs))
 	}
+	if b.controller.isLimiting() {
+		return b.signal.String()
+	}
+	return ""
 }

@@ -7,49 +7,63 @@ import (
 
 const (
 	minBytesPerSecond     = 2 << 20
-	initialBytesPerSecond = 48 << 20
-	// gain is the relative change of the rate per second of unused or excess allowance. As long as
-	// the rate is steady, the slow requests equal the allowance.
-	gain = 0.03
-	// maxCut bounds the reaction to one interval, so that a single stall does not stop a move.
-	maxCut = 0.25
-	// The growth per second rises from gain to maxGrowth as pressure stays below its allowance.
-	maxGrowth          = 1.2
-	growthDoublingTime = 1500 * time.Millisecond
+	initialBytesPerSecond = 64 << 20
+	// The gain is the relative change of the rate per second of unused or excess allowance. It rises
+	// from minGain to maxGain while the pressure stays below calmPressure.
+	minGain, maxGain = 0.03, 0.7
+	calmPressure     = 0.5
+	maxCalmSeconds   = 2
+	// These bound the reaction to one interval, so that a single stall does not stop a move.
+	maxCut              = 0.25
+	maxIntervalPressure = 8
+	// At maxDebtSeconds the controller aims at half of the allowance.
+	maxDebtSeconds = 30
 	// The rate stays within headroom of the recent usage, so that it always smooths bursts.
-	headroom          = 1.4
+	headroom          = 1.3
+	headroomDecay     = 0.15
 	usageTimeConstant = 700 * time.Millisecond
-	// Pressure is averaged over pressureTimeConstant; above overloadPressure it ends fast growth.
-	pressureTimeConstant = time.Second
-	overloadPressure     = 1.5
 )
 
-// controller turns pressure into a rate. It reads no clock: each step is one controlInterval.
+// controller turns pressure into a rate. It is an integral controller on the logarithm of the rate, so
+// over any period that ends at the rate it began with, the slow requests equal their allowance. It
+// reads no clock: each step is one controlInterval.
 type controller struct {
 	bytesPerSecond float64
-	growth         float64
-	// usage, in bytes per second, and pressure, in allowances, are moving averages.
-	usage, pressure float64
+	// usage is a moving average, in bytes per second.
+	usage float64
+	// debtSeconds is the pressure beyond the allowance. calmSeconds is 0 until that is paid back, so
+	// the controller approaches a limit that it has hit again only slowly.
+	debtSeconds, calmSeconds float64
 }
 
 func newController() controller {
-	return controller{bytesPerSecond: initialBytesPerSecond, growth: maxGrowth}
+	return controller{bytesPerSecond: initialBytesPerSecond, calmSeconds: maxCalmSeconds}
+}
+
+func (c *controller) forgetPressure() { c.debtSeconds, c.calmSeconds = 0, maxCalmSeconds }
+
+// isLimiting reports whether pressure, not the supply of work, sets the rate.
+func (c *controller) isLimiting() bool {
+	return c.usage > c.bytesPerSecond/headroom && c.calmSeconds < maxCalmSeconds/2
 }
 
 func (c *controller) step(usedBytesPerSecond, pressureSeconds float64) {
 	seconds := controlInterval.Seconds()
+	pressureSeconds = min(pressureSeconds, maxIntervalPressure)
 	c.usage += (usedBytesPerSecond - c.usage) * seconds / usageTimeConstant.Seconds()
-	c.pressure += (pressureSeconds/seconds - c.pressure) * seconds / pressureTimeConstant.Seconds()
-	if c.pressure > overloadPressure {
-		c.growth = gain
-	} else if c.pressure < 1 {
-		c.growth = min(c.growth*math.Exp2(seconds/growthDoublingTime.Seconds()), maxGrowth)
-	}
+	gain := minGain + (maxGain-minGain)*math.Pow(c.calmSeconds/maxCalmSeconds, 2)
 	change := -min(gain*pressureSeconds, maxCut)
-	if c.bytesPerSecond < headroom*max(c.usage, usedBytesPerSecond) {
-		change += c.growth * seconds
-	} else if c.bytesPerSecond > initialBytesPerSecond {
-		change -= gain * seconds * 4
+	switch {
+	case c.bytesPerSecond < max(headroom*max(c.usage, usedBytesPerSecond), initialBytesPerSecond):
+		change += gain * seconds * (1 - c.debtSeconds/(2*maxDebtSeconds))
+	case c.bytesPerSecond > headroom*initialBytesPerSecond:
+		change -= headroomDecay * seconds
 	}
 	c.bytesPerSecond = max(c.bytesPerSecond*math.Exp(change), minBytesPerSecond)
+
+	c.debtSeconds = min(max(c.debtSeconds+pressureSeconds-seconds, 0), maxDebtSeconds)
+	if c.debtSeconds < maxCalmSeconds {
+		c.calmSeconds += calmPressure * seconds
+	}
+	c.calmSeconds = min(max(c.calmSeconds-pressureSeconds, 0), maxCalmSeconds)
 }

@@ -15,7 +15,7 @@ const (
 	allowedSlowFraction = 0.009
 
 	// The baseline is the latest maxBaselineIntervals intervals without bulk work.
-	maxBaselineIntervals = int(20 * time.Second / controlInterval)
+	maxBaselineIntervals = int(15 * time.Second / controlInterval)
 	// With fewer requests than this, in the baseline or per second, a p99 has no meaning.
 	minBaselineRequests  = 50
 	minRequestsPerSecond = 25
@@ -84,17 +84,7 @@ func (m *monitor) measurePressure(interval *histogram.Histogram) (seconds float6
 	return seconds
 }
 
-// endProbe judges the baseline by its last intervalCount intervals. They replace it if it was obsolete
-// or is too fast for them. Otherwise it stays: stalls come in bursts, so a short sample usually
-// underestimates a p99.
-func (m *monitor) endProbe(intervalCount int, wasObsolete bool) {
-	older := monitor{baseline: m.baseline[:max(0, len(m.baseline)-intervalCount)], isSummaryStale: true}
-	older.summarizeBaseline()
-	var probe histogram.Histogram
-	for _, interval := range m.baseline[len(older.baseline):] {
-		probe.Merge(interval)
-	}
-	if wasObsolete || float64(probe.CountAbove(older.slowMs)) > allowedSlowFraction*float64(probe.GetCount()) {
-		m.baseline, m.isSummaryStale = m.baseline[len(older.baseline):], true
-	}
+// keepLatest drops all but the last intervalCount intervals of the baseline.
+func (m *monitor) keepLatest(intervalCount int) {
+	m.baseline, m.isSummaryStale = m.baseline[max(0, len(m.baseline)-intervalCount):], true
 }

@@ -13,10 +13,11 @@ const (
 	// Probes are minProbeSpacing apart if the traffic has changed, and otherwise more: they follow
 	// when the excess pressure reaches probeExcessSeconds, since its cause may not be bulk work, and
 	// after maxProbeSpacing, so that the baseline follows a slow drift.
-	minProbeSpacing    = 3 * time.Second
+	minProbeSpacing    = 2 * time.Second
 	excessProbeSpacing = 15 * time.Second
 	maxProbeSpacing    = time.Minute
 	probeExcessSeconds = 20
+	baselineRiseFactor = 1.2
 )
 
 // sensor measures the pressure on the requests that a node serves, and decides when to probe. It reads
@@ -34,39 +35,51 @@ type sensor struct {
 type probe struct {
 	duration           time.Duration
 	quietIntervalCount int
-	wasObsolete        [signalCount]bool
+	// isObsolete and slowMs describe each baseline before the probe.
+	isObsolete [signalCount]bool
+	slowMs     [signalCount]float64
 }
 
 func (s *sensor) isProbing() bool { return s.probe != nil }
 
+// reading is the result of one interval.
+type reading struct {
+	// pressureSeconds is the slow requests of signal, in seconds of the allowance for them.
+	pressureSeconds float64
+	signal          Signal
+	// hasNewBaseline is true if a probe has shown that the earlier pressure was not due to bulk work.
+	hasNewBaseline bool
+}
+
 // step adds an interval to the baselines if the group did no bulk work in it. Otherwise it returns the
 // interval's pressure on the signal that has had the most recently.
-func (s *sensor) step(intervals [signalCount]*histogram.Histogram, isQuiet bool) (pressureSeconds float64, worst Signal) {
+func (s *sensor) step(intervals [signalCount]*histogram.Histogram, isQuiet bool) (result reading) {
 	for signal, interval := range intervals {
 		monitor := &s.monitors[signal]
 		monitor.observeTraffic(interval)
 		if isQuiet {
 			monitor.addBaseline(interval)
-		} else if seconds := monitor.measurePressure(interval); monitor.pressure >= s.monitors[worst].pressure {
-			pressureSeconds, worst = seconds, Signal(signal)
+		} else if seconds := monitor.measurePressure(interval); monitor.pressure >= s.monitors[result.signal].pressure {
+			result.pressureSeconds, result.signal = seconds, Signal(signal)
 		}
 	}
-	s.excessSeconds = max(0, s.excessSeconds+min(pressureSeconds, maxCut/gain)-controlInterval.Seconds())
+	s.excessSeconds = max(0, s.excessSeconds+min(result.pressureSeconds, maxIntervalPressure)-controlInterval.Seconds())
 	if s.probe != nil {
-		s.advanceProbe(isQuiet)
+		result.hasNewBaseline = s.advanceProbe(isQuiet)
 	} else if !isQuiet {
 		s.busyDuration += controlInterval
 		s.startProbeIfDue()
 	}
-	return pressureSeconds, worst
+	return result
 }
 
 func (s *sensor) startProbeIfDue() {
 	next, isDue := &probe{}, s.excessSeconds > probeExcessSeconds && s.busyDuration > excessProbeSpacing
 	for signal := range s.monitors {
 		monitor := &s.monitors[signal]
-		next.wasObsolete[signal] = monitor.isBaselineObsolete()
-		isDue = isDue || next.wasObsolete[signal] && s.busyDuration > minProbeSpacing ||
+		next.isObsolete[signal] = monitor.isBaselineObsolete()
+		next.slowMs[signal] = monitor.slowMs
+		isDue = isDue || next.isObsolete[signal] && s.busyDuration > minProbeSpacing ||
 			monitor.requestRate >= minRequestsPerSecond && s.busyDuration > maxProbeSpacing
 	}
 	if isDue {
@@ -74,15 +87,23 @@ func (s *sensor) startProbeIfDue() {
 	}
 }
 
-func (s *sensor) advanceProbe(isQuiet bool) {
+// advanceProbe ends a complete probe. Its intervals replace only an obsolete baseline, and otherwise
+// join it: stalls come in bursts, so the p99 of a short sample is far off in either direction.
+func (s *sensor) advanceProbe(isQuiet bool) (hasNewBaseline bool) {
 	if s.probe.duration += controlInterval; isQuiet {
 		s.probe.quietIntervalCount++
 	}
 	if s.probe.quietIntervalCount < probeIntervals && s.probe.duration < probeTimeout {
-		return
+		return false
 	}
 	for signal := range s.monitors {
-		s.monitors[signal].endProbe(s.probe.quietIntervalCount, s.probe.wasObsolete[signal])
+		monitor := &s.monitors[signal]
+		if s.probe.isObsolete[signal] {
+			monitor.keepLatest(s.probe.quietIntervalCount)
+		}
+		monitor.summarizeBaseline()
+		hasNewBaseline = hasNewBaseline || s.probe.isObsolete[signal] || monitor.slowMs > baselineRiseFactor*s.probe.slowMs[signal]
 	}
 	s.probe, s.excessSeconds, s.busyDuration = nil, 0, 0
+	return hasNewBaseline
 }

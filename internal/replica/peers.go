@@ -226,7 +226,7 @@ func (p *peerSet) absorbStatus(other *clusterpb.ReplicaStatus) error {
 		return bulkmoverpb.NewInvalid("node %d is in group %d and node %d is in group %d", other.NodeId, other.Group, p.nodeID, p.group)
 	}
 	p.observeMembers(other.Members, other.AppliedIndex)
-	p.budget.ObservePeer(other.NodeId, other.Pacing)
+	p.budget.ObservePeer(other.NodeId, other.LeaderNodeId == other.NodeId, other.Pacing)
 	for replicaID, witness := range other.Witnesses {
 		p.recordWitness(replicaID, witness)
 	}

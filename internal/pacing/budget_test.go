@@ -1,0 +1,129 @@
+package pacing
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/histogram"
+)
+
+const megabyte = 1e6
+
+// deviceModel returns a write's latency in milliseconds, given the share of the device that is requested.
+type deviceModel func(random *rand.Rand, utilization float64) float64
+
+var deviceModels = map[string]deviceModel{
+	"queue": func(random *rand.Rand, utilization float64) float64 {
+		return 4 + random.ExpFloat64()*(0.4+0.1/max(1-utilization, 0.01))
+	},
+	// A token bucket costs nothing until it is exceeded, and then blocks for the rest of its period.
+	"token bucket": func(random *rand.Rand, utilization float64) float64 {
+		if random.Float64() < 3*(utilization-1) {
+			return 4 + 80*random.Float64()
+		}
+		return 4 + random.ExpFloat64()*0.4
+	},
+}
+
+// leaderModel closes the loop around a Budget in simulated time.
+type leaderModel struct {
+	budget *Budget
+	device deviceModel
+	random *rand.Rand
+	now    time.Time
+	// capacity is in bytes per second; extraLatencyMs has a cause other than bulk work.
+	capacity, writesPerSecond, extraLatencyMs float64
+}
+
+func newLeaderModel(device deviceModel, capacity float64, seed uint64) *leaderModel {
+	return &leaderModel{
+		budget: NewBudget(Config{Logger: slog.New(slog.DiscardHandler)}), device: device, random: rand.New(rand.NewPCG(seed, 0)),
+		now: time.Unix(1e9, 0), capacity: capacity, writesPerSecond: 750,
+	}
+}
+
+// runFor returns the p99 in milliseconds and the mean bulk rate.
+func (m *leaderModel) runFor(duration time.Duration, hasBulkWork bool) (p99, bytesPerSecond float64) {
+	var latencies histogram.Histogram
+	intervalCount := int(duration / controlInterval)
+	for range intervalCount {
+		requested := 0.0
+		if hasBulkWork {
+			requested = m.budget.transfers.bytesPerSecond
+		}
+		for range int(m.writesPerSecond * controlInterval.Seconds()) {
+			latency := time.Duration((m.device(m.random, requested/m.capacity) + m.extraLatencyMs) * float64(time.Millisecond))
+			latencies.Record(latency)
+			m.budget.RecordLatency(WriteLatency, latency)
+		}
+		m.now = m.now.Add(controlInterval)
+		m.budget.step(m.now, min(requested, m.capacity))
+		bytesPerSecond += min(requested, m.capacity) / float64(intervalCount)
+	}
+	return latencies.GetQuantile(0.99), bytesPerSecond
+}
+
+func TestRateApproachesCapacityWithinLatencyLimit(t *testing.T) {
+	for name, device := range deviceModels {
+		for _, capacity := range []float64{30 * megabyte, 262 * megabyte, 2000 * megabyte} {
+			t.Run(fmt.Sprintf("%s/%.0f", name, capacity/megabyte), func(t *testing.T) {
+				for seed := range uint64(5) {
+					model := newLeaderModel(device, capacity, seed)
+					baseline, _ := model.runFor(20*time.Second, false)
+					p99, rate := model.runFor(2*time.Minute, true)
+					t.Logf("seed %d: p99 ratio %.2f at %.0f%% of the capacity", seed, p99/baseline, 100*rate/capacity)
+					if p99 > 2*baseline || rate < 0.7*capacity {
+						t.Errorf("seed %d: expected a ratio of at most 2 and at least 70%% of the capacity", seed)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRateYieldsToTrafficJumpAndRecovers(t *testing.T) {
+	model := newLeaderModel(deviceModels["queue"], 262*megabyte, 1)
+	model.runFor(20*time.Second, false)
+	_, before := model.runFor(20*time.Second, true)
+	model.writesPerSecond, model.capacity = 5*model.writesPerSecond, model.capacity/3
+	model.runFor(1500*time.Millisecond, true)
+	if _, rate := model.runFor(500*time.Millisecond, true); rate > 0.9*model.capacity {
+		t.Errorf("2 s after the jump the rate is %.0f of a capacity of %.0f", rate, model.capacity)
+	}
+	model.runFor(6*time.Second, true)
+	model.writesPerSecond, model.capacity = model.writesPerSecond/5, model.capacity*3
+	model.runFor(15*time.Second, true)
+	if _, after := model.runFor(10*time.Second, true); after < 0.8*before {
+		t.Errorf("the rate was %.0f before the jump and is %.0f after it", before, after)
+	}
+}
+
+func TestLatencyFromAnotherCauseDoesNotStopBulkWork(t *testing.T) {
+	model := newLeaderModel(deviceModels["queue"], 262*megabyte, 1)
+	model.runFor(20*time.Second, false)
+	model.runFor(10*time.Second, true)
+	model.extraLatencyMs = 10
+	model.runFor(30*time.Second, true)
+	if _, rate := model.runFor(30*time.Second, true); rate < 0.6*model.capacity {
+		t.Errorf("the rate is %.0f of a capacity of %.0f", rate, model.capacity)
+	}
+}
+
+func TestFollowerAdoptsOnlyRecentReportOfLeader(t *testing.T) {
+	budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)})
+	budget.ObservePeer(2, false, &clusterpb.PacingReport{BytesPerSecond: 1 * megabyte, Limit: "follower"})
+	budget.ObservePeer(3, true, &clusterpb.PacingReport{BytesPerSecond: 9 * megabyte, Limit: "leader", Probing: true})
+	receivedAt := budget.peers[2].receivedAt
+	budget.step(receivedAt, 0)
+	if budget.GetRate() != 9*megabyte || budget.GetLimit() != "leader" || budget.transfers.bytesPerSecond != minBytesPerSecond {
+		t.Errorf("report %v at rate %.0f; expected the leader's, held for its probe", budget.GetReport(), budget.transfers.bytesPerSecond)
+	}
+	budget.step(receivedAt.Add(time.Hour), 0)
+	if budget.GetReport().Probing || budget.transfers.bytesPerSecond < 9*megabyte {
+		t.Errorf("report %v; expected the probe of a silent leader to end", budget.GetReport())
+	}
+}
