@@ -14,7 +14,7 @@ import (
 const (
 	diskInterval = 250 * time.Millisecond
 	// Bulk work leaves a margin free for the foreground: 1/marginDivisor of the disk, within limits.
-	marginDivisor  = 50
+	marginDivisor  = 100
 	minMarginBytes = 512 << 20
 	maxMarginBytes = 16 << 30
 	// Writes are refused below this, which leaves room to flush the stores and to cancel a move.
