@@ -42,8 +42,13 @@ func (c *testCluster) getPartition(name string) *bulkmoverpb.Partition {
 // loadPartition creates a partition of incompressible records, seeded by its name.
 func (c *testCluster) loadPartition(name string, group, byteCount uint64) *workload.Model {
 	c.t.Helper()
+	return c.loadShapedPartition(name, group, workload.ShapeBlobs, byteCount)
+}
+
+func (c *testCluster) loadShapedPartition(name string, group uint64, shape workload.Shape, byteCount uint64) *workload.Model {
+	c.t.Helper()
 	c.createPartition(name, group)
-	dataset, err := workload.NewDataset(name, workload.ShapeBlobs, xxh3.HashString(name), byteCount)
+	dataset, err := workload.NewDataset(name, shape, xxh3.HashString(name), byteCount)
 	c.requireNoError(err)
 	model := workload.NewModel(dataset)
 	c.requireNoError(model.Load(c.t.Context(), c.client, new(atomic.Uint64)))

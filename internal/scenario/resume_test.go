@@ -20,7 +20,8 @@ func TestLeaderKillResendsAtMostOneWindow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			// The move into the source group measures the bytes of a move without a fault.
-			model := c.loadPartition("moving", destinationGroup, partitionBytes)
+			// Small records keep the change batches in the log, so that only chunks count as received.
+			model := c.loadShapedPartition("moving", destinationGroup, workload.ShapeEdges, partitionBytes)
 			c.runMove(model.Partition, sourceGroup)
 			c.waitForCleanUp(destinationGroup, 0)
 			baselineBytes := c.getReceivedBytes(c.getLeader(sourceGroup))
