@@ -62,7 +62,8 @@ type call struct {
 	visited        []*node         // in this round
 	backoff        time.Duration
 	last           outcome
-	isAnswered     bool // by any node, in any attempt
+	lastRefusal    error // the latest that a node sent, other than REASON_NOT_LEADER
+	isAnswered     bool  // by any node, in any attempt
 	mayHaveApplied bool
 }
 
@@ -110,6 +111,9 @@ func (c *call) record(ctx context.Context, result outcome) {
 	if result.refusal == nil && c.kind != kindRead {
 		c.mayHaveApplied = true
 	}
+	if result.isAnswered && result.refusal.GetReason() != bulkmoverpb.Refusal_REASON_NOT_LEADER {
+		c.lastRefusal = result.err
+	}
 	// An attempt that only met the end of ctx says less than the refusal before it.
 	if c.last.err == nil || result.isAnswered || ctx.Err() == nil || c.mayHaveApplied {
 		c.last = result
@@ -133,6 +137,9 @@ func (c *call) fail(cause error) error {
 	}
 	if cause == nil && status.Code(c.last.err) == codes.DeadlineExceeded {
 		cause = context.DeadlineExceeded // the server can notice the deadline first
+	}
+	if c.lastRefusal != nil && c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_LEADER && c.client.ctx.Err() == nil {
+		c.last.err = c.lastRefusal // A follower's redirect would hide why the leader refuses.
 	}
 	return newCallError(c.last.err, c.mayHaveApplied, cause)
 }
@@ -172,7 +179,8 @@ func (c *call) resolveGroup(ctx context.Context) *group {
 
 // attempt sends the request to target once.
 func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome {
-	connection, isReady, err := target.selectConnection()
+	method := c.getMultiplexedMethod()
+	connection, isReady, err := target.selectConnection(method != notMultiplexed)
 	if err != nil {
 		return newUnsentOutcome("%v", err)
 	}
@@ -195,7 +203,7 @@ func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome 
 	timer := time.AfterFunc(stallTimeout, func() { watcher.watch(attemptContext, abandon) })
 	defer timer.Stop()
 
-	result := target.send(attemptContext, connection, c.method, c.request, c.response, c.options)
+	result := c.send(attemptContext, target, connection, method)
 	if result.err != nil && result.refusal == nil && errors.Is(context.Cause(attemptContext), errSuperseded) {
 		result.err = status.Errorf(codes.Unavailable, "%s did not answer within %v, and %v",
 			target.address, time.Since(watcher.startedAt).Round(time.Millisecond), errSuperseded)

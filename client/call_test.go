@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/multiplex"
 )
 
 var errMockUnknownOutcome = status.Error(codes.Unavailable, "leadership was lost")
@@ -49,26 +50,42 @@ func TestRefusalsAreRetriedUnlessDisabled(t *testing.T) {
 }
 
 func TestWriteWithUnknownOutcomeIsNotResent(t *testing.T) {
-	for _, failure := range []string{"status without refusal", "connection loss"} {
-		t.Run(failure, func(t *testing.T) {
+	for _, test := range []struct {
+		isConnectionLost bool
+		valueBytes       int
+		multiplexedCount int64
+	}{{false, 0, 1}, {true, 0, 1}, {false, multiplex.MaxPayloadBytes, 0}, {true, multiplex.MaxPayloadBytes, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t)
 			cluster.source.setHandler(respondWith(nil))
 			leader := cluster.source.nodes[0]
 			leader.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
-				if failure == "connection loss" {
+				if test.isConnectionLost {
 					go leader.server.Stop()
 					return blockUntilCancelled(ctx, request)
 				}
 				return nil, errMockUnknownOutcome
 			})
-			err := putTestKey(t, c)
+			err := c.Put(newTestContext(t), testPartition, testKey, make([]byte, test.valueBytes))
 			requireErrorClass(t, err, ErrOutcomeUnknown)
 			requireCallCount(t, cluster.source, "Put", 1)
+			requireCallCount(t, cluster.source, "Multiplex", test.multiplexedCount)
 			if refusal := bulkmoverpb.GetRefusal(err); refusal != nil {
 				t.Fatalf("error has refusal %v, expected none", refusal)
 			}
 		})
+	}
+}
+
+func TestRedirectDoesNotHideLeaderRefusal(t *testing.T) {
+	cluster := startMockCluster(t)
+	c := cluster.newWarmClient(t, WithRetryTimeout(30*time.Millisecond))
+	cluster.source.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_UNAVAILABLE, nil))
+	err := putTestKey(t, c)
+	requireErrorClass(t, err, ErrRetryable)
+	if actual := bulkmoverpb.GetRefusal(err).GetReason(); actual != bulkmoverpb.Refusal_REASON_UNAVAILABLE {
+		t.Fatalf("error %q has reason %v, expected the leader's REASON_UNAVAILABLE", err, actual)
 	}
 }
 
@@ -177,7 +194,7 @@ func TestClosedClientRefusesCalls(t *testing.T) {
 func TestEveryMethodHasKind(t *testing.T) {
 	for service, methods := range startMockNode(t, nil).server.GetServiceInfo() {
 		for _, method := range methods.Methods {
-			if _, ok := methodKinds["/"+service+"/"+method.Name]; !ok {
+			if _, ok := methodKinds["/"+service+"/"+method.Name]; !ok && !method.IsClientStream {
 				t.Errorf("methodKinds lacks %s/%s", service, method.Name)
 			}
 		}

@@ -69,7 +69,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	return routed.run(ctx)
 }
 
-// NewStream always fails: the services have only unary methods.
+// NewStream always fails: the only stream, KV.Multiplex, belongs to one node.
 func (c *Client) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method %s: the client routes only unary calls", method)
 }

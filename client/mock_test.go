@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"path"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/multiplex"
 )
 
 // mockHandler answers a unary call. A nil response stands for an empty message.
@@ -40,8 +42,10 @@ func startMockNode(t testing.TB, handler mockHandler) *mockNode {
 	listener := listenOnLoopback(t)
 	n := &mockNode{address: listener.Addr().String()}
 	n.setHandler(handler)
-	n.server = grpc.NewServer(grpc.NumStreamWorkers(16), grpc.UnaryInterceptor(n.serveCall))
-	bulkmoverpb.RegisterKVServer(n.server, bulkmoverpb.UnimplementedKVServer{})
+	multiplexer := multiplex.NewServer(n.serveMultiplexedCall)
+	t.Cleanup(multiplexer.Close)
+	n.server = grpc.NewServer(grpc.NumStreamWorkers(16), grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.serveCall))
+	bulkmoverpb.RegisterKVServer(n.server, mockKVServer{multiplexer: multiplexer})
 	bulkmoverpb.RegisterDirectoryServer(n.server, bulkmoverpb.UnimplementedDirectoryServer{})
 	bulkmoverpb.RegisterAdminServer(n.server, bulkmoverpb.UnimplementedAdminServer{})
 	go func() { _ = n.server.Serve(listener) }()
@@ -53,7 +57,37 @@ func (n *mockNode) serveCall(ctx context.Context, request any, info *grpc.UnaryS
 	if len(metadata.ValueFromIncomingContext(ctx, DirectHeader)) == 0 {
 		return nil, bulkmoverpb.NewInvalid("call has no %s header", DirectHeader)
 	}
-	n.getCounter(path.Base(info.FullMethod)).Add(1)
+	return n.callHandler(ctx, path.Base(info.FullMethod), request)
+}
+
+type mockKVServer struct {
+	bulkmoverpb.UnimplementedKVServer
+	multiplexer *multiplex.Server
+}
+
+func (s mockKVServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
+	return s.multiplexer.Serve(stream)
+}
+
+func (n *mockNode) serveMultiplexedCall(ctx context.Context, method multiplex.Method, encoded []byte) (proto.Message, error) {
+	var request proto.Message
+	switch method {
+	case bulkmoverpb.CallBatch_Call_METHOD_GET:
+		request = &bulkmoverpb.GetRequest{}
+	case bulkmoverpb.CallBatch_Call_METHOD_PUT:
+		request = &bulkmoverpb.PutRequest{}
+	default:
+		return nil, multiplex.ErrRequiresUnary
+	}
+	if err := proto.Unmarshal(encoded, request); err != nil {
+		return nil, err
+	}
+	n.getCounter("Multiplex").Add(1)
+	return n.callHandler(ctx, strings.TrimSuffix(string(proto.MessageName(request).Name()), "Request"), request)
+}
+
+func (n *mockNode) callHandler(ctx context.Context, method string, request any) (proto.Message, error) {
+	n.getCounter(method).Add(1)
 	response, err := (*n.handler.Load())(ctx, request)
 	if response == nil {
 		response = &bulkmoverpb.Empty{}
@@ -170,10 +204,16 @@ func newTestClient(t testing.TB, endpoints []string, options ...Option) *Client 
 	return c
 }
 
-// newWarmClient returns a client that has cached the test partition's route with one Delete.
+// newWarmClient returns a client that has cached the test partition's route, and opened its
+// stream to the source's leader, with Delete calls.
 func (m *mockCluster) newWarmClient(t testing.TB, options ...Option) *Client {
 	c := newTestClient(t, m.control.getAddresses(), options...)
-	requireSuccess(t, c.Delete(newTestContext(t), testPartition, testKey))
+	ctx, leader := newTestContext(t), c.getNodes([]string{m.source.nodes[0].address})[0]
+	connections, err := leader.getConnections()
+	requireSuccess(t, err)
+	for !connections[0].multiplexer.IsOpen() {
+		requireSuccess(t, c.Delete(ctx, testPartition, testKey))
+	}
 	return c
 }
 

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/multiplex"
 )
 
 // suspicionDuration is how long calls avoid a node that has stalled, unless it answers sooner.
@@ -36,11 +37,16 @@ type node struct {
 	clientContext context.Context
 
 	mutex       sync.Mutex // serializes the creation and the closing of connections
-	connections atomic.Pointer[[]*grpc.ClientConn]
+	connections atomic.Pointer[[]*connection]
 
 	answerCount  atomic.Uint64 // responses and refusals received
 	suspectUntil atomic.Pointer[time.Time]
 	isProbing    atomic.Bool
+}
+
+type connection struct {
+	*grpc.ClientConn
+	multiplexer *multiplex.Client
 }
 
 func newNode(clientContext context.Context, address string, settings *settings) *node {
@@ -65,7 +71,7 @@ func buildDialOptions(settings *settings) []grpc.DialOption {
 	}, settings.dialOptions...)
 }
 
-func (n *node) getConnections() ([]*grpc.ClientConn, error) {
+func (n *node) getConnections() ([]*connection, error) {
 	if connections := n.connections.Load(); connections != nil {
 		return *connections, nil
 	}
@@ -77,13 +83,13 @@ func (n *node) getConnections() ([]*grpc.ClientConn, error) {
 	if n.clientContext.Err() != nil {
 		return nil, errClosed
 	}
-	connections := make([]*grpc.ClientConn, n.settings.connectionCount)
+	connections := make([]*connection, n.settings.connectionCount)
 	for index := range connections {
-		connection, err := grpc.NewClient("passthrough:///"+n.address, buildDialOptions(n.settings)...)
+		created, err := grpc.NewClient("passthrough:///"+n.address, buildDialOptions(n.settings)...)
 		if err != nil {
 			return nil, fmt.Errorf("create a connection to %s: %w", n.address, err)
 		}
-		connections[index] = connection
+		connections[index] = &connection{created, multiplex.NewClient(n.clientContext, created)}
 	}
 	n.connections.Store(&connections)
 	return connections, nil
@@ -100,12 +106,16 @@ func (n *node) close() {
 }
 
 // selectConnection returns a ready connection if there is one, and starts connecting those that it skips.
-func (n *node) selectConnection() (connection *grpc.ClientConn, isReady bool, err error) {
+// Multiplexed calls prefer the first, where they share messages, and unary calls, which can be large, the others.
+func (n *node) selectConnection(isMultiplexed bool) (connection *connection, isReady bool, err error) {
 	connections, err := n.getConnections()
 	if err != nil {
 		return nil, false, err
 	}
-	offset := rand.IntN(len(connections))
+	offset := 0
+	if !isMultiplexed && len(connections) > 1 {
+		offset = 1 + rand.IntN(len(connections)-1)
+	}
 	for index := range connections {
 		connection = connections[(offset+index)%len(connections)]
 		switch connection.GetState() {
@@ -120,7 +130,7 @@ func (n *node) selectConnection() (connection *grpc.ClientConn, isReady bool, er
 
 // waitForHandshake reports whether connection became ready or failed within timeout. A paused
 // process accepts a TCP connection but never completes the handshake.
-func waitForHandshake(ctx context.Context, connection *grpc.ClientConn, timeout time.Duration) bool {
+func waitForHandshake(ctx context.Context, connection *connection, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
@@ -162,17 +172,22 @@ func newUnsentOutcome(format string, arguments ...any) outcome {
 // option before Invoke returns if, and only if, it did (clientStream.finish).
 var unsentMarker net.Addr = &net.TCPAddr{}
 
-// send makes one call on connection.
-func (n *node) send(ctx context.Context, connection *grpc.ClientConn, method string, request, response any, options []grpc.CallOption) outcome {
+// send makes one unary call on connection.
+func (n *node) send(ctx context.Context, connection *connection, method string, request, response any, options []grpc.CallOption) outcome {
 	remote := peer.Peer{Addr: unsentMarker}
 	options = append(options[:len(options):len(options)], grpc.Peer(&remote))
 	err := connection.Invoke(metadata.AppendToOutgoingContext(ctx, DirectHeader, "1"), method, request, response, options...)
+	if err != nil && remote.Addr == unsentMarker && bulkmoverpb.GetRefusal(err) == nil {
+		return newUnsentOutcome("no connection to %s: %s", n.address, n.describeDialFailure(err))
+	}
+	return n.recordOutcome(err)
+}
+
+// recordOutcome classifies the result of a call that may have reached the node.
+func (n *node) recordOutcome(err error) outcome {
 	result := outcome{err: err}
 	if err != nil {
 		if result.refusal = bulkmoverpb.GetRefusal(err); result.refusal == nil {
-			if remote.Addr == unsentMarker {
-				return newUnsentOutcome("no connection to %s: %s", n.address, n.describeDialFailure(err))
-			}
 			return result
 		}
 	}

@@ -115,7 +115,7 @@ func (c *Client) probeNode(g *group, entry *partitionEntry, replica *node) {
 
 // sendProbe makes a small read of partition, or of the directory if partition is empty.
 func (n *node) sendProbe(ctx context.Context, partition string) outcome {
-	connection, _, err := n.selectConnection()
+	connection, _, err := n.selectConnection(false)
 	if err != nil {
 		return newUnsentOutcome("%v", err)
 	}

@@ -21,6 +21,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CallBatch_Call_Method int32
+
+const (
+	CallBatch_Call_METHOD_UNSPECIFIED      CallBatch_Call_Method = 0
+	CallBatch_Call_METHOD_GET              CallBatch_Call_Method = 1
+	CallBatch_Call_METHOD_PUT              CallBatch_Call_Method = 2
+	CallBatch_Call_METHOD_DELETE           CallBatch_Call_Method = 3
+	CallBatch_Call_METHOD_COMPARE_AND_SWAP CallBatch_Call_Method = 4
+)
+
+// Enum value maps for CallBatch_Call_Method.
+var (
+	CallBatch_Call_Method_name = map[int32]string{
+		0: "METHOD_UNSPECIFIED",
+		1: "METHOD_GET",
+		2: "METHOD_PUT",
+		3: "METHOD_DELETE",
+		4: "METHOD_COMPARE_AND_SWAP",
+	}
+	CallBatch_Call_Method_value = map[string]int32{
+		"METHOD_UNSPECIFIED":      0,
+		"METHOD_GET":              1,
+		"METHOD_PUT":              2,
+		"METHOD_DELETE":           3,
+		"METHOD_COMPARE_AND_SWAP": 4,
+	}
+)
+
+func (x CallBatch_Call_Method) Enum() *CallBatch_Call_Method {
+	p := new(CallBatch_Call_Method)
+	*p = x
+	return p
+}
+
+func (x CallBatch_Call_Method) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CallBatch_Call_Method) Descriptor() protoreflect.EnumDescriptor {
+	return file_bulkmoverpb_kv_proto_enumTypes[0].Descriptor()
+}
+
+func (CallBatch_Call_Method) Type() protoreflect.EnumType {
+	return &file_bulkmoverpb_kv_proto_enumTypes[0]
+}
+
+func (x CallBatch_Call_Method) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CallBatch_Call_Method.Descriptor instead.
+func (CallBatch_Call_Method) EnumDescriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14, 0, 0}
+}
+
 type Refusal_Reason int32
 
 const (
@@ -76,11 +131,11 @@ func (x Refusal_Reason) String() string {
 }
 
 func (Refusal_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_bulkmoverpb_kv_proto_enumTypes[0].Descriptor()
+	return file_bulkmoverpb_kv_proto_enumTypes[1].Descriptor()
 }
 
 func (Refusal_Reason) Type() protoreflect.EnumType {
-	return &file_bulkmoverpb_kv_proto_enumTypes[0]
+	return &file_bulkmoverpb_kv_proto_enumTypes[1]
 }
 
 func (x Refusal_Reason) Number() protoreflect.EnumNumber {
@@ -89,7 +144,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Record struct {
@@ -883,6 +938,104 @@ func (x *ScanResponse) GetVersion() uint64 {
 	return 0
 }
 
+type CallBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node may abandon these calls after this time; 0 is no limit.
+	TimeoutMs uint32 `protobuf:"varint,1,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// At most 1,024.
+	Calls         []*CallBatch_Call `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallBatch) Reset() {
+	*x = CallBatch{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallBatch) ProtoMessage() {}
+
+func (x *CallBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
+func (*CallBatch) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CallBatch) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *CallBatch) GetCalls() []*CallBatch_Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type ResultBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*ResultBatch_Result  `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultBatch) Reset() {
+	*x = ResultBatch{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultBatch) ProtoMessage() {}
+
+func (x *ResultBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
+func (*ResultBatch) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ResultBatch) GetResults() []*ResultBatch_Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 // Refusal is the status detail of a request that did not and will not take effect.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -894,7 +1047,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1059,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1072,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -951,7 +1104,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1116,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1129,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -1005,6 +1158,140 @@ func (x *Route) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+type CallBatch_Call struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen by the client, and repeated in the result.
+	Id     uint64                `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Method CallBatch_Call_Method `protobuf:"varint,2,opt,name=method,proto3,enum=bulkmover.v1.CallBatch_Call_Method" json:"method,omitempty"`
+	// The method's encoded request.
+	Request       []byte `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallBatch_Call) Reset() {
+	*x = CallBatch_Call{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallBatch_Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallBatch_Call) ProtoMessage() {}
+
+func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallBatch_Call.ProtoReflect.Descriptor instead.
+func (*CallBatch_Call) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *CallBatch_Call) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CallBatch_Call) GetMethod() CallBatch_Call_Method {
+	if x != nil {
+		return x.Method
+	}
+	return CallBatch_Call_METHOD_UNSPECIFIED
+}
+
+func (x *CallBatch_Call) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type ResultBatch_Result struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The method's encoded response, unless status or requires_unary is set.
+	Response []byte `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	// The encoded google.rpc.Status of a failed call.
+	Status []byte `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// The call had no effect and must be repeated as a unary call: the node does not know its
+	// method, or its request or the value that it read is over 64 KiB.
+	RequiresUnary bool `protobuf:"varint,4,opt,name=requires_unary,json=requiresUnary,proto3" json:"requires_unary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultBatch_Result) Reset() {
+	*x = ResultBatch_Result{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultBatch_Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultBatch_Result) ProtoMessage() {}
+
+func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultBatch_Result.ProtoReflect.Descriptor instead.
+func (*ResultBatch_Result) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *ResultBatch_Result) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ResultBatch_Result) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *ResultBatch_Result) GetStatus() []byte {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *ResultBatch_Result) GetRequiresUnary() bool {
+	if x != nil {
+		return x.RequiresUnary
+	}
+	return false
 }
 
 var File_bulkmoverpb_kv_proto protoreflect.FileDescriptor
@@ -1062,7 +1349,30 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\fScanResponse\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.bulkmover.v1.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa3\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc0\x02\n" +
+	"\tCallBatch\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x122\n" +
+	"\x05calls\x18\x02 \x03(\v2\x1c.bulkmover.v1.CallBatch.CallR\x05calls\x1a\xdf\x01\n" +
+	"\x04Call\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
+	"\x06method\x18\x02 \x01(\x0e2#.bulkmover.v1.CallBatch.Call.MethodR\x06method\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\"p\n" +
+	"\x06Method\x12\x16\n" +
+	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"METHOD_GET\x10\x01\x12\x0e\n" +
+	"\n" +
+	"METHOD_PUT\x10\x02\x12\x11\n" +
+	"\rMETHOD_DELETE\x10\x03\x12\x1b\n" +
+	"\x17METHOD_COMPARE_AND_SWAP\x10\x04\"\xbe\x01\n" +
+	"\vResultBatch\x12:\n" +
+	"\aresults\x18\x01 \x03(\v2 .bulkmover.v1.ResultBatch.ResultR\aresults\x1as\n" +
+	"\x06Result\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
+	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
+	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xa3\x02\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\"\xb6\x01\n" +
@@ -1079,7 +1389,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch2\xeb\x03\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch2\xb0\x04\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.bulkmover.v1.GetRequest\x1a\x19.bulkmover.v1.GetResponse\x12I\n" +
 	"\bMultiGet\x12\x1d.bulkmover.v1.MultiGetRequest\x1a\x1e.bulkmover.v1.MultiGetResponse\x12<\n" +
@@ -1087,7 +1397,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x06Delete\x12\x1b.bulkmover.v1.DeleteRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12[\n" +
 	"\x0eCompareAndSwap\x12#.bulkmover.v1.CompareAndSwapRequest\x1a$.bulkmover.v1.CompareAndSwapResponse\x12@\n" +
 	"\x05Batch\x12\x1a.bulkmover.v1.BatchRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12=\n" +
-	"\x04Scan\x12\x19.bulkmover.v1.ScanRequest\x1a\x1a.bulkmover.v1.ScanResponseB7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbb\x06proto3"
+	"\x04Scan\x12\x19.bulkmover.v1.ScanRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12C\n" +
+	"\tMultiplex\x12\x17.bulkmover.v1.CallBatch\x1a\x19.bulkmover.v1.ResultBatch(\x010\x01B7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbb\x06proto3"
 
 var (
 	file_bulkmoverpb_kv_proto_rawDescOnce sync.Once
@@ -1101,52 +1412,62 @@ func file_bulkmoverpb_kv_proto_rawDescGZIP() []byte {
 	return file_bulkmoverpb_kv_proto_rawDescData
 }
 
-var file_bulkmoverpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_bulkmoverpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_bulkmoverpb_kv_proto_goTypes = []any{
-	(Refusal_Reason)(0),            // 0: bulkmover.v1.Refusal.Reason
-	(*Record)(nil),                 // 1: bulkmover.v1.Record
-	(*Mutation)(nil),               // 2: bulkmover.v1.Mutation
-	(*GetRequest)(nil),             // 3: bulkmover.v1.GetRequest
-	(*GetResponse)(nil),            // 4: bulkmover.v1.GetResponse
-	(*MultiGetRequest)(nil),        // 5: bulkmover.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),       // 6: bulkmover.v1.MultiGetResponse
-	(*PutRequest)(nil),             // 7: bulkmover.v1.PutRequest
-	(*DeleteRequest)(nil),          // 8: bulkmover.v1.DeleteRequest
-	(*BatchRequest)(nil),           // 9: bulkmover.v1.BatchRequest
-	(*WriteResponse)(nil),          // 10: bulkmover.v1.WriteResponse
-	(*CompareAndSwapRequest)(nil),  // 11: bulkmover.v1.CompareAndSwapRequest
-	(*CompareAndSwapResponse)(nil), // 12: bulkmover.v1.CompareAndSwapResponse
-	(*ScanRequest)(nil),            // 13: bulkmover.v1.ScanRequest
-	(*ScanResponse)(nil),           // 14: bulkmover.v1.ScanResponse
-	(*Refusal)(nil),                // 15: bulkmover.v1.Refusal
-	(*Route)(nil),                  // 16: bulkmover.v1.Route
+	(CallBatch_Call_Method)(0),     // 0: bulkmover.v1.CallBatch.Call.Method
+	(Refusal_Reason)(0),            // 1: bulkmover.v1.Refusal.Reason
+	(*Record)(nil),                 // 2: bulkmover.v1.Record
+	(*Mutation)(nil),               // 3: bulkmover.v1.Mutation
+	(*GetRequest)(nil),             // 4: bulkmover.v1.GetRequest
+	(*GetResponse)(nil),            // 5: bulkmover.v1.GetResponse
+	(*MultiGetRequest)(nil),        // 6: bulkmover.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),       // 7: bulkmover.v1.MultiGetResponse
+	(*PutRequest)(nil),             // 8: bulkmover.v1.PutRequest
+	(*DeleteRequest)(nil),          // 9: bulkmover.v1.DeleteRequest
+	(*BatchRequest)(nil),           // 10: bulkmover.v1.BatchRequest
+	(*WriteResponse)(nil),          // 11: bulkmover.v1.WriteResponse
+	(*CompareAndSwapRequest)(nil),  // 12: bulkmover.v1.CompareAndSwapRequest
+	(*CompareAndSwapResponse)(nil), // 13: bulkmover.v1.CompareAndSwapResponse
+	(*ScanRequest)(nil),            // 14: bulkmover.v1.ScanRequest
+	(*ScanResponse)(nil),           // 15: bulkmover.v1.ScanResponse
+	(*CallBatch)(nil),              // 16: bulkmover.v1.CallBatch
+	(*ResultBatch)(nil),            // 17: bulkmover.v1.ResultBatch
+	(*Refusal)(nil),                // 18: bulkmover.v1.Refusal
+	(*Route)(nil),                  // 19: bulkmover.v1.Route
+	(*CallBatch_Call)(nil),         // 20: bulkmover.v1.CallBatch.Call
+	(*ResultBatch_Result)(nil),     // 21: bulkmover.v1.ResultBatch.Result
 }
 var file_bulkmoverpb_kv_proto_depIdxs = []int32{
-	4,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
-	2,  // 1: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
-	1,  // 2: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
-	0,  // 3: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
-	16, // 4: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
-	3,  // 5: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
-	5,  // 6: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
-	7,  // 7: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
-	8,  // 8: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
-	11, // 9: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
-	9,  // 10: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
-	13, // 11: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
-	4,  // 12: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
-	6,  // 13: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
-	10, // 14: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
-	10, // 15: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
-	12, // 16: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
-	10, // 17: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
-	14, // 18: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
-	12, // [12:19] is the sub-list for method output_type
-	5,  // [5:12] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	5,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
+	3,  // 1: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
+	2,  // 2: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
+	20, // 3: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
+	21, // 4: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
+	1,  // 5: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
+	19, // 6: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
+	0,  // 7: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
+	4,  // 8: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
+	6,  // 9: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
+	8,  // 10: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
+	9,  // 11: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
+	12, // 12: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
+	10, // 13: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
+	14, // 14: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
+	16, // 15: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
+	5,  // 16: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
+	7,  // 17: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
+	11, // 18: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
+	11, // 19: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
+	13, // 20: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
+	11, // 21: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
+	15, // 22: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
+	17, // 23: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_kv_proto_init() }
@@ -1159,8 +1480,8 @@ func file_bulkmoverpb_kv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_kv_proto_rawDesc), len(file_bulkmoverpb_kv_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   16,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

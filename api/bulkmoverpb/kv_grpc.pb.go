@@ -26,6 +26,7 @@ const (
 	KV_CompareAndSwap_FullMethodName = "/bulkmover.v1.KV/CompareAndSwap"
 	KV_Batch_FullMethodName          = "/bulkmover.v1.KV/Batch"
 	KV_Scan_FullMethodName           = "/bulkmover.v1.KV/Scan"
+	KV_Multiplex_FullMethodName      = "/bulkmover.v1.KV/Multiplex"
 )
 
 // KVClient is the client API for KV service.
@@ -46,6 +47,11 @@ type KVClient interface {
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// Multiplex carries many small calls on one stream, for a fraction of the CPU time of unary calls.
+	// The node sends its headers when it accepts the stream. Calls run concurrently, are answered in
+	// any order, and are never forwarded. If the stream ends, the outcome of each unanswered call is
+	// unknown, whatever the stream's status.
+	Multiplex(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, ResultBatch], error)
 }
 
 type kVClient struct {
@@ -126,6 +132,19 @@ func (c *kVClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *kVClient) Multiplex(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, ResultBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &KV_ServiceDesc.Streams[0], KV_Multiplex_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CallBatch, ResultBatch]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_MultiplexClient = grpc.BidiStreamingClient[CallBatch, ResultBatch]
+
 // KVServer is the server API for KV service.
 // All implementations must embed UnimplementedKVServer
 // for forward compatibility.
@@ -144,6 +163,11 @@ type KVServer interface {
 	Batch(context.Context, *BatchRequest) (*WriteResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// Multiplex carries many small calls on one stream, for a fraction of the CPU time of unary calls.
+	// The node sends its headers when it accepts the stream. Calls run concurrently, are answered in
+	// any order, and are never forwarded. If the stream ends, the outcome of each unanswered call is
+	// unknown, whatever the stream's status.
+	Multiplex(grpc.BidiStreamingServer[CallBatch, ResultBatch]) error
 	mustEmbedUnimplementedKVServer()
 }
 
@@ -174,6 +198,9 @@ func (UnimplementedKVServer) Batch(context.Context, *BatchRequest) (*WriteRespon
 }
 func (UnimplementedKVServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedKVServer) Multiplex(grpc.BidiStreamingServer[CallBatch, ResultBatch]) error {
+	return status.Error(codes.Unimplemented, "method Multiplex not implemented")
 }
 func (UnimplementedKVServer) mustEmbedUnimplementedKVServer() {}
 func (UnimplementedKVServer) testEmbeddedByValue()            {}
@@ -322,6 +349,13 @@ func _KV_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_Multiplex_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(KVServer).Multiplex(&grpc.GenericServerStream[CallBatch, ResultBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_MultiplexServer = grpc.BidiStreamingServer[CallBatch, ResultBatch]
+
 // KV_ServiceDesc is the grpc.ServiceDesc for KV service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -358,6 +392,13 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _KV_Scan_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Multiplex",
+			Handler:       _KV_Multiplex_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "bulkmoverpb/kv.proto",
 }

@@ -11,6 +11,8 @@ const (
 	MaxBatchBytes = 32 << 20
 	// MaxBatchKeys bounds the number of keys in a Batch or a MultiGet.
 	MaxBatchKeys = 1 << 17
+	// MaxMultiplexedCalls bounds the number of calls in a CallBatch.
+	MaxMultiplexedCalls = 1 << 10
 	// MaxMessageBytes bounds a gRPC message: the largest batch with its encoding overhead.
 	MaxMessageBytes = MaxBatchBytes + 4<<20
 )

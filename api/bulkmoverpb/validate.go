@@ -72,13 +72,16 @@ func validateScanBounds(request *ScanRequest) error {
 	return nil
 }
 
-// TruncateExcessElements cuts an encoded BatchRequest or MultiGetRequest after the first element over
-// MaxBatchKeys, so ValidateRequest still refuses it. Decoding all of a message of empty elements would
+// TruncateExcessElements cuts an encoded BatchRequest, MultiGetRequest or CallBatch after the first
+// element over its limit, so that it is still refused. Decoding all of a message of empty elements would
 // take 50 times its size in memory. Any other message is returned whole.
 func TruncateExcessElements(encoded []byte, message any) []byte {
-	const elementField = 2 // mutations, or keys
+	const elementField = 2 // mutations, keys or calls
+	maxCount := MaxBatchKeys
 	switch message.(type) {
 	case *BatchRequest, *MultiGetRequest:
+	case *CallBatch:
+		maxCount = MaxMultiplexedCalls
 	default:
 		return encoded
 	}
@@ -88,7 +91,7 @@ func TruncateExcessElements(encoded []byte, message any) []byte {
 			break // The decoder reports the error.
 		}
 		if offset += length; number == elementField && wireType == protowire.BytesType {
-			if count++; count > MaxBatchKeys {
+			if count++; count > maxCount {
 				return encoded[:offset]
 			}
 		}

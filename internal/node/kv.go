@@ -3,11 +3,13 @@ package node
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 )
@@ -60,9 +62,17 @@ func (s kvServer) readView(ctx context.Context, name string, read func(*partitio
 }
 
 func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
+	return s.getValue(ctx, request, math.MaxInt)
+}
+
+// getValue returns multiplex.ErrRequiresUnary if the value is over maxValueBytes.
+func (s kvServer) getValue(ctx context.Context, request *bulkmoverpb.GetRequest, maxValueBytes int) (*bulkmoverpb.GetResponse, error) {
 	response := &bulkmoverpb.GetResponse{}
 	return response, s.readStore(ctx, request.Partition, func(store *partition.Store) (_ int, err error) {
 		response.Value, response.Found, err = store.Get(request.Key)
+		if err == nil && len(response.Value) > maxValueBytes {
+			err = multiplex.ErrRequiresUnary
+		}
 		return len(request.Key) + len(response.Value), err
 	})
 }

@@ -49,8 +49,14 @@ func (m *requestMetrics) intercept(ctx context.Context, request any, info *grpc.
 	if !isPublic {
 		return handler(ctx, request)
 	}
-	startedAt, result := time.Now(), "ok"
+	startedAt := time.Now()
 	response, err := handler(ctx, request)
+	m.recordCall(method, startedAt, err)
+	return response, err
+}
+
+func (m *requestMetrics) recordCall(method string, startedAt time.Time, err error) {
+	result := "ok"
 	if err != nil {
 		result = "unknown"
 		if refusal := bulkmoverpb.GetRefusal(err); refusal != nil {
@@ -60,7 +66,6 @@ func (m *requestMetrics) intercept(ctx context.Context, request any, info *grpc.
 		duration.Observe(time.Since(startedAt).Seconds())
 	}
 	m.counts.WithLabelValues(method, result).Inc()
-	return response, err
 }
 
 func (n *node) newMetricsHandler() http.Handler {

@@ -24,6 +24,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/control"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
 	"github.com/porchester-graph/bulkmover/internal/mover"
+	"github.com/porchester-graph/bulkmover/internal/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
@@ -58,6 +59,7 @@ type node struct {
 	// credentials is nil without TLS.
 	credentials *security.Credentials
 	requests    *requestMetrics
+	multiplexer *multiplex.Server
 	// control is nil outside the control group.
 	control *control.Service
 }
@@ -115,6 +117,8 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), exports: transfer.NewExports(), load: newLoadTracker(),
 		requests: newRequestMetrics(), budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: config.FixedBulkRate, Logger: config.Logger}),
 	}
+	n.multiplexer = multiplex.NewServer(kvServer{node: n}.serveMultiplexedCall)
+	defer n.multiplexer.Close()
 	defer n.pool.Close()
 	defer n.exports.Close()
 	if n.router, err = newRouter(config); err != nil {

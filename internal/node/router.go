@@ -58,13 +58,7 @@ func (r *router) intercept(ctx context.Context, request any, info *grpc.UnarySer
 	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
 		return nil, err
 	}
-	switch isKV := strings.HasPrefix(info.FullMethod, kvMethodPrefix); {
-	case isKV && r.group == controlGroupID:
-		err = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil, "node %d is in the control group, which owns no partition", r.nodeID)
-	case !isKV && r.group != controlGroupID:
-		route := &bulkmoverpb.Route{Group: controlGroupID, Addresses: *r.controlAddresses.Load()}
-		err = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "node %d is not in the control group", r.nodeID)
-	default:
+	if err = r.checkGroup(strings.HasPrefix(info.FullMethod, kvMethodPrefix)); err == nil {
 		if response, err = handler(ctx, request); err == nil {
 			return response, nil
 		}
@@ -75,6 +69,18 @@ func (r *router) intercept(ctx context.Context, request any, info *grpc.UnarySer
 		return nil, err
 	}
 	return r.forward(ctx, info.FullMethod, request)
+}
+
+// checkGroup returns a redirect if this node's group does not serve the KV service, or else the control group's services.
+func (r *router) checkGroup(isKV bool) error {
+	switch {
+	case isKV && r.group == controlGroupID:
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil, "node %d is in the control group, which owns no partition", r.nodeID)
+	case !isKV && r.group != controlGroupID:
+		route := &bulkmoverpb.Route{Group: controlGroupID, Addresses: *r.controlAddresses.Load()}
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "node %d is not in the control group", r.nodeID)
+	}
+	return nil
 }
 
 func (r *router) forward(ctx context.Context, method string, request any) (proto.Message, error) {

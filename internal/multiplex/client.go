@@ -1,0 +1,253 @@
+package multiplex
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
+)
+
+// reopenInterval spaces the attempts to open a stream at a node that rejects it.
+const reopenInterval = time.Second
+
+// ErrQueueFull means that a call was not sent, because the node does not receive calls as fast as they are made.
+var ErrQueueFull = errors.New("the queue of unsent calls is full")
+
+// Client multiplexes calls over one connection. It is safe for concurrent use.
+type Client struct {
+	ctx        context.Context
+	connection grpc.ClientConnInterface
+	// isRunning is true while a goroutine opens or receives from a stream.
+	isRunning atomic.Bool
+	// stream is nil unless the node has accepted it.
+	stream atomic.Pointer[clientStream]
+}
+
+// NewClient returns a client whose streams end with ctx. It opens one on first use.
+func NewClient(ctx context.Context, connection grpc.ClientConnInterface) *Client {
+	return &Client{ctx: ctx, connection: connection}
+}
+
+// IsOpen reports whether the node has accepted a stream that has not ended.
+func (c *Client) IsOpen() bool { return c.stream.Load() != nil }
+
+// Invoke makes one call, and does not retain request. After ErrRequiresUnary or ErrQueueFull the call
+// had no effect. Any other error is a status, which has a Refusal detail only if the node refused this call.
+//
+// Invoke does not wait for a stream to open. So the unary call reports every failure to connect or
+// to authorize, and serves a node without KV.Multiplex.
+func (c *Client) Invoke(ctx context.Context, method Method, request, response proto.Message) error {
+	stream := c.stream.Load()
+	if stream == nil && c.isRunning.CompareAndSwap(false, true) {
+		go c.runStream()
+	}
+	if stream == nil || ctx.Err() != nil {
+		return ErrRequiresUnary
+	}
+	size := proto.Size(request)
+	if size > MaxPayloadBytes {
+		return ErrRequiresUnary
+	}
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(make([]byte, 0, size), request)
+	if err != nil {
+		return ErrRequiresUnary
+	}
+	call := &pendingCall{message: bulkmoverpb.CallBatch_Call{Method: method, Request: encoded}, done: make(chan struct{})}
+	call.deadline, _ = ctx.Deadline()
+	if err := stream.enqueueCall(call); err != nil {
+		return err
+	}
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		stream.failCall(call, status.FromContextError(ctx.Err()).Err())
+	}
+	return call.decodeResult(response)
+}
+
+func (c *Client) runStream() {
+	defer c.isRunning.Store(false)
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	opened, err := bulkmoverpb.NewKVClient(c.connection).Multiplex(ctx)
+	if err != nil {
+		return
+	}
+	// A stream that ends without headers gives nil and no error.
+	if header, _ := opened.Header(); header == nil {
+		_ = notify.Sleep(ctx, reopenInterval)
+		return
+	}
+	stream := &clientStream{stream: opened, wake: make(chan struct{}, 1), pending: map[uint64]*pendingCall{}}
+	go stream.sendCalls(ctx)
+	c.stream.Store(stream)
+	err = stream.receiveResults()
+	c.stream.Store(nil)
+	stream.close(status.Errorf(codes.Unavailable, "the stream ended before the call was answered: %s", status.Convert(err).Message()))
+}
+
+type pendingCall struct {
+	message  bulkmoverpb.CallBatch_Call
+	deadline time.Time // zero if there is none
+
+	// The stream's mutex guards the rest. done is closed once result or err is set.
+	isSent bool
+	done   chan struct{}
+	result *bulkmoverpb.ResultBatch_Result
+	err    error
+}
+
+func (p *pendingCall) decodeResult(response proto.Message) error {
+	switch {
+	case p.err != nil:
+		return p.err
+	case p.result.RequiresUnary:
+		return ErrRequiresUnary
+	case len(p.result.Status) > 0:
+		failure := &statuspb.Status{}
+		if err := proto.Unmarshal(p.result.Status, failure); err != nil || failure.Code == int32(codes.OK) {
+			return status.Errorf(codes.Internal, "the result's status of %d bytes does not encode an error", len(p.result.Status))
+		}
+		return status.ErrorProto(failure)
+	}
+	if err := proto.Unmarshal(p.result.Response, response); err != nil {
+		return status.Errorf(codes.Internal, "decode the response: %v", err)
+	}
+	return nil
+}
+
+type clientStream struct {
+	stream bulkmoverpb.KV_MultiplexClient
+	wake   chan struct{}
+
+	mutex  sync.Mutex
+	lastID uint64
+	// pending holds the calls that have not ended, by ID. It is nil after close.
+	pending map[uint64]*pendingCall
+	// unsent can include calls that have ended, which are never sent.
+	unsent queue[*pendingCall]
+}
+
+func (s *clientStream) enqueueCall(call *pendingCall) error {
+	s.mutex.Lock()
+	switch {
+	case s.pending == nil:
+		s.mutex.Unlock()
+		return ErrRequiresUnary
+	case s.unsent.isFull():
+		s.mutex.Unlock()
+		return ErrQueueFull
+	}
+	s.lastID++
+	call.message.Id, s.pending[s.lastID] = s.lastID, call
+	s.unsent.push(call, len(call.message.Request))
+	s.mutex.Unlock()
+	notify.Wake(s.wake)
+	return nil
+}
+
+// failCall ends call, unless it has ended: with errIfSent if it may have reached the node.
+func (s *clientStream) failCall(call *pendingCall, errIfSent error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failCallLocked(call, errIfSent)
+}
+
+func (s *clientStream) failCallLocked(call *pendingCall, errIfSent error) {
+	if s.pending[call.message.Id] == nil {
+		return
+	}
+	delete(s.pending, call.message.Id)
+	if call.err = ErrRequiresUnary; call.isSent {
+		call.err = errIfSent
+	}
+	close(call.done)
+}
+
+func (s *clientStream) close(errIfSent error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, call := range s.pending {
+		s.failCallLocked(call, errIfSent)
+	}
+	s.pending = nil
+}
+
+// sendCalls returns when the stream ends, which receiveResults reports.
+func (s *clientStream) sendCalls(ctx context.Context) {
+	var calls []*pendingCall
+	for {
+		s.mutex.Lock()
+		calls = s.unsent.popBatch(calls[:0])
+		batch := s.markSentLocked(calls)
+		hasMore := len(s.unsent.items) > 0
+		s.mutex.Unlock()
+		clear(calls)
+		if len(batch.Calls) > 0 && s.stream.Send(batch) != nil {
+			return
+		}
+		if !hasMore {
+			select {
+			case <-s.wake:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// markSentLocked returns the message for those of calls that have not ended. Its timeout is their longest.
+func (s *clientStream) markSentLocked(calls []*pendingCall) *bulkmoverpb.CallBatch {
+	batch := &bulkmoverpb.CallBatch{Calls: make([]*bulkmoverpb.CallBatch_Call, 0, len(calls))}
+	var latestDeadline time.Time
+	isUnlimited := false
+	for _, call := range calls {
+		if call.err != nil || call.result != nil {
+			continue
+		}
+		call.isSent, batch.Calls = true, append(batch.Calls, &call.message)
+		isUnlimited = isUnlimited || call.deadline.IsZero()
+		if call.deadline.After(latestDeadline) {
+			latestDeadline = call.deadline
+		}
+	}
+	if !isUnlimited {
+		batch.TimeoutMs = uint32(min(max(time.Until(latestDeadline).Milliseconds(), 0)+1, math.MaxUint32))
+	}
+	return batch
+}
+
+func (s *clientStream) receiveResults() error {
+	var answered []*pendingCall
+	for {
+		batch, err := s.stream.Recv()
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		for _, result := range batch.Results {
+			if call := s.pending[result.Id]; call != nil {
+				delete(s.pending, result.Id)
+				call.result, answered = result, append(answered, call)
+			}
+		}
+		s.mutex.Unlock()
+		// Waking a goroutine can take a system call, so the mutex is released first.
+		for _, call := range answered {
+			close(call.done)
+		}
+		clear(answered)
+		answered = answered[:0]
+	}
+}

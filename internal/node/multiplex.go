@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/multiplex"
+)
+
+func (s kvServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
+	return s.multiplexer.Serve(stream)
+}
+
+// serveMultiplexedCall implements multiplex.Handler.
+func (s kvServer) serveMultiplexedCall(ctx context.Context, method multiplex.Method, request []byte) (proto.Message, error) {
+	switch method {
+	case bulkmoverpb.CallBatch_Call_METHOD_GET:
+		return serveEncodedRequest(ctx, s.node, "KV/Get", request, &bulkmoverpb.GetRequest{}, s.getSmallValue)
+	case bulkmoverpb.CallBatch_Call_METHOD_PUT:
+		return serveEncodedRequest(ctx, s.node, "KV/Put", request, &bulkmoverpb.PutRequest{}, s.Put)
+	case bulkmoverpb.CallBatch_Call_METHOD_DELETE:
+		return serveEncodedRequest(ctx, s.node, "KV/Delete", request, &bulkmoverpb.DeleteRequest{}, s.Delete)
+	case bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP:
+		return serveEncodedRequest(ctx, s.node, "KV/CompareAndSwap", request, &bulkmoverpb.CompareAndSwapRequest{}, s.CompareAndSwap)
+	}
+	return nil, multiplex.ErrRequiresUnary
+}
+
+func (s kvServer) getSmallValue(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
+	return s.getValue(ctx, request, multiplex.MaxPayloadBytes)
+}
+
+// serveEncodedRequest does for a multiplexed call what the interceptors do for a unary one, except forwarding.
+func serveEncodedRequest[Request, Response proto.Message](
+	ctx context.Context, n *node, method string, encoded []byte, request Request, handler func(context.Context, Request) (Response, error),
+) (proto.Message, error) {
+	if err := proto.Unmarshal(encoded, request); err != nil {
+		return nil, bulkmoverpb.NewInvalid("decode the request of %s: %v", method, err)
+	}
+	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
+		return nil, err
+	}
+	if err := n.router.checkGroup(true); err != nil {
+		return nil, err
+	}
+	startedAt := time.Now()
+	response, err := handler(ctx, request)
+	if !errors.Is(err, multiplex.ErrRequiresUnary) {
+		n.requests.recordCall(method, startedAt, err)
+	}
+	return response, err
+}
