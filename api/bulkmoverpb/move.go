@@ -29,5 +29,10 @@ func (p *MoveProgress) EstimateTimeLeftMs() uint64 {
 	return uint64(float64(p.TotalBytes-p.CopiedBytes) / p.Rate * 1000)
 }
 
-// GetRequiredDiskBytes returns the space that each destination replica needs to receive storedBytes.
-func GetRequiredDiskBytes(storedBytes uint64) uint64 { return storedBytes + storedBytes/10 }
+// GetRequiredDiskBytes returns the space that each destination replica needs to receive a partition.
+// storedBytes includes overwritten records, which are not sent; logicalBytes ignores compression.
+func GetRequiredDiskBytes(storedBytes, logicalBytes, keyCount uint64) uint64 {
+	const recordOverheadBytes = 12
+	sentBytes := min(storedBytes, logicalBytes+keyCount*recordOverheadBytes)
+	return sentBytes + sentBytes/10
+}

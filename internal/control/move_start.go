@@ -69,7 +69,7 @@ func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMove
 			// The destination still holds its copy, so only the growth since the cutover needs space.
 			sizeBytes = min(sizeBytes, partition.LogicalBytes-min(partition.LogicalBytes, reversed.Move.Progress.TotalBytes))
 		}
-		move.RequiredDiskBytes = bulkmoverpb.GetRequiredDiskBytes(sizeBytes)
+		move.RequiredDiskBytes = bulkmoverpb.GetRequiredDiskBytes(sizeBytes, partition.LogicalBytes, partition.KeyCount)
 		if err := s.checkDiskSpace(move, poll); err != nil {
 			return err
 		}

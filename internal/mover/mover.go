@@ -158,7 +158,7 @@ func (m *Mover) beginIncoming() {
 		m.waitReason = fmt.Sprintf("waiting for a majority of group %d", spec.Destination.Id)
 		return
 	}
-	requiredBytes := source.StoredBytes + source.StoredBytes/10
+	requiredBytes := bulkmoverpb.GetRequiredDiskBytes(source.StoredBytes, source.State.Summary.GetLogicalBytes(), source.State.Summary.GetKeyCount())
 	if spec.ReversesMoveId != 0 {
 		requiredBytes = 0
 	}

@@ -45,7 +45,7 @@ type partition struct {
 }
 
 func (p *partition) getRequiredBytes() uint64 {
-	return bulkmoverpb.GetRequiredDiskBytes(p.StoredBytes)
+	return bulkmoverpb.GetRequiredDiskBytes(p.StoredBytes, p.LogicalBytes, p.KeyCount)
 }
 
 func newCluster(metric Metric, status *bulkmoverpb.ClusterStatus, partitions []*bulkmoverpb.Partition, loads map[string]float64) *Cluster {
