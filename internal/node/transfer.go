@@ -117,7 +117,7 @@ func (s peerServer) StageFile(ctx context.Context, request *clusterpb.StageFileR
 	if _, err := s.getCopy(ctx, request.StoreId); err != nil {
 		return nil, err
 	}
-	if err := s.replica.CheckSpaceForStaging(); err != nil {
+	if err := s.replica.CheckSpaceForStaging(request.Priority); err != nil {
 		return nil, err
 	}
 	return &bulkmoverpb.Empty{}, s.replica.GetCopies().StageFile(ctx, request)

@@ -58,12 +58,17 @@ func (r *Replica) FillDiskReport(report *clusterpb.StoreReport) {
 	report.AvailableDiskBytes, report.DiskLow = space.availableBytes, space.freeBytes < space.marginBytes
 }
 
-// CheckSpaceForStaging refuses unless the disk has its margin free now.
-func (r *Replica) CheckSpaceForStaging() error {
+// CheckSpaceForStaging refuses unless the disk has its margin free now. A repair restores redundancy,
+// so it needs only the smallest margin.
+func (r *Replica) CheckSpaceForStaging(priority clusterpb.Priority) error {
 	if err := r.measureDisk(); err != nil {
 		return err
 	}
-	if space := r.disk.Load(); space.freeBytes < space.marginBytes {
+	space := *r.disk.Load()
+	if priority == clusterpb.Priority_PRIORITY_REPAIR {
+		space.marginBytes = minMarginBytes
+	}
+	if space.freeBytes < space.marginBytes {
 		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 			"node %d has %d bytes of free disk space; transfers need more than %d", r.config.NodeID, space.freeBytes, space.marginBytes)
 	}
