@@ -30,6 +30,8 @@ const (
 	Priority_PRIORITY_REPAIR Priority = 1
 	// Work done while a partition is frozen, which bypasses pacing.
 	Priority_PRIORITY_CUTOVER Priority = 2
+	// A move's change batches. They rank with PRIORITY_MOVE, but do not queue behind its chunks.
+	Priority_PRIORITY_MOVE_CHANGES Priority = 3
 )
 
 // Enum value maps for Priority.
@@ -38,11 +40,13 @@ var (
 		0: "PRIORITY_MOVE",
 		1: "PRIORITY_REPAIR",
 		2: "PRIORITY_CUTOVER",
+		3: "PRIORITY_MOVE_CHANGES",
 	}
 	Priority_value = map[string]int32{
-		"PRIORITY_MOVE":    0,
-		"PRIORITY_REPAIR":  1,
-		"PRIORITY_CUTOVER": 2,
+		"PRIORITY_MOVE":         0,
+		"PRIORITY_REPAIR":       1,
+		"PRIORITY_CUTOVER":      2,
+		"PRIORITY_MOVE_CHANGES": 3,
 	}
 )
 
@@ -1902,11 +1906,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rrestart_index\x18\x01 \x01(\x04H\x00R\frestartIndex\x12<\n" +
 	"\btransfer\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.TransferH\x00R\btransfer\x12:\n" +
 	"\x06finish\x18\x03 \x01(\v2 .bulkmover.cluster.v1.StoreStateH\x00R\x06finishB\x06\n" +
-	"\x04kind*H\n" +
+	"\x04kind*c\n" +
 	"\bPriority\x12\x11\n" +
 	"\rPRIORITY_MOVE\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_REPAIR\x10\x01\x12\x14\n" +
-	"\x10PRIORITY_CUTOVER\x10\x022O\n" +
+	"\x10PRIORITY_CUTOVER\x10\x02\x12\x19\n" +
+	"\x15PRIORITY_MOVE_CHANGES\x10\x032O\n" +
 	"\rRaftTransport\x12>\n" +
 	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x13.bulkmover.v1.Empty(\x012\\\n" +
 	"\x04Bulk\x12T\n" +

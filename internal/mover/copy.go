@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// Change batches are rare while chunks remain, so that hot keys coalesce and the incoming store
-	// flushes few small tables.
+	// Without a backlog, change batches are rare while chunks remain, so that hot keys coalesce and
+	// the incoming store flushes few small tables.
 	copyChangesInterval = 2 * time.Second
 	holdChangesInterval = 200 * time.Millisecond
+	// overlapChangesInterval is the least time between the starts of batches that overlap.
+	overlapChangesInterval = 40 * time.Millisecond
 	// A replica that lacks more than this gets no new files from the source: it fetches or repairs
 	// from its own group, and would otherwise receive the same bytes twice.
 	maxReceiverLagBytes = 2 * transfer.WindowChunks * transfer.ChunkBytes
@@ -151,14 +153,14 @@ func (m *Mover) isProposable(items ...*transfer.Item) bool {
 	})
 }
 
-// proposeStagedItems proposes the change batch alone, or else every chunk that is ready.
+// proposeStagedItems proposes the next change batch alone, or else every chunk that is ready.
 func (m *Mover) proposeStagedItems() {
 	if !m.destination.proposer.isIdle() {
 		return
 	}
 	ingest := &clusterpb.Ingest{MoveId: m.move.Spec.Id, Partition: m.move.Spec.Partition, Transfer: &clusterpb.Transfer{}}
 	var items []*transfer.Item
-	if item := m.session.GetChanges(); item != nil && item.Phase == transfer.Staging && m.isProposable(item) {
+	if item := m.session.GetNextChanges(); item != nil && item.Phase == transfer.Staging && m.isProposable(item) {
 		items, ingest.Transfer = append(items, item), item.Transfer
 		ingest.PrepareAttempt = m.cutover.getAttemptPreparedBy(item.Transfer.Changes)
 	} else {
@@ -255,12 +257,20 @@ func (m *Mover) pauseForRepair() string {
 	return ""
 }
 
+// startChanges starts a batch at once if there is a backlog, and otherwise interval after the previous
+// one. Inline batches do not overlap: they have no staging to hide, and the final batch would queue
+// behind their proposals.
 func (m *Mover) startChanges(interval time.Duration) {
-	if m.calls.Now.Sub(m.copy.lastChangesAt) < interval {
-		return
+	if batches := m.session.ListChanges(); !m.session.HasChangeBacklog() {
+		if len(batches) > 0 {
+			interval = max(interval, overlapChangesInterval)
+		}
+		isStaged := func(item *transfer.Item) bool { return len(item.Transfer.ListStagedFiles()) > 0 }
+		if m.calls.Now.Sub(m.copy.lastChangesAt) < interval || len(batches) > 0 && !slices.ContainsFunc(batches, isStaged) {
+			return
+		}
 	}
-	item := m.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE)
-	if item != nil {
+	if m.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
 		m.copy.lastChangesAt = m.calls.Now
 	}
 }

@@ -62,6 +62,9 @@ type attempt struct {
 }
 
 func (c *cutoverState) recordChanges(item *transfer.Item, now time.Time) {
+	if item.Index < c.batchIndex {
+		return
+	}
 	changes := item.Transfer.Changes
 	c.previousBatchIndex, c.batchIndex = c.batchIndex, item.Index
 	c.batchDuration, c.batchEndedAt = now.Sub(item.StartedAt), now
@@ -103,9 +106,6 @@ func (m *Mover) isCaughtUp() bool {
 
 // stepCatchUp sends change batches until the next one is predicted to be short, and then freezes.
 func (m *Mover) stepCatchUp() {
-	if m.session.GetChanges() != nil {
-		return
-	}
 	if !m.isCaughtUp() {
 		m.startChanges(0)
 		return
@@ -117,8 +117,7 @@ func (m *Mover) stepCatchUp() {
 		return
 	}
 	c := &m.cutover
-	batchLimit := min(initialBatchLimit+time.Duration(c.batchCount)*batchLimitIncrement, m.config.FreezeTimeout/2)
-	if !c.isBatchComplete || c.batchDuration > batchLimit || m.calls.Now.Sub(c.batchEndedAt) > predictionLifetime {
+	if !m.isFinalBatchShort() {
 		m.startChanges(0)
 		return
 	}
@@ -136,6 +135,16 @@ func (m *Mover) stepCatchUp() {
 	if isSent {
 		c.attempt = started
 	}
+}
+
+// isFinalBatchShort predicts the final batch from the latest one, and from those that it must follow.
+func (m *Mover) isFinalBatchShort() bool {
+	c := &m.cutover
+	batchLimit := min(initialBatchLimit+time.Duration(c.batchCount)*batchLimitIncrement, m.config.FreezeTimeout/2)
+	if batches := m.session.ListChanges(); len(batches) > 0 && m.calls.Now.Sub(batches[0].StartedAt) > batchLimit {
+		return false
+	}
+	return c.isBatchComplete && !m.session.HasChangeBacklog() && c.batchDuration <= batchLimit && m.calls.Now.Sub(c.batchEndedAt) <= predictionLifetime
 }
 
 const manualCutoverReason = "manual cutover"
@@ -198,11 +207,24 @@ func (m *Mover) stepFrozen() bool {
 	case current.index == 0:
 	case current.prepareIndex == 0:
 		m.stepWindow()
-		m.session.StartChanges(current.lastWriteIndex, clusterpb.Priority_PRIORITY_CUTOVER)
+		m.startFinalChanges(current)
 	default:
 		m.commitIfPrepared(current)
 	}
 	return true
+}
+
+// startFinalChanges starts an unpaced batch, unless one in flight will prepare the attempt.
+func (m *Mover) startFinalChanges(current *attempt) {
+	for _, item := range m.session.ListChanges() {
+		isUnpaced := item.Priority == clusterpb.Priority_PRIORITY_CUTOVER
+		if item.Phase == transfer.Exporting && !isUnpaced {
+			m.session.Abandon(item)
+		} else if isUnpaced && item.Phase != transfer.Exporting && m.cutover.getAttemptPreparedBy(item.Transfer.Changes) != 0 {
+			return
+		}
+	}
+	m.session.StartChanges(current.lastWriteIndex, clusterpb.Priority_PRIORITY_CUTOVER)
 }
 
 // commitIfPrepared proposes the commit once a majority of the destination, its leader included, has

@@ -90,6 +90,10 @@ func (b *Budget) NewPacer(jobID uint64, priority clusterpb.Priority) Pacer {
 	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
 		return Unlimited{}
 	}
+	if priority == clusterpb.Priority_PRIORITY_MOVE_CHANGES {
+		// As a job of their own, change batches alternate with the move's chunks.
+		jobID, priority = ^jobID, clusterpb.Priority_PRIORITY_MOVE
+	}
 	return b.transfers.newStream(jobID, priority)
 }
 

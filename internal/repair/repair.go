@@ -185,7 +185,7 @@ func (r *Repair) apply(request *clusterpb.ApplyRepairRequest, handle func(error)
 	})
 }
 
-// applyStagedItems applies every staged chunk in one step, or else the staged change batch.
+// applyStagedItems applies every staged chunk in one step, or else the next change batch.
 func (r *Repair) applyStagedItems() {
 	var items []*transfer.Item
 	combined := &clusterpb.Transfer{}
@@ -196,7 +196,7 @@ func (r *Repair) applyStagedItems() {
 			r.session.Abandon(item)
 		case item.IsChunk() && combined.Changes == nil:
 			items, combined.Chunks = append(items, item), append(combined.Chunks, item.Transfer.Chunks...)
-		case !item.IsChunk() && len(items) == 0:
+		case len(items) == 0 && item == r.session.GetNextChanges():
 			items, combined.Changes = append(items, item), item.Transfer.Changes
 		}
 	}
@@ -221,7 +221,8 @@ func (r *Repair) applyStagedItems() {
 // startItems requests the missing ranges, and the changes when they are due or nothing else is left.
 func (r *Repair) startItems(position transfer.Position) {
 	isCovered := keyrange.Contains(position.Coverage, r.peerState.Coverage...)
-	if isCovered || r.calls.Now.Sub(r.lastChangesAt) >= changesInterval {
+	isDue := isCovered || r.calls.Now.Sub(r.lastChangesAt) >= changesInterval
+	if r.session.HasChangeBacklog() || isDue && len(r.session.ListChanges()) == 0 {
 		if r.session.StartChanges(0, clusterpb.Priority_PRIORITY_REPAIR) != nil {
 			r.lastChangesAt = r.calls.Now
 		}

@@ -191,7 +191,7 @@ func (s *store) planTransfer(transfer *clusterpb.Transfer) (*clusterpb.Transfer,
 	return accepted, coverage, checkpoint
 }
 
-// applyTransfer requires editState. The store is durable afterwards if it has used a staged file.
+// applyTransfer requires editState. The store is durable afterwards if it has ingested a chunk.
 func (s *store) applyTransfer(transfer *clusterpb.Transfer) {
 	state := s.state
 	accepted, coverage, checkpoint := s.planTransfer(transfer)
@@ -213,7 +213,7 @@ func (s *store) applyTransfer(transfer *clusterpb.Transfer) {
 	} else if transfer.GetChanges() != nil {
 		s.counts["change batch rejected"]++
 	}
-	if len(accepted.Chunks) > 0 || accepted.Changes.GetFile().NeedsStaging() {
+	if len(accepted.Chunks) > 0 {
 		s.flush()
 	}
 }

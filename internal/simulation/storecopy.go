@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	fetchRetryInterval = 100 * time.Millisecond
-	repairStallTimeout = 30 * time.Second
-	maxIngestDuration  = 10 * time.Millisecond
+	fetchRetryInterval   = 100 * time.Millisecond
+	repairStallTimeout   = 30 * time.Second
+	maxIngestDuration    = 10 * time.Millisecond
+	unflushedFileTimeout = time.Second
 )
 
 var errFileDamaged = errors.New("a staged file is missing or corrupt")
@@ -36,6 +37,9 @@ type storeCopy struct {
 	// queue holds every command of the store in (requiredIndex, lastIndex].
 	queue                    []queuedCommand
 	requiredIndex, lastIndex uint64
+
+	// unflushed holds the applied transfers whose staged files a replay of the log would need.
+	unflushed []*clusterpb.Transfer
 
 	isUsable, isWaitingForFile, isRemoved bool
 	// isBusy is true while a step, a fetch or a repair is scheduled or running.
@@ -68,7 +72,9 @@ func (n *node) removeStore(id uint64) {
 func (c *storeCopy) isLagging() bool { return c != nil && (c.repair != nil || c.isWaitingForFile) }
 
 // isIdle reports whether no known command can need an old staged file.
-func (c *storeCopy) isIdle() bool { return c.repair != nil || c.isUsable && len(c.queue) == 0 }
+func (c *storeCopy) isIdle() bool {
+	return c.repair != nil || c.isUsable && len(c.queue) == 0 && len(c.unflushed) == 0
+}
 
 func (c *storeCopy) hasApplied(index uint64) bool {
 	return c != nil && c.isUsable && c.store.state.AppliedIndex >= index
@@ -140,7 +146,7 @@ func (c *storeCopy) step() {
 		}
 		c.store.retainsChanges = queued.retainsChanges
 		c.store.applyCommand(queued.index, queued.command)
-		c.node.markApplied(c.id, received)
+		c.releaseWhenDurable(received)
 		c.removeCommands(queued.index)
 		c.checkAppliedState()
 		if queued.respond != nil {
@@ -150,6 +156,29 @@ func (c *storeCopy) step() {
 	c.isBusy, c.isWaitingForFile = false, false
 	if len(c.queue) > 0 {
 		c.scheduleStep()
+	}
+}
+
+// releaseWhenDurable gives up the staged files of received after the next flush, and schedules one.
+func (c *storeCopy) releaseWhenDurable(received *clusterpb.Transfer) {
+	if len(received.ListStagedFiles()) == 0 {
+		return
+	}
+	release := func() {
+		for _, durable := range c.unflushed {
+			c.node.markApplied(c.id, durable)
+		}
+		c.unflushed = nil
+	}
+	if c.unflushed = append(c.unflushed, received); c.store.firstUnflushedIndex == 0 {
+		release()
+	} else if len(c.unflushed) == 1 {
+		c.node.runAfter(unflushedFileTimeout, func() {
+			if c.isUsable && len(c.unflushed) > 0 {
+				c.store.flush()
+				release()
+			}
+		})
 	}
 }
 
@@ -207,7 +236,7 @@ func (c *storeCopy) fetchFile(index uint64, file *clusterpb.File, peers []*node)
 func (c *storeCopy) startRepair() {
 	n := c.node
 	n.tracef("%v repairs store %d from index %d to %d", n, c.id, c.store.state.AppliedIndex, c.requiredIndex)
-	c.isUsable, c.isWaitingForFile = false, false
+	c.isUsable, c.isWaitingForFile, c.unflushed = false, false, nil
 	for position := range c.queue {
 		c.queue[position].respond = nil
 	}

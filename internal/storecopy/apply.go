@@ -3,10 +3,17 @@ package storecopy
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 )
+
+// unflushedFileTimeout lets the change batches of this long share one flush.
+const unflushedFileTimeout = time.Second
 
 // applyEntries applies the leading writes of entries in one batch, or else the first entry.
 func (c *Copy) applyEntries(store *partition.Store, entries []Entry) error {
@@ -73,8 +80,13 @@ func (c *Copy) applyTransfer(store *partition.Store, index uint64, transfer *clu
 		return c.discardDamagedFile(err)
 	}
 	c.isWaitingForFile.Store(false)
-	c.changed.Broadcast()
-	return c.releaseStagedFiles(store, transfer)
+	c.mutex.Lock()
+	for _, file := range transfer.ListStagedFiles() {
+		c.unflushedFiles = append(c.unflushedFiles, appliedFile{index, file, time.Now()})
+	}
+	c.mutex.Unlock()
+	c.releaseDurableFiles(store)
+	return nil
 }
 
 func (c *Copy) getStagedPath(file *clusterpb.File) string {
@@ -92,16 +104,36 @@ func (c *Copy) discardDamagedFile(err error) error {
 	return errors.New(err.Error())
 }
 
-// releaseStagedFiles gives up the files of an applied transfer once the store is durable without
-// them. An ingest is durable by itself; a change batch is in the memtable.
-func (c *Copy) releaseStagedFiles(store *partition.Store, transfer *clusterpb.Transfer) error {
-	if transfer.GetChanges().GetFile().NeedsStaging() {
-		if err := store.Flush(); err != nil {
-			return err
+// appliedFile is a staged file that the command at index has used.
+type appliedFile struct {
+	index     uint64
+	file      *clusterpb.File
+	appliedAt time.Time
+}
+
+// releaseDurableFiles gives up the staged files of the commands that store has made durable. An ingest
+// is durable by itself; a change batch is in the memtable until the next flush.
+func (c *Copy) releaseDurableFiles(store *partition.Store) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.unflushedFiles) > 0 && c.unflushedFiles[0].index <= store.GetDurableIndex() {
+		released := c.unflushedFiles[0].file
+		c.unflushedFiles = c.unflushedFiles[1:]
+		if !slices.ContainsFunc(c.unflushedFiles, func(later appliedFile) bool { return proto.Equal(later.file, released) }) {
+			c.set.config.Staging.MarkApplied(c.id, released)
 		}
 	}
-	for _, file := range transfer.ListStagedFiles() {
-		c.set.config.Staging.MarkApplied(c.id, file)
+}
+
+// flushAppliedFiles flushes the store if a staged file has waited unflushedFileTimeout for that.
+func (c *Copy) flushAppliedFiles(store *partition.Store) error {
+	c.releaseDurableFiles(store)
+	c.mutex.Lock()
+	isDue := len(c.unflushedFiles) > 0 && time.Since(c.unflushedFiles[0].appliedAt) >= unflushedFileTimeout
+	c.mutex.Unlock()
+	if !isDue {
+		return nil
 	}
-	return nil
+	defer c.releaseDurableFiles(store)
+	return store.Flush()
 }

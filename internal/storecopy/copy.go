@@ -56,6 +56,8 @@ type Copy struct {
 	// flushedIndex is a log index through which the store's commands are durable. It can exceed the
 	// store's own durable index, which counts only indexes that touched the store.
 	flushedIndex uint64
+	// unflushedFiles holds, in order of index, the staged files that a replay of the log would need.
+	unflushedFiles []appliedFile
 	// snapshots holds the views that VerifyPartition commands took, by index.
 	snapshots map[uint64]*partition.View
 }

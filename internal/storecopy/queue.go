@@ -138,7 +138,7 @@ func (c *Copy) getRequiredIndex() uint64 {
 func (c *Copy) isIdle() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.isRepairing.Load() || len(c.queue) == 0 && c.GetStore() != nil
+	return c.isRepairing.Load() || len(c.queue) == 0 && len(c.unflushedFiles) == 0 && c.GetStore() != nil
 }
 
 // getProgress returns the log indexes, at most enqueuedIndex, through which the copy has applied

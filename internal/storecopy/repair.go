@@ -26,7 +26,7 @@ func (c *Copy) repair() error {
 	c.changed.Broadcast()
 	c.releaseWriters()
 	c.mutex.Lock()
-	c.flushedIndex = 0
+	c.flushedIndex, c.unflushedFiles = 0, nil
 	c.mutex.Unlock()
 
 	release, err := acquireSlot(c.ctx, c.set.repairSlots)

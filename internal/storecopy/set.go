@@ -7,6 +7,7 @@ package storecopy
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -185,12 +186,16 @@ func (s *Set) ListOrphans() ([]uint64, error) {
 	return slices.DeleteFunc(ids, func(id uint64) bool { return s.Get(id) != nil }), err
 }
 
-// Maintain removes expired staged files, and starts the repair of stores that were found damaged.
+// Maintain releases and removes staged files, and starts the repair of stores that were found damaged.
 // Unapplied files are removed only if isCatalogCurrent, since a missed command may name them.
 func (s *Set) Maintain(ctx context.Context, isCatalogCurrent bool) error {
 	for _, existing := range s.listCopies() {
 		if store := existing.GetStore(); store != nil && store.IsDamaged() {
 			notify.Wake(existing.wake)
+		} else if store != nil {
+			if err := existing.flushAppliedFiles(store); err != nil && !errors.Is(err, partition.ErrClosed) {
+				existing.logger.Error("flushing the applied change batches failed", "error", err)
+			}
 		}
 	}
 	isIdle := func(id uint64) bool {

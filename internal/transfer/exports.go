@@ -155,6 +155,9 @@ func (e *Exports) reserveBytes(ctx context.Context, budget *exportBudget, byteCo
 	if e.isClosed() {
 		return errExportsClosed
 	}
+	if priority == clusterpb.Priority_PRIORITY_MOVE_CHANGES {
+		priority = clusterpb.Priority_PRIORITY_MOVE
+	}
 	waiter := &exportWaiter{byteCount: byteCount, priority: priority, admitted: make(chan struct{})}
 	e.mutex.Lock()
 	index := len(budget.waiters)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,8 +50,8 @@ type Item struct {
 	keyRange *clusterpb.KeyRange
 	// minIndex is a lower bound on the item's snapshot index.
 	minIndex uint64
-	// isUnbounded is true for a change batch whose end is unknown until its export returns.
-	isUnbounded  bool
+	// changes is the request for a change batch.
+	changes      *clusterpb.ExportRequest_Changes
 	exporter     string
 	exportCallID uint64
 	// heldFile is the file that the exporter holds for this item, until it is released.
@@ -93,7 +94,8 @@ type Position struct {
 type Session struct {
 	calls  *Calls
 	config SessionConfig
-	// Items is the window, oldest first. It has at most WindowChunks chunks.
+	// Items is the window, oldest first. It has at most WindowChunks chunks, and WindowChangeBatches
+	// change batches that are not Done.
 	Items []*Item
 	// OnExport, if set, is called when an item's export returns.
 	OnExport func(*Item)
@@ -109,7 +111,9 @@ type Session struct {
 	belowFloor map[string]bool
 	// latestIndex is the newest exporter snapshot seen. Every new item is at least that new.
 	latestIndex uint64
-	plan        plan
+	// hasChangeBacklog is true if the latest change batch ended at its size limit.
+	hasChangeBacklog bool
+	plan             plan
 }
 
 // NewSession returns an idle session.
@@ -122,6 +126,7 @@ func NewSession(calls *Calls, config SessionConfig) *Session {
 func (s *Session) Step(position Position, exporters, receivers []string) {
 	s.position, s.exporters, s.receivers = position, exporters, receivers
 	s.latestIndex = max(s.latestIndex, position.MinIndex, position.ChangesThrough)
+	s.abandonUnreachableChanges()
 	for _, item := range s.Items {
 		hasExporter := slices.Contains(exporters, item.exporter)
 		if item.Phase == Exporting && !hasExporter {
@@ -175,26 +180,14 @@ func (s *Session) releaseFile(item *Item) {
 	}
 }
 
-// GetChanges returns the change batch in flight, or nil.
-func (s *Session) GetChanges() *Item {
-	for _, item := range s.Items {
-		if !item.IsChunk() && item.Phase != Done {
-			return item
-		}
-	}
-	return nil
-}
-
-// IsBelowFloor reports whether the exporter at address lacks the changes after the checkpoint.
-func (s *Session) IsBelowFloor(address string) bool { return s.belowFloor[address] }
-
 // StartChunk starts the export of the next range of available that is neither covered nor in
 // flight, with a file of at most maxBytes (0 for the default). It returns nil if it cannot now.
 func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 	gaps := keyrange.Subtract(available, s.position.Coverage...)
 	chunkCount := 0
 	for _, item := range s.Items {
-		if item.isUnbounded && item.Phase == Exporting {
+		// A chunk must not be older than the end of a batch, which is unknown for this one.
+		if !item.IsChunk() && item.Phase == Exporting && item.changes.MaxThrough == 0 {
 			return nil
 		}
 		if item.IsChunk() {
@@ -214,30 +207,6 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 	}
 	request := &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Range{Range: keyRange}, MaxChunkBytes: maxBytes}
 	return s.startExport(&Item{keyRange: keyRange, exporter: exporter, Priority: s.config.Priority}, request)
-}
-
-// StartChanges starts the export of the changes after the checkpoint, from a snapshot at or past
-// minIndex. It returns nil if it cannot now. The batch ends at or before the snapshot of each chunk
-// in flight, so that the receiver does not reject those chunks.
-func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *Item {
-	exporter := s.selectExporter(true)
-	if exporter == "" || s.GetChanges() != nil {
-		return nil
-	}
-	s.latestIndex = max(s.latestIndex, minIndex)
-	changes := &clusterpb.ExportRequest_Changes{From: s.position.ChangesThrough}
-	for _, item := range s.Items {
-		if item.IsChunk() && item.Phase != Done {
-			if item.minIndex <= changes.From {
-				return nil
-			}
-			if changes.MaxThrough == 0 || item.minIndex < changes.MaxThrough {
-				changes.MaxThrough = item.minIndex
-			}
-		}
-	}
-	item := &Item{exporter: exporter, Priority: priority, isUnbounded: changes.MaxThrough == 0}
-	return s.startExport(item, &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Changes_{Changes: changes}})
 }
 
 // selectExporter returns the usable exporter with the fewest unfinished exports, the earliest
@@ -294,6 +263,7 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 		item.keyRange = item.Transfer.Chunks[0].Range
 	} else {
 		clear(s.belowFloor)
+		s.hasChangeBacklog = item.Transfer.Changes.Through < min(cmp.Or(item.changes.MaxThrough, item.minIndex), item.minIndex)
 	}
 	for _, file := range item.Transfer.ListStagedFiles() {
 		item.heldFile = file
