@@ -1347,6 +1347,8 @@ type ExportRequest struct {
 	Priority Priority             `protobuf:"varint,5,opt,name=priority,proto3,enum=bulkmover.cluster.v1.Priority" json:"priority,omitempty"`
 	// Lowers the size limit of a chunk's file; 0 leaves it.
 	MaxChunkBytes uint64 `protobuf:"varint,6,opt,name=max_chunk_bytes,json=maxChunkBytes,proto3" json:"max_chunk_bytes,omitempty"`
+	// Returns a chunk's file as inline data, so that it travels in the receiver's log.
+	InlineChunk   bool `protobuf:"varint,7,opt,name=inline_chunk,json=inlineChunk,proto3" json:"inline_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1434,13 @@ func (x *ExportRequest) GetMaxChunkBytes() uint64 {
 		return x.MaxChunkBytes
 	}
 	return 0
+}
+
+func (x *ExportRequest) GetInlineChunk() bool {
+	if x != nil {
+		return x.InlineChunk
+	}
+	return false
 }
 
 type isExportRequest_Kind interface {
@@ -1879,14 +1888,15 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x124\n" +
 	"\x05range\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\"L\n" +
 	"\x12SplitRangeResponse\x126\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\xf4\x02\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\x97\x03\n" +
 	"\rExportRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x126\n" +
 	"\x05range\x18\x03 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeH\x00R\x05range\x12G\n" +
 	"\achanges\x18\x04 \x01(\v2+.bulkmover.cluster.v1.ExportRequest.ChangesH\x00R\achanges\x12:\n" +
 	"\bpriority\x18\x05 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12&\n" +
-	"\x0fmax_chunk_bytes\x18\x06 \x01(\x04R\rmaxChunkBytes\x1a>\n" +
+	"\x0fmax_chunk_bytes\x18\x06 \x01(\x04R\rmaxChunkBytes\x12!\n" +
+	"\finline_chunk\x18\a \x01(\bR\vinlineChunk\x1a>\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1f\n" +
 	"\vmax_through\x18\x02 \x01(\x04R\n" +

@@ -412,7 +412,7 @@ type Chunk struct {
 	SnapshotIndex uint64                 `protobuf:"varint,2,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// Computed by reading the finished file back.
 	Summary *Summary `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
-	// Absent if the range has no record. Never inline.
+	// Absent if the range has no record. Inline only for a mover with --log-chunks.
 	File          *File `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -73,6 +73,7 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.Var(newSizeValue(&config.MaxChunkBytes), "chunk-size", "for tests: a lower limit on the size of a transfer's files")
 	flags.Var(newSizeValue(&config.FixedBulkRate), "fixed-bulk-rate", "for benchmarks: a constant rate in place of the pacing controller")
+	flags.IntVar(&config.LogChunkCount, "log-chunks", 0, "for benchmarks: move data through the Raft log, with this many 1 MiB chunks in flight (1 to 8)")
 	flags.StringVar(&config.Profile, "profile", "", "for benchmarks: emulate the disk, network and cores of native, reference or slow")
 	flags.StringVar(&config.FaultFile, "fault-file", "", "for tests: apply the faults that this file lists")
 	cmd.AddCommand(append(newNodeSubcommands(), newNodeExportCommand())...)

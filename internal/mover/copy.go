@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/partition"
@@ -36,6 +38,8 @@ const (
 	// A rate-limited move sends this many chunks per second, or fewer if they reach the size limit.
 	rateLimitedChunksPerSecond = 4
 	minChunkBytes              = 16 << 10
+	// A command of this size takes no more chunks. One inline record can add MaxValueBytes.
+	maxIngestBytes = 8 << 20
 )
 
 // copyState is the bookkeeping of the window.
@@ -165,6 +169,9 @@ func (m *Mover) proposeStagedItems() {
 		ingest.PrepareAttempt = m.cutover.getAttemptPreparedBy(item.Transfer.Changes)
 	} else {
 		for _, item := range m.session.Items {
+			if proto.Size(ingest) >= maxIngestBytes {
+				break
+			}
 			if item.IsChunk() && item.Phase == transfer.Staging && m.isProposable(append(slices.Clone(items), item)...) {
 				items, ingest.Transfer.Chunks = append(items, item), append(ingest.Transfer.Chunks, item.Transfer.Chunks...)
 			}

@@ -32,6 +32,11 @@ type Config struct {
 	FreezeTimeout time.Duration
 	// MaxChunkBytes lowers the size limit of a chunk's file; 0 leaves it.
 	MaxChunkBytes uint64
+	// LogChunkCount, unless it is 0, sends the data through the destination's Raft log, with this many
+	// chunks of 1 MiB in flight. It gains a baseline to measure staged files against. It is off
+	// because the destination writes each byte several times, and its other partitions' writes queue
+	// behind the chunks. Turn it on only for that comparison. See journal/transfer.md.
+	LogChunkCount int
 }
 
 // Mover drives one outgoing move until its record is finished.
@@ -181,6 +186,7 @@ func (m *Mover) beginIncoming() {
 		m.destination.resumeIndex = response.StoreLastIndex
 		m.session = transfer.NewSession(m.calls, transfer.SessionConfig{
 			ExporterStoreID: m.move.StoreId, ReceiverStoreID: response.StoreId, Priority: clusterpb.Priority_PRIORITY_MOVE,
+			InlineChunkCount: m.config.LogChunkCount,
 		})
 		m.session.OnExport = m.chargeRateLimit
 	})

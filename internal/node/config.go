@@ -14,6 +14,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
 	"github.com/porchester-graph/bulkmover/internal/security"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
 // Defaults of Config.
@@ -51,6 +52,8 @@ type Config struct {
 	ElectionTimeout               time.Duration
 	// MaxChunkBytes lowers the size of a transfer's files; 0 leaves it.
 	MaxChunkBytes uint64
+	// LogChunkCount is mover.Config.LogChunkCount.
+	LogChunkCount int
 	// FixedBulkRate is pacing.Config.FixedBytesPerSecond.
 	FixedBulkRate uint64
 	// MaxMovesPerGroup and MaxMoves apply on the control group's leader; 0 selects the default.
@@ -82,6 +85,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--log-retention is %d bytes; the minimum is %d", c.LogRetentionBytes, minLogRetentionBytes)
 	case c.MaxChunkBytes != 0 && c.MaxChunkBytes < minChunkBytes:
 		return fmt.Errorf("--chunk-size is %d bytes; the minimum is %d", c.MaxChunkBytes, minChunkBytes)
+	case c.LogChunkCount < 0 || c.LogChunkCount > transfer.WindowChunks:
+		return fmt.Errorf("--log-chunks is %d; it must be 0 to %d", c.LogChunkCount, transfer.WindowChunks)
 	case c.ElectionTimeout < minElectionTimeout:
 		return fmt.Errorf("--election-timeout is %v; the minimum is %v", c.ElectionTimeout, minElectionTimeout)
 	case c.MaxMovesPerGroup < 0 || c.MaxMoves < 0:

@@ -147,6 +147,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 	}()
 	n.movers = mover.NewSupervisor(n.replica, mover.Config{
 		NodeID: config.ID, Address: config.getAddress(), FreezeTimeout: config.getFreezeTimeout(), MaxChunkBytes: config.MaxChunkBytes,
+		LogChunkCount: config.LogChunkCount,
 	}, transfer.NewPeerExecutor(n.pool), n.logger)
 	if config.Group == controlGroupID {
 		n.control = control.New(control.Config{

@@ -54,6 +54,16 @@ func (b *Buffer) Release() {
 	b.blocks = nil
 }
 
+// TakeBytes returns a copy of the content, and releases the buffer.
+func (b *Buffer) TakeBytes() []byte {
+	defer b.Release()
+	content := make([]byte, 0, b.size)
+	for _, block := range b.blocks {
+		content = append(content, block[:min(len(block), int(b.size)-len(content))]...)
+	}
+	return content
+}
+
 func (b *Buffer) appendBytes(data []byte) {
 	for len(data) > 0 {
 		if b.size%bufferBlockBytes == 0 {

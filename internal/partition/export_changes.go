@@ -140,8 +140,6 @@ func (v *View) buildChangeFile(keys *changedKeys, maxGrowthBytes int, meter *pac
 	if err != nil || file.Size > maxInlineBytes {
 		return file, buffer, err
 	}
-	defer buffer.Release()
-	file.InlineData = make([]byte, file.Size)
-	_, err = buffer.ReadAt(file.InlineData, 0)
-	return file, nil, err
+	file.InlineData = buffer.TakeBytes()
+	return file, nil, nil
 }

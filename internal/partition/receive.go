@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -60,14 +61,18 @@ func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
 // change batch.
 func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
 	accepted, state := planTransfer(state, transfer)
-	mutations, err := s.readChanges(accepted.Changes.GetFile(), state.Coverage, path)
+	mutations, err := s.readMutations(accepted.Changes.GetFile(), state.Coverage, path)
 	if err != nil {
 		return err
 	}
 	if accepted.Changes == nil {
 		state.AppliedIndex = index
 	}
-	isIngested, err := s.ingestChunks(accepted.Chunks, state, path)
+	addChunks := s.ingestChunks
+	if slices.ContainsFunc(accepted.Chunks, func(chunk *clusterpb.Chunk) bool { return len(chunk.File.GetInlineData()) > 0 }) {
+		addChunks = s.writeChunks
+	}
+	isIngested, err := addChunks(accepted.Chunks, state, path)
 	if err != nil {
 		return err
 	}
@@ -95,8 +100,8 @@ func (s *Store) applyChanges(state *clusterpb.StoreState, index uint64, changes 
 	return s.commitBatch(writer.batch, state)
 }
 
-// readChanges verifies a change batch file, which may be nil, and returns its mutations in coverage.
-func (s *Store) readChanges(file *clusterpb.File, coverage keyrange.Set, path PathFunc) ([]*bulkmoverpb.Mutation, error) {
+// readMutations verifies a file, which may be nil, and returns its mutations in coverage.
+func (s *Store) readMutations(file *clusterpb.File, coverage keyrange.Set, path PathFunc) ([]*bulkmoverpb.Mutation, error) {
 	if file == nil {
 		return nil, nil
 	}
@@ -123,6 +128,26 @@ func readVerifiedFile(fs vfs.FS, file *clusterpb.File, path PathFunc) ([]byte, e
 	content := bytes.NewBuffer(make([]byte, 0, min(file.Size, bulkmoverpb.MaxBatchBytes)))
 	err := copyVerifiedFile(content, fs, path(file), file)
 	return content.Bytes(), err
+}
+
+// writeChunks is ingestChunks for inline files: their records go through the memtable.
+func (s *Store) writeChunks(chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc) (isWritten bool, err error) {
+	batch := s.database.NewBatch()
+	defer batch.Close()
+	var dataKey []byte
+	for _, chunk := range chunks {
+		records, err := s.readMutations(chunk.File, keyrange.Set{chunk.Range}, path)
+		if err != nil {
+			return false, err
+		}
+		for _, record := range records {
+			dataKey = appendDataKey(dataKey[:0], record.Key)
+			if err := batch.Set(dataKey, record.Value, nil); err != nil {
+				return false, err
+			}
+		}
+	}
+	return true, s.commitBatch(batch, state)
 }
 
 // ingestChunks ingests the files of chunks together with state. If no chunk has a file, it does

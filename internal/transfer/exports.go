@@ -209,6 +209,9 @@ func buildExport(
 	} else {
 		transfer.Chunks = make([]*clusterpb.Chunk, 1)
 		transfer.Chunks[0], buffer, err = view.ExportChunk(ctx, request.GetRange(), maxBytes, pacer)
+		if request.InlineChunk && buffer != nil {
+			transfer.Chunks[0].File.InlineData, buffer = buffer.TakeBytes(), nil
+		}
 	}
 	if errors.Is(err, partition.ErrBelowFloor) {
 		return &clusterpb.ExportResponse{State: state}, nil, nil

@@ -14,8 +14,9 @@ import (
 const WindowChunks = 8
 
 const (
-	exporterBackoff = 250 * time.Millisecond
-	shortTimeout    = 5 * time.Second
+	inlineChunkBytes = 1 << 20
+	exporterBackoff  = 250 * time.Millisecond
+	shortTimeout     = 5 * time.Second
 	// exportTimeout only recovers from a lost call; a failed exporter is detected by its Watcher.
 	exportTimeout = 5 * time.Minute
 )
@@ -79,6 +80,8 @@ func (i *Item) IsHeldBy(address string) bool {
 type SessionConfig struct {
 	ExporterStoreID, ReceiverStoreID uint64
 	Priority                         clusterpb.Priority
+	// InlineChunkCount, unless it is 0, replaces WindowChunks and makes each chunk's file inline.
+	InlineChunkCount int
 }
 
 // Position is the receiver's checkpoint, as last known.
@@ -198,7 +201,7 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 		}
 	}
 	exporter := s.selectExporter(false)
-	if len(gaps) == 0 || chunkCount >= WindowChunks || exporter == "" {
+	if len(gaps) == 0 || chunkCount >= cmp.Or(s.config.InlineChunkCount, WindowChunks) || exporter == "" {
 		return nil
 	}
 	keyRange := s.getPlannedRange(gaps[0], exporter)
@@ -206,6 +209,9 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 		return nil
 	}
 	request := &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Range{Range: keyRange}, MaxChunkBytes: maxBytes}
+	if request.InlineChunk = s.config.InlineChunkCount > 0; request.InlineChunk {
+		request.MaxChunkBytes = min(cmp.Or(maxBytes, inlineChunkBytes), inlineChunkBytes)
+	}
 	return s.startExport(&Item{keyRange: keyRange, exporter: exporter, Priority: s.config.Priority}, request)
 }
 
