@@ -121,6 +121,9 @@ func (m *Mover) findLimit() string {
 			return fmt.Sprintf("node %d: %s", replica.NodeID, replica.Report.LimitedBy)
 		}
 	}
+	if keyrange.IsFull(m.destination.state.GetCoverage()) && m.session.HasChangeBacklog() {
+		return "writes to the partition"
+	}
 	return ""
 }
 

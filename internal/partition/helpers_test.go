@@ -242,7 +242,8 @@ func (s *testStore) exportChunk(keyRange *clusterpb.KeyRange, maxBytes int) expo
 
 func (s *testStore) exportChanges(from, maxThrough uint64, maxBytes int) exported {
 	s.t.Helper()
-	view := s.openView()
+	view, err := s.NewExportView()
+	requireNoError(s.t, err)
 	defer view.Close()
 	batch, buffer, err := view.ExportChanges(s.t.Context(), from, maxThrough, maxBytes, unpaced)
 	requireNoError(s.t, err)

@@ -79,7 +79,7 @@ func (s *Store) readRecords(records []trackedRecord) error {
 	for index := range records {
 		record := &records[index]
 		dataKey = appendDataKey(dataKey[:0], record.key)
-		err := s.visitValue(dataKey, func(value []byte) {
+		err := visitValue(s.database, dataKey, func(value []byte) {
 			record.digest = hasher.computeDigest(record.key, value)
 			if record.hasCondition {
 				record.value = bytes.Clone(value)

@@ -169,13 +169,13 @@ func (s *Store) Get(key []byte) (value []byte, found bool, err error) {
 		return nil, false, err
 	}
 	defer s.release()
-	err = s.visitValue(encodeDataKey(key), func(stored []byte) { value, found = bytes.Clone(stored), true })
+	err = visitValue(s.database, encodeDataKey(key), func(stored []byte) { value, found = bytes.Clone(stored), true })
 	return value, found, s.classifyError(err)
 }
 
 // visitValue calls visit if storedKey exists. The value is valid only during the call.
-func (s *Store) visitValue(storedKey []byte, visit func(value []byte)) error {
-	value, closer, err := s.database.Get(storedKey)
+func visitValue(reader pebble.Reader, storedKey []byte, visit func(value []byte)) error {
+	value, closer, err := reader.Get(storedKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}

@@ -18,25 +18,37 @@ type View struct {
 	state *clusterpb.StoreState
 	// iterator pins the snapshot and serves point reads; scans use clones. It is nil after Close.
 	iterator *pebble.Iterator
+	// snapshot serves point reads instead, if the view is for an export.
+	snapshot *pebble.Snapshot
 	dataKey  []byte
+	value    []byte
 }
 
 // NewView returns a view of the current state.
-func (s *Store) NewView() (*View, error) {
+func (s *Store) NewView() (*View, error) { return s.newView(false) }
+
+// NewExportView returns a view whose point reads stop at the newest level that has the key, where a
+// seek reads a block of the bottom level too. Opening and closing it take the database's mutex.
+func (s *Store) NewExportView() (*View, error) { return s.newView(true) }
+
+func (s *Store) newView(hasSnapshot bool) (*View, error) {
 	if err := s.acquire(); err != nil {
 		return nil, err
 	}
 	sequence := s.sequence.Load()
-	state := s.GetState()
-	iterator, err := s.database.NewIter(nil)
-	if err != nil {
-		s.release()
+	view, reader := &View{store: s, state: s.GetState()}, pebble.Reader(s.database)
+	if hasSnapshot {
+		view.snapshot = s.database.NewSnapshot()
+		reader = view.snapshot
+	}
+	var err error
+	if view.iterator, err = reader.NewIter(nil); err != nil {
+		view.releaseStore()
 		return nil, err
 	}
-	view := &View{store: s, state: state, iterator: iterator}
 	if sequence%2 == 1 || s.sequence.Load() != sequence {
 		// An update ran concurrently, so the snapshot may be before or after it.
-		if view.state, err = readState(iterator); err != nil {
+		if view.state, err = readState(view.iterator); err != nil {
 			view.Close()
 			return nil, s.classifyError(err)
 		}
@@ -49,8 +61,15 @@ func (v *View) Close() {
 	if v.iterator != nil {
 		_ = v.iterator.Close() // Repeats the error of the last read, which that read has returned.
 		v.iterator = nil
-		v.store.release()
+		v.releaseStore()
 	}
+}
+
+func (v *View) releaseStore() {
+	if v.snapshot != nil {
+		_ = v.snapshot.Close() // It returns no error.
+	}
+	v.store.release()
 }
 
 // GetState returns the state at the snapshot, which the caller must not modify.
@@ -68,7 +87,14 @@ func (v *View) seekRecord(key []byte) (value []byte, found bool, err error) {
 		return nil, false, ErrClosed
 	}
 	v.dataKey = appendDataKey(v.dataKey[:0], key)
-	value, found, err = seekValue(v.iterator, v.dataKey)
+	if v.snapshot == nil {
+		value, found, err = seekValue(v.iterator, v.dataKey)
+	} else {
+		err = visitValue(v.snapshot, v.dataKey, func(stored []byte) {
+			v.value = append(v.value[:0], stored...)
+			value, found = v.value, true
+		})
+	}
 	return value, found, v.store.classifyError(err)
 }
 

@@ -138,11 +138,11 @@ func (c *Copy) Read(ctx context.Context, index uint64, read func(*partition.Stor
 	return err
 }
 
-// OpenView returns a snapshot at or past index.
+// OpenView returns a snapshot for an export, at or past index.
 func (c *Copy) OpenView(ctx context.Context, index uint64) (*partition.View, error) {
 	var view *partition.View
 	err := c.Read(ctx, index, func(store *partition.Store) (err error) {
-		view, err = store.NewView()
+		view, err = store.NewExportView()
 		return err
 	})
 	if err != nil && view != nil {

@@ -109,6 +109,8 @@ type Session struct {
 	// exporters and receivers are the addresses that the owner considers usable now.
 	exporters, receivers []string
 	exporterRetryAt      map[string]time.Time
+	// slowUntil maps an exporter whose change batch was slow to the end of its demotion.
+	slowUntil map[string]time.Time
 	// belowFloor holds the exporters whose change index did not reach back to the checkpoint, since
 	// the last one that did.
 	belowFloor map[string]bool
@@ -121,7 +123,10 @@ type Session struct {
 
 // NewSession returns an idle session.
 func NewSession(calls *Calls, config SessionConfig) *Session {
-	return &Session{calls: calls, config: config, exporterRetryAt: map[string]time.Time{}, belowFloor: map[string]bool{}}
+	return &Session{
+		calls: calls, config: config,
+		exporterRetryAt: map[string]time.Time{}, slowUntil: map[string]time.Time{}, belowFloor: map[string]bool{},
+	}
 }
 
 // Step updates the session's knowledge, ends the calls to nodes that are no longer listed, and
@@ -200,7 +205,7 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 			}
 		}
 	}
-	exporter := s.selectExporter(false)
+	exporter := s.selectExporter(s.exporters)
 	if len(gaps) == 0 || chunkCount >= cmp.Or(s.config.InlineChunkCount, WindowChunks) || exporter == "" {
 		return nil
 	}
@@ -215,12 +220,12 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 	return s.startExport(&Item{keyRange: keyRange, exporter: exporter, Priority: s.config.Priority}, request)
 }
 
-// selectExporter returns the usable exporter with the fewest unfinished exports, the earliest
+// selectExporter returns the usable one of exporters with the fewest unfinished exports, the earliest
 // listed on a tie, or "" if there is none. A node that pacing slows therefore gets fewer items.
-func (s *Session) selectExporter(needsChangeIndex bool) string {
+func (s *Session) selectExporter(exporters []string) string {
 	selected, selectedCount := "", 0
-	for _, address := range s.exporters {
-		if s.calls.Now.Before(s.exporterRetryAt[address]) || needsChangeIndex && s.belowFloor[address] {
+	for _, address := range exporters {
+		if s.calls.Now.Before(s.exporterRetryAt[address]) {
 			continue
 		}
 		count := 0
@@ -245,6 +250,9 @@ func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Ite
 	item.minIndex, item.StartedAt = s.latestIndex, s.calls.Now
 	request.StoreId, request.MinIndex, request.Priority = s.config.ExporterStoreID, item.minIndex, item.Priority
 	item.exportCallID = StartCall(s.calls, item.exporter, request, exportTimeout, func(response *clusterpb.ExportResponse, err error) {
+		if !item.IsChunk() && s.calls.Now.Sub(item.StartedAt) > slowChangesTimeout {
+			s.slowUntil[item.exporter] = s.calls.Now.Add(slowExporterBackoff)
+		}
 		switch {
 		case err != nil:
 			s.recordFailure(item.exporter, err)

@@ -1,10 +1,21 @@
 package transfer
 
-import "github.com/porchester-graph/bulkmover/api/clusterpb"
+import (
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
 
 // WindowChangeBatches is the most change batches that a session has between export and apply. Each
 // starts where the previous one ends, so their exports are serial and the later phases overlap.
 const WindowChangeBatches = 4
+
+// An exporter that is behind its log, or paced, delays every later batch. After a batch that took
+// slowChangesTimeout it gets none for slowExporterBackoff, unless it is the first that is usable.
+const (
+	slowChangesTimeout  = 250 * time.Millisecond
+	slowExporterBackoff = 5 * time.Second
+)
 
 // ListChanges returns the change batches in flight, in the order in which they must be applied.
 func (s *Session) ListChanges() []*Item {
@@ -48,12 +59,24 @@ func (s *Session) abandonUnreachableChanges() (changesThrough uint64) {
 	return changesThrough
 }
 
+// selectChangesExporter returns the first usable exporter, or an idler one if the batch is paced.
+func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
+	var candidates []string
+	for _, address := range s.exporters {
+		canShareLoad := priority != clusterpb.Priority_PRIORITY_CUTOVER && !s.calls.Now.Before(s.slowUntil[address])
+		if !s.belowFloor[address] && !s.calls.Now.Before(s.exporterRetryAt[address]) && (len(candidates) == 0 || canShareLoad) {
+			candidates = append(candidates, address)
+		}
+	}
+	return s.selectExporter(candidates)
+}
+
 // StartChanges starts the export of the changes after the checkpoint and the batches in flight, from a
 // snapshot at or past minIndex. It returns nil if it cannot now. The batch ends at or before the
 // snapshot of each chunk in flight, so that the receiver does not reject those chunks.
 func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *Item {
 	changes := &clusterpb.ExportRequest_Changes{From: s.abandonUnreachableChanges()}
-	exporter, batches := s.selectExporter(true), s.ListChanges()
+	exporter, batches := s.selectChangesExporter(priority), s.ListChanges()
 	if exporter == "" || len(batches) >= WindowChangeBatches || len(batches) > 0 && batches[len(batches)-1].Phase == Exporting {
 		return nil
 	}

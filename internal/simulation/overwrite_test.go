@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+const (
+	overwriteRecordBytes    = 256 << 10
+	overwriteBytesPerSecond = 30e6
+)
+
+// startOverwrites writes uniformly drawn large records of the first partition until stop is called.
+func (s *simulation) startOverwrites() (stop func()) {
+	model, isStopped := s.models[0], false
+	var issue func()
+	issue = func() {
+		if isStopped {
+			return
+		}
+		s.schedule(s.drawDuration(0, 2*getDuration(overwriteRecordBytes, overwriteBytesPerSecond)), issue)
+		if leader := model.owner.getLeader(); leader != nil {
+			s.sendWrite(leader, model, []record{{key: 2 * s.random.IntN(model.keyCount/2), value: s.allocateID()}})
+		}
+	}
+	issue()
+	return func() { isStopped = true }
+}
+
+func TestMoveConvergesUnderOverwrites(t *testing.T) {
+	cases := map[string]struct {
+		sizeBytes      uint64
+		bytesPerSecond float64
+		// disturb runs once the coverage is full.
+		disturb func(*simulation, *moveRecord)
+	}{
+		"long copy": {20 * gigabyte, 400e6, func(*simulation, *moveRecord) {}},
+		// Export and download in series would carry 25 MB/s.
+		"slow nodes": {200e6, 50e6, func(*simulation, *moveRecord) {}},
+		"source follower that applies late": {200e6, 100e6, func(_ *simulation, move *moveRecord) {
+			for _, follower := range move.source.listFollowers() {
+				follower.applyDelay = 3 * time.Second
+			}
+		}},
+		"crashes with batches in flight": {2 * gigabyte, 200e6, func(s *simulation, move *moveRecord) {
+			for _, crashed := range []*node{move.source.listFollowers()[0], move.destination.getLeader()} {
+				crashed.crashProcess(true)
+				s.schedule(time.Second, crashed.startProcess)
+			}
+		}},
+	}
+	for _, name := range listKeys(cases) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test, config := cases[name], newConfig(1, 0)
+			config.bytesPerSecond = test.bytesPerSecond
+			config.partitions = []partitionShape{{keyCount: 2 * int(test.sizeBytes/overwriteRecordBytes), largeRecordBytes: overwriteRecordBytes, smallRecordBytes: 100}}
+			s := runScenario(t, config, 20*time.Millisecond, func(s *simulation) {
+				defer s.startOverwrites()()
+				startedAt, move := s.now, s.startFirstMove(&bulkmoverpb.MoveOptions{})
+				s.waitUntil("the coverage is full", 5*time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().GetCoverage()) })
+				copiedAt := s.now
+				test.disturb(s, move)
+				s.waitForCommit(move, 30*time.Second)
+				t.Logf("the copy took %s and the catch-up %s", copiedAt-startedAt, s.now-copiedAt)
+				if copyDuration := copiedAt - startedAt; copyDuration > time.Minute/2 && s.now-copiedAt > 3*time.Second {
+					s.failf("the catch-up took %s: the backlog grew during the copy of %s", s.now-copiedAt, copyDuration)
+				}
+				s.runFor(time.Second)
+				for _, n := range s.nodes {
+					n.applyDelay = 0
+				}
+			})
+			if gap := s.models[0].longestWriteGap; gap >= maxWriteGap {
+				t.Errorf("no write was acknowledged for %s; the limit is %s", gap, maxWriteGap)
+			}
+		})
+	}
+}
