@@ -53,7 +53,7 @@ and vary: across the fixes below, the uninterrupted repair ran at 43, 113, 36 an
 
 The peak log comes from loading the new partition at full speed. RSS rises at 1 GB because exports fill the block cache, which
 may use 768 MiB: its own 256 MiB and the unused memtable budget. It levels off once each exporter has read that much, as the
-third row shows. The simulation covers 500 GB (`TestFollowerMisses500Gigabytes`).
+third row shows. The simulation covers 500 GB (`simulation.TestFollowerMisses500Gigabytes`).
 
 ## What was not flat at first
 
