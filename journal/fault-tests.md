@@ -1,0 +1,116 @@
+# Random faults on real processes
+
+## The problem
+
+The simulation runs the real state machines over a modelled Raft, store and network. It cannot find a fault in the
+Raft loop, admission, Pebble, gRPC or the process itself. `bulkmover fault-test` (`internal/faulttest`) covers those. Its
+author had written none of the product, and it uses only the client, the command line, `/readyz`, logs and files.
+
+## Design
+
+The cluster has 12 nodes: the control group and three data groups. Three partitions of 3 to 5 MB move at once, between random
+groups, and one more in each group stays. With 64 KiB chunks and 256 KiB of log retention, a move has dozens of chunks and a
+node that is down for a few seconds needs a repair. Half of the moves get an operator action: pause and resume, cancel, manual
+cutover, or a kept source that is then reversed or finalized.
+
+### Faults
+
+Each of `--concurrent-faults` workers injects one fault after another. A fault starts at a random time, within 500 ms of
+a move's start, or at a cutover: when a writer gets `REASON_CUTOVER`, or a manual cutover is released. It hits one of that
+move's groups, and the leader more often than a follower. Most outages last up to 0.3, 1.5 or 5 s.
+
+| Class | Kinds | Limit |
+| --- | --- | --- |
+| Outage | `kill -9` of a node or a whole group, SIGTERM, SIGSTOP, one-way and two-way network partitions, slow, stalled, nearly full and full disks, failed log and staging syncs, leader transfer | One for each node, so a group can lose its quorum |
+| Loss | Wiped disk, node replacement, corrupt, truncated or deleted staged files and store files | One node of a group, until it is ready. Its peers can have outages. |
+| Old log | An earlier copy of the disk; corrupt, truncated or deleted log files | The same, but its peers have no fault from its start until it is ready; see [old-disks.md](old-disks.md) |
+
+Files are damaged under a running node or one that is down, and a third of the restarts after a loss are interrupted by a kill.
+A network or disk fault counts only if the node reports that it took effect. A run ends once the moves have completed and every kind
+of fault, trigger and action has fired.
+
+### Checks
+
+- **Contended keys.** Gets, puts, deletes and swaps on two keys of each partition are recorded and checked with Porcupine.
+- **Rows.** The rest of a partition is rows of six keys. A batch changes two to six keys of one row, with a unique value. Each scan and
+  multi-get must show each row as some write left it, and none older than the last one confirmed before the read. That rejects
+  lost, refused and partial batches. A row whose batch has an unknown outcome allows both contents until a read sees the new one.
+- **Versions.** No response has a lower partition version than one that preceded its request, which orders requests across keys.
+- **Replicas.** `partition verify` runs after each move, since a later repair could hide a wrong copy. At the end `export` must equal the
+  model, and its digest, recomputed from the documented formula, must equal the rescan of all three replicas.
+- **Aborts.** Only a cancellation, disk space, the log limit or the change index may abort a move. A digest mismatch is a violation.
+- **Exits.** A node may exit only after its removal or a failed write to its log, and only with that message.
+- **Progress.** A wait of 15 s suspends new faults, and one of 120 s is a violation. At the end every replica is a current voter,
+  and no staged file or orphaned store remains.
+
+It does not check the 2 s write gap or latency, since faults overlap; `internal/scenario` and `bench` do. `kill -9` keeps the page
+cache, so power loss is left to the tests on a crashable file system. The control group's store files are not damaged, because nothing
+rescans them. A seed fixes the draws, but not the interleaving of processes.
+
+## Bugs
+
+No run found a wrong answer or a lost write. The first runs, with five workers and a pause of up to 2 s between faults, found only
+bug 2 in about 700 moves. Nine workers with a pause of up to 0.5 s found bug 1 twice within 110 moves, so that pause became the default.
+
+| | Found by | Symptom | Cause | Fix and test |
+| --- | --- | --- | --- | --- |
+| 1 | Seeds 21 and 22 | A group whose nodes were all down at once never started again: "no majority of the group answers". | Admission precedes the log replay, and so used the membership of the log's snapshot. After two replacements or rejoins most of its replica IDs were retired. It also dropped the witnesses of newer members, which weakens the detection of old disks. | The membership is stored with the log, and synced at each change. `TestRestartKeepsMembershipAndWitnessesPastTheSnapshot` |
+| 2 | Seed 5, and a unit test | A node panicked when it opened or created a store on a full disk. | The file system wrapper waited for space except during `pebble.Open`, assuming that Open returns the error. Pebble treats it as fatal there too. | It always waits, and a store is not opened with under 1 MiB free. `TestDiskThatFillsDuringOpenDelaysIt` |
+| 3 | The nodes' logs | After a table was truncated under a running node, reads and compactions failed with `EOF` and no repair began. | Pebble does not mark that error as corruption. | It counts as damage. `TestTableTruncatedWhileOpenStartsRepair` |
+| 4 | Seed 23, built with `-race` | A data race on the status polls of a move. | The mutex covered a mover's `Step`, but not the delivery of its calls' results. | The mover publishes an immutable report after each step. A run fails on any race report. |
+| 5 | Reading | A leader with a stalled or full disk kept leading, and its group took no writes. | It still sends heartbeats. | It hands over to a current voter without that fault. `TestImpairedLeaderFindsSuccessorWithoutItsFault` |
+| 6 | Reading | Requests waited without end for a store that failed to open or apply. | Only a repair or a missing file counted as lagging. | A failing copy is lagging. `TestFailingCopyIsLaggingUntilItRecovers` |
+| 7 | Reading | A log record damaged after the start made raft panic, or a store retry without end. | Read errors were passed through. | The replica rejoins, or the store is repaired. `TestUnreadableLogIsLostState`, `TestMissingCommandStartsRepair` |
+| 8 | The simulation | A restart could forget a committed promotion, and leave no electable replica. | A commit index alone was not synced. | It is after a membership change. `TestCommittedPromotionSurvivesPowerLoss` |
+| 9 | The nodes' logs | After a failed sync during a truncation, a replica ran on until its next append. | The truncator only logged the error. | It stops the replica at once. No directed test. |
+
+The checker had a fault too. It allowed an exit on a full disk if the end of the log said "no space left on device", which a short
+panic would also have matched. It now requires the node's own last line.
+
+## The test can fail
+
+Each rule was broken by itself, in one run.
+
+| Change | Result |
+| --- | --- |
+| Reads skip ReadIndex | Caught after 42 s: a response's version went back. |
+| A snapshot past a store starts no repair | Caught after 17 s: a move aborted with a digest mismatch. |
+| A new leader refuses its own term's first proposals, which still apply | Caught after 10 s: a read returned a refused batch. |
+| Witnesses are ignored at admission | **Not caught** in 60 moves. With the peers up, the heartbeat check and `isVoteSafe` remain. `TestWitnessExposesOldLog` covers the rule. |
+
+## Results
+
+These are all the runs of the command after the last fix. None found a violation. "Stress" is
+`--concurrent-faults 9 -- --election-timeout 150ms --fixed-bulk-rate 200MB/s`. The data directories were on tmpfs, each process had
+`GOMAXPROCS=2`, and the machine was overloaded by other work.
+
+| Seed | Commit | Options | Completed moves | Aborted | Faults | Seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 41 | ccb2018 | default | 73 | 10 | 154 | 213 |
+| 42 | ccb2018 | default | 71 | 7 | 173 | 215 |
+| 43 | ccb2018 | default | 71 | 7 | 199 | 239 |
+| 44 | ccb2018 | stress | 152 | 15 | 491 | 268 |
+| Total | | | 367 | 39 | 1,017 | |
+
+- **Faults:** kill 135, pause 99, one-way network partition 86, two-way network partition 74, old disk 58, leader transfer 54,
+  terminate 53, full disk 52, wiped disk 49, slow disk 48, kill of a whole group 46, low disk space 34, stalled disk 34, deleted
+  staged files 29, corrupt store files 27, failed log sync 26, deleted log files 25, corrupt staged files 22, corrupt log files
+  18, node replacement 18, deleted store files 15, failed staging sync 15.
+- **Triggers:** random time 380, cutover 250, copy 235, control group 152.
+- **Operator actions:** pause and resume 47, finalize 40, reverse 40, cancel 30, manual cutover 29.
+- **Abort reasons:** "cancelled by the operator" 30, "the partition needs" 4, "is near its limit" 3, "change index no longer
+  reaches back" 2. A repair raises its replica's change index floor, which is the likely cause of the aborts that name the change
+  index.
+- **Requests:** 599,535 answered, 89,339 refused, 1,999 with an unknown outcome; 1,734 rescans of a replica; 713 repairs.
+
+Four stress runs on slightly earlier commits (seeds 31 to 34: up to 12 faults at a time, chunks of 16 KiB to 1 MiB) completed 709 moves under
+2,578 faults with no violation. Seed 23 passed with `-race` after the fix of bug 4.
+
+## Cost
+
+`TestMovesUnderRandomFaults` is a run of 8 moves or more with every fault. It took 104 s on two cores of its own, of which 54 s were
+an idle wait: staging keeps a file that was never applied for 60 s.
+
+It failed once, on two cores that it shared with other work at a load average of 250 on 32 cores. With no fault in force the source
+group kept electing leaders, and a move that had caught up did not cut over within 120 s. The likely cause is a scheduling delay above
+the election and freeze timeouts, under which the mover must not freeze. The test was left unchanged, so it needs about two real cores.
