@@ -464,7 +464,9 @@ type PacingReport struct {
 	BytesPerSecond float64 `protobuf:"fixed64,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	Limit          string  `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Whether every member must hold bulk work, so that the sender can measure its baseline.
-	Probing       bool `protobuf:"varint,4,opt,name=probing,proto3" json:"probing,omitempty"`
+	Probing bool `protobuf:"varint,4,opt,name=probing,proto3" json:"probing,omitempty"`
+	// Whether the sender's bulk work, compactions excepted, is enough to affect the foreground.
+	Busy          bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +525,13 @@ func (x *PacingReport) GetLimit() string {
 func (x *PacingReport) GetProbing() bool {
 	if x != nil {
 		return x.Probing
+	}
+	return false
+}
+
+func (x *PacingReport) GetBusy() bool {
+	if x != nil {
+		return x.Busy
 	}
 	return false
 }
@@ -1820,12 +1829,13 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0ftruncated_index\x18\x10 \x01(\x04R\x0etruncatedIndex\x1a[\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"\xaf\x01\n" +
 	"\fPacingReport\x121\n" +
 	"\x15used_bytes_per_second\x18\x01 \x01(\x01R\x12usedBytesPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x18\n" +
-	"\aprobing\x18\x04 \x01(\bR\aprobing\"\x9f\x03\n" +
+	"\aprobing\x18\x04 \x01(\bR\aprobing\x12\x12\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\"\x9f\x03\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

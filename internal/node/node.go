@@ -129,7 +129,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 		return err
 	}
 	engine := partition.NewEngine(partition.EngineConfig{
-		FS: fs, CacheBytes: int64(config.CacheBytes), Logger: n.logger, CompactionPacer: n.budget.NewPacer(0, clusterpb.Priority_PRIORITY_MOVE),
+		FS: fs, CacheBytes: int64(config.CacheBytes), Logger: n.logger, CompactionPacer: n.budget.NewCompactionPacer(),
 	})
 	defer engine.Close()
 	n.replica, err = replica.Open(replica.Config{

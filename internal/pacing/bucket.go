@@ -31,9 +31,15 @@ type bucket struct {
 	// the last takeUsage to its latest admission.
 	lastSequence uint64
 	turns        map[uint64]uint64
-	// admittedBytes counts since the last takeUsage.
-	admittedBytes int
+	// admitted counts since the last takeUsage.
+	admitted usage
 }
+
+// usage is the bytes of one interval. Compactions are part of totalBytes.
+type usage struct{ totalBytes, compactionBytes int }
+
+// compactionJobID is no store's ID.
+const compactionJobID = 0
 
 // stream is the Pacer of one file, export or scan.
 type stream struct {
@@ -107,7 +113,9 @@ func (b *bucket) admitWaitersLocked() {
 		b.nextAt = b.nextAt.Add(time.Duration(float64(next.byteCount) / b.bytesPerSecond * float64(time.Second)))
 		b.lastSequence++
 		b.turns[next.jobID] = b.lastSequence
-		b.admittedBytes += next.byteCount
+		if b.admitted.totalBytes += next.byteCount; next.jobID == compactionJobID {
+			b.admitted.compactionBytes += next.byteCount
+		}
 		b.removeWaiterLocked(next)
 		close(next.admitted)
 	}
@@ -120,13 +128,13 @@ func (b *bucket) setRate(bytesPerSecond float64) {
 }
 
 // takeUsage returns the bytes admitted since the previous call.
-func (b *bucket) takeUsage() int {
+func (b *bucket) takeUsage() usage {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	byteCount := b.admittedBytes
-	b.admittedBytes = 0
+	admitted := b.admitted
+	b.admitted = usage{}
 	if len(b.waiters) == 0 {
 		clear(b.turns)
 	}
-	return byteCount
+	return admitted
 }

@@ -65,8 +65,8 @@ type Budget struct {
 	peers  map[uint64]peerReport
 	// signal was the latest source of pressure.
 	signal Signal
-	// groupBusyAt is when any member was last busy.
-	groupBusyAt time.Time
+	// groupBusyAt is when any member was last busy, and limitedAt when pressure last limited the rate.
+	groupBusyAt, limitedAt time.Time
 }
 
 type peerReport struct {
@@ -95,6 +95,11 @@ func (b *Budget) NewPacer(jobID uint64, priority clusterpb.Priority) Pacer {
 		jobID, priority = ^jobID, clusterpb.Priority_PRIORITY_MOVE
 	}
 	return b.transfers.newStream(jobID, priority)
+}
+
+// NewCompactionPacer returns the pacer for the compactions of every store.
+func (b *Budget) NewCompactionPacer() Pacer {
+	return b.transfers.newStream(compactionJobID, clusterpb.Priority_PRIORITY_MOVE)
 }
 
 // NewDeletionPacer returns the pacer for the removal of files.
@@ -126,6 +131,13 @@ func (b *Budget) ObservePeer(nodeID uint64, isLeader bool, report *clusterpb.Pac
 // GetLimit returns the signal that limits this node's bulk work, or "".
 func (b *Budget) GetLimit() string { return b.GetReport().Limit }
 
+// WasLimitedWithin reports whether foreground latency has limited the rate in the last duration.
+func (b *Budget) WasLimitedWithin(duration time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return time.Since(b.limitedAt) < duration
+}
+
 // GetRate returns the rate in bytes per second.
 func (b *Budget) GetRate() float64 { return b.GetReport().BytesPerSecond }
 
@@ -135,12 +147,12 @@ func (b *Budget) Run(ctx context.Context) {
 		return
 	}
 	_ = notify.RunPeriodically(ctx, controlInterval, func() error {
-		b.step(time.Now(), float64(b.transfers.takeUsage())/controlInterval.Seconds())
+		b.step(time.Now(), b.transfers.takeUsage())
 		return nil
 	})
 }
 
-func (b *Budget) step(now time.Time, usedBytesPerSecond float64) {
+func (b *Budget) step(now time.Time, used usage) {
 	b.latencyMutex.Lock()
 	intervals := b.latencies
 	b.latencies = [signalCount]*histogram.Histogram{{}, {}}
@@ -148,15 +160,21 @@ func (b *Budget) step(now time.Time, usedBytesPerSecond float64) {
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	report, highestUsage := &clusterpb.PacingReport{UsedBytesPerSecond: usedBytesPerSecond}, usedBytesPerSecond
+	// Compactions belong to the baseline: the foreground causes them with or without a move.
+	report := &clusterpb.PacingReport{
+		UsedBytesPerSecond: float64(used.totalBytes) / controlInterval.Seconds(),
+		Busy:               float64(used.totalBytes-used.compactionBytes)/controlInterval.Seconds() > busyBytesPerSecond,
+	}
+	highestUsage, isGroupBusy := report.UsedBytesPerSecond, report.Busy
 	var leader *clusterpb.PacingReport
 	maps.DeleteFunc(b.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receivedAt) > reportLifetime })
 	for _, peer := range b.peers {
-		if highestUsage = max(highestUsage, peer.GetUsedBytesPerSecond()); peer.isLeader {
+		highestUsage, isGroupBusy = max(highestUsage, peer.GetUsedBytesPerSecond()), isGroupBusy || peer.GetBusy()
+		if peer.isLeader {
 			leader = peer.PacingReport
 		}
 	}
-	if highestUsage > busyBytesPerSecond {
+	if isGroupBusy {
 		b.groupBusyAt = now
 	}
 	measured := b.sensor.step(intervals, now.Sub(b.groupBusyAt) > settleDuration)
@@ -164,6 +182,9 @@ func (b *Budget) step(now time.Time, usedBytesPerSecond float64) {
 		b.controller.bytesPerSecond, report.Limit, report.Probing = leader.BytesPerSecond, leader.Limit, leader.Probing
 	} else {
 		report.Limit, report.Probing = b.control(measured, highestUsage), b.sensor.isProbing()
+	}
+	if report.Limit != "" && !report.Probing {
+		b.limitedAt = now
 	}
 	report.BytesPerSecond, b.report = b.controller.bytesPerSecond, report
 	if report.Probing {

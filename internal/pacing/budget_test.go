@@ -61,7 +61,7 @@ func (m *leaderModel) runFor(duration time.Duration, hasBulkWork bool) (p99, byt
 			m.budget.RecordLatency(WriteLatency, latency)
 		}
 		m.now = m.now.Add(controlInterval)
-		m.budget.step(m.now, min(requested, m.capacity))
+		m.budget.step(m.now, usage{totalBytes: int(min(requested, m.capacity) * controlInterval.Seconds())})
 		bytesPerSecond += min(requested, m.capacity) / float64(intervalCount)
 	}
 	return latencies.GetQuantile(0.99), bytesPerSecond
@@ -118,11 +118,11 @@ func TestFollowerAdoptsOnlyRecentReportOfLeader(t *testing.T) {
 	budget.ObservePeer(2, false, &clusterpb.PacingReport{BytesPerSecond: 1 * megabyte, Limit: "follower"})
 	budget.ObservePeer(3, true, &clusterpb.PacingReport{BytesPerSecond: 9 * megabyte, Limit: "leader", Probing: true})
 	receivedAt := budget.peers[2].receivedAt
-	budget.step(receivedAt, 0)
+	budget.step(receivedAt, usage{})
 	if budget.GetRate() != 9*megabyte || budget.GetLimit() != "leader" || budget.transfers.bytesPerSecond != minBytesPerSecond {
 		t.Errorf("report %v at rate %.0f; expected the leader's, held for its probe", budget.GetReport(), budget.transfers.bytesPerSecond)
 	}
-	budget.step(receivedAt.Add(time.Hour), 0)
+	budget.step(receivedAt.Add(time.Hour), usage{})
 	if budget.GetReport().Probing || budget.transfers.bytesPerSecond < 9*megabyte {
 		t.Errorf("report %v; expected the probe of a silent leader to end", budget.GetReport())
 	}
