@@ -90,18 +90,20 @@ These are all the runs of the command after the last fix. None found a violation
 | 42 | ccb2018 | default | 71 | 7 | 173 | 215 |
 | 43 | ccb2018 | default | 71 | 7 | 199 | 239 |
 | 44 | ccb2018 | stress | 152 | 15 | 491 | 268 |
-| Total | | | 367 | 39 | 1,017 | |
+| 45 | afec882 | default | 61 | 11 | 150 | 183 |
+| 46 | afec882 | stress | 122 | 14 | 340 | 237 |
+| Total | | | 550 | 64 | 1,507 | |
 
-- **Faults:** kill 135, pause 99, one-way network partition 86, two-way network partition 74, old disk 58, leader transfer 54,
-  terminate 53, full disk 52, wiped disk 49, slow disk 48, kill of a whole group 46, low disk space 34, stalled disk 34, deleted
-  staged files 29, corrupt store files 27, failed log sync 26, deleted log files 25, corrupt staged files 22, corrupt log files
-  18, node replacement 18, deleted store files 15, failed staging sync 15.
-- **Triggers:** random time 380, cutover 250, copy 235, control group 152.
-- **Operator actions:** pause and resume 47, finalize 40, reverse 40, cancel 30, manual cutover 29.
-- **Abort reasons:** "cancelled by the operator" 30, "the partition needs" 4, "is near its limit" 3, "change index no longer
-  reaches back" 2. A repair raises its replica's change index floor, which is the likely cause of the aborts that name the change
+- **Faults:** kill 206, pause 153, one-way network partition 117, two-way network partition 114, old disk 85, terminate 84, full
+  disk 77, slow disk 75, leader transfer 72, kill of a whole group 64, wiped disk 63, failed log sync 45, low disk space 44,
+  stalled disk 44, corrupt store files 43, deleted staged files 41, deleted log files 36, corrupt log files 33, node replacement
+  33, failed staging sync 29, corrupt staged files 26, deleted store files 23.
+- **Triggers:** random time 558, copy 368, cutover 363, control group 218.
+- **Operator actions:** pause and resume 71, finalize 66, reverse 57, cancel 51, manual cutover 49.
+- **Abort reasons:** "cancelled by the operator" 51, "the partition needs" 7, "is near its limit" 3, "change index no longer
+  reaches back" 3. A repair raises its replica's change index floor, which is the likely cause of the aborts that name the change
   index.
-- **Requests:** 599,535 answered, 89,339 refused, 1,999 with an unknown outcome; 1,734 rescans of a replica; 713 repairs.
+- **Requests:** 870,478 answered, 132,778 refused, 3,016 with an unknown outcome; 2,545 rescans of a replica; 1,035 repairs.
 
 Four stress runs on slightly earlier commits (seeds 31 to 34: up to 12 faults at a time, chunks of 16 KiB to 1 MiB) completed 709 moves under
 2,578 faults with no violation. Seed 23 passed with `-race` after the fix of bug 4.
