@@ -86,12 +86,13 @@ A model of the protocol, or an experiment with Pebble, failed without each of th
 
 ## What the directed tests found
 
-No test saw a wrong answer or a lost write. Five faults cost availability or resources:
+No test saw a wrong answer or a lost write. Six faults cost availability or resources:
 
 | Fault | Fix |
 | --- | --- |
 | A destination follower on a hung disk still answered, so the cutover waited for it forever. A dead one did not delay it. | After 10 s without progress it counts as down, if the leader and a majority are current. |
 | A leader on a hung disk kept sending heartbeats, and its group applied nothing. A review of the replica found it too. | It hands over after two election timeouts (`TestLeaderWithStalledDiskHandsOver`). |
+| On two busy cores a move aborted without any fault. A burst had taken the log to three retentions, one replica was waiting for a file, and the others had not flushed yet. | A move is given up only if no majority has a current copy, flushed or not, for 1 s (`replica.TestOnlyPersistentLackOfCopiesAbandonsMove`). |
 | Log, staging and RSS each rose above their intended bound in a repair. | Three fixes, in [follower-repair.md](follower-repair.md). |
 
 Tests that were wrong:
@@ -134,6 +135,7 @@ on a 32-core machine with a load average above 60:
 | Destination follower | killed | 105 to 121 | 107 to 117 | 123 to 164 |
 | Destination follower | paused | 94 to 115 | 97 to 140 | 115 to 164 |
 
+With all nine nodes and the test on two cores that other work also used, gaps reached 2.9 s.
 The tests assert recovery and log the gaps. On an idle machine, this also asserts the bound:
 
 ```sh

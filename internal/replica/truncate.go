@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,6 +26,8 @@ const (
 	// At logCapFactor times, writes are refused.
 	abandonFactor = 3
 	logCapFactor  = 4
+	// abandonDelay exceeds the ordinary wait of a replica for a file that it is still downloading.
+	abandonDelay = time.Second
 )
 
 // checkpoint is an index at which the log can be truncated, once the stores are durable through it.
@@ -52,6 +55,8 @@ type truncator struct {
 	// checkpoints holds those not truncated to yet, oldest first; latest is the last one captured.
 	checkpoints []checkpoint
 	latest      checkpoint
+	// blockingSince holds the stores that keep the log near its cap, and since when.
+	blockingSince map[uint64]time.Time
 }
 
 func (t *truncator) run(ctx context.Context) error {
@@ -101,10 +106,26 @@ func (t *truncator) step(ctx context.Context) error {
 		}
 		r.truncatedIndex.Store(oldest.index)
 		r.copies.SkipTruncatedCommands(oldest.lastIndexes)
-	} else if r.log.GetSizeBytes() > abandonFactor*r.config.LogRetentionBytes {
-		r.abandonIncomingMoves(ctx, listUnderReplicatedStores(own.Members, getStatus, oldest.index))
 	}
+	var blockingIDs []uint64
+	if r.log.GetSizeBytes() > abandonFactor*r.config.LogRetentionBytes {
+		// Index 0 excludes the stores whose majority has merely not flushed yet.
+		blockingIDs = listUnderReplicatedStores(own.Members, getStatus, 0)
+	}
+	r.abandonIncomingMoves(ctx, t.selectPersistent(blockingIDs, time.Now()))
 	return nil
+}
+
+// selectPersistent returns the stores that have been in every call's blockingIDs for abandonDelay.
+func (t *truncator) selectPersistent(blockingIDs []uint64, now time.Time) (ids []uint64) {
+	previous := t.blockingSince
+	t.blockingSince = map[uint64]time.Time{}
+	for _, id := range blockingIDs {
+		if t.blockingSince[id] = cmp.Or(previous[id], now); now.Sub(t.blockingSince[id]) >= abandonDelay {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func (t *truncator) captureIfDue() error {
@@ -161,7 +182,7 @@ func listUnderReplicatedStores(members []*clusterpb.Member, getStatus statusGett
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
 		return catalog.HasMajority(members, func(member *clusterpb.Member) bool {
 			status := getStatus(member)
-			return status.GetDurableIndex() >= index && !slices.Contains(status.LaggingStoreIds, id)
+			return status != nil && status.DurableIndex >= index && !slices.Contains(status.LaggingStoreIds, id)
 		})
 	})
 }

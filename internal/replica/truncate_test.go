@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
@@ -41,6 +42,24 @@ func TestTruncationRule(t *testing.T) {
 		if ids := listUnderReplicatedStores(members, getStatus, index); !slices.Equal(ids, test.underReplicated) {
 			t.Errorf("%s: the under-replicated stores are %v; expected %v", name, ids, test.underReplicated)
 		}
+	}
+}
+
+func TestOnlyPersistentLackOfCopiesAbandonsMove(t *testing.T) {
+	lagging := &clusterpb.ReplicaStatus{LaggingStoreIds: []uint64{7}}
+	for third, expected := range map[*clusterpb.ReplicaStatus][]uint64{{}: nil, nil: {7}, lagging: {7}} {
+		getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
+			return []*clusterpb.ReplicaStatus{{}, lagging, third}[member.NodeId-1]
+		}
+		if actual := listUnderReplicatedStores(newVoters(3), getStatus, 0); !slices.Equal(actual, expected) {
+			t.Errorf("with third status %v the blocking stores are %v; expected %v", third, actual, expected)
+		}
+	}
+	truncator, start := &truncator{}, time.Now()
+	truncator.selectPersistent([]uint64{7, 8}, start)
+	truncator.selectPersistent([]uint64{7}, start.Add(abandonDelay/2))
+	if actual := truncator.selectPersistent([]uint64{7, 8}, start.Add(abandonDelay)); !slices.Equal(actual, []uint64{7}) {
+		t.Errorf("the persistent stores are %v; expected [7]", actual)
 	}
 }
 
