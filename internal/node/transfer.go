@@ -22,7 +22,7 @@ const (
 	leaderExportPause = 20 * time.Second
 	maxWatchWait      = time.Second
 	maxPlannedRanges  = 256
-	sendBlockBytes    = 256 << 10
+	sendBlockBytes    = 64 << 10
 )
 
 // getCopy returns this replica's copy of store id, after a short wait for the catalog to list it.

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	writeBytes = 256 << 10
+	writeBytes = 128 << 10
 	// maxConcurrentWrites is per download, which holds one more buffer for the network read.
 	maxConcurrentWrites = 4
 	// directAlignment applies to the address, offset and length of a direct write.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxFrameBytes is well below bulkWindowBytes: gRPC extends a window to fit a larger message.
-	maxFrameBytes = 256 << 10
+	// maxFrameBytes is well below minBulkWindowBytes: gRPC extends a window to fit a larger message.
+	maxFrameBytes = 64 << 10
 	// frameDataTag is the protobuf tag of FileFrame.data.
 	frameDataTag = 1<<3 | byte(protowire.BytesType)
 )
@@ -61,6 +61,7 @@ func (f *outgoingFrame) encode() mem.BufferSlice {
 // OpenFile streams a file from the node at address. An error of the source, such as an unknown
 // file, is returned by Read. The reader is for one goroutine; cancel ctx to interrupt it.
 func (p *Pool) OpenFile(ctx context.Context, address string, request *clusterpb.ReadFileRequest) (io.ReadCloser, error) {
+	p.measureRoundTrip(ctx, address)
 	connection, err := p.Get(address, ClassBulk)
 	if err != nil {
 		return nil, err

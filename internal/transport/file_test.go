@@ -77,17 +77,19 @@ func TestWindowBoundsSenderAndCloseEndsIt(t *testing.T) {
 			}
 		}
 	})
-	reader, err := newTestPool(t, testConfig).OpenFile(t.Context(), address, &clusterpb.ReadFileRequest{})
+	pool := newTestPool(t, testConfig)
+	reader, err := pool.OpenFile(t.Context(), address, &clusterpb.ReadFileRequest{})
 	if err != nil {
 		t.Fatal(err)
 	}
+	windowBytes := int64(getBulkWindow(pool.roundTrips[address]))
 	for readBytes := int64(maxFrameBytes); readBytes <= 16<<20; readBytes += maxFrameBytes {
 		if _, err := io.CopyN(io.Discard, reader, maxFrameBytes); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Millisecond)
-		if lead := sentBytes.Load() - readBytes; lead > bulkWindowBytes+2*maxFrameBytes {
-			t.Fatalf("the sender is %d bytes ahead; the window is %d", lead, bulkWindowBytes)
+		if lead := sentBytes.Load() - readBytes; lead > windowBytes+2*maxFrameBytes {
+			t.Fatalf("the sender is %d bytes ahead; the window is %d", lead, windowBytes)
 		}
 	}
 	_ = reader.Close()
@@ -179,4 +181,12 @@ func getCPUSeconds() float64 {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
+}
+
+func TestWindowGrowsWithRoundTrip(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]int32{0: 256 << 10, 2 * time.Millisecond: 256 << 10, 20 * time.Millisecond: 2 << 20, time.Second: 8 << 20} {
+		if actual := getBulkWindow(roundTrip); actual != expected {
+			t.Errorf("the window for a round trip of %v is %d bytes; expected %d", roundTrip, actual, expected)
+		}
+	}
 }

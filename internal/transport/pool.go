@@ -50,17 +50,21 @@ type Pool struct {
 	connections map[connectionKey]*grpc.ClientConn
 	// nextBulkIndex is, by address, the index of the bulk connection that Get returns next.
 	nextBulkIndex map[string]int
+	// roundTrips holds, by address, the shortest round trip that OpenFile has measured.
+	roundTrips map[string]time.Duration
 }
 
 type connectionKey struct {
 	address string
 	class   Class
-	index   int
+	// index and windowBytes are set for ClassBulk.
+	index       int
+	windowBytes int32
 }
 
 // NewPool returns an empty pool.
 func NewPool(config Config) *Pool {
-	return &Pool{config: config, connections: map[connectionKey]*grpc.ClientConn{}, nextBulkIndex: map[string]int{}}
+	return &Pool{config: config, connections: map[connectionKey]*grpc.ClientConn{}, nextBulkIndex: map[string]int{}, roundTrips: map[string]time.Duration{}}
 }
 
 // Get returns a connection without dialing; the first call on it dials. While the peer is down,
@@ -73,14 +77,14 @@ func (p *Pool) Get(address string, class Class) (*grpc.ClientConn, error) {
 	}
 	key := connectionKey{address: address, class: class}
 	if class == ClassBulk {
-		key.index = p.nextBulkIndex[address]
+		key.index, key.windowBytes = p.nextBulkIndex[address], getBulkWindow(p.roundTrips[address])
 		p.nextBulkIndex[address] = (key.index + 1) % bulkConnectionCount
 	}
 	if connection := p.connections[key]; connection != nil {
 		return connection, nil
 	}
 	// The passthrough resolver leaves name resolution to each dial.
-	connection, err := grpc.NewClient("passthrough:///"+address, p.getDialOptions(class)...)
+	connection, err := grpc.NewClient("passthrough:///"+address, p.getDialOptions(key)...)
 	if err != nil {
 		return nil, fmt.Errorf("create a connection to %q: %w", address, err)
 	}
@@ -88,7 +92,7 @@ func (p *Pool) Get(address string, class Class) (*grpc.ClientConn, error) {
 	return connection, nil
 }
 
-func (p *Pool) getDialOptions(class Class) []grpc.DialOption {
+func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(p.config.Credentials.NewTransportCredentials()),
 		grpc.WithPerRPCCredentials(identityHeaders{protocolVersionHeader: protocolVersion, clusterIDHeader: p.config.ClusterID}),
@@ -101,8 +105,8 @@ func (p *Pool) getDialOptions(class Class) []grpc.DialOption {
 		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 	}
-	if class == ClassBulk {
-		options = append(options, grpc.WithStaticStreamWindowSize(bulkWindowBytes), grpc.WithReadBufferSize(bulkReadBufferBytes))
+	if key.class == ClassBulk {
+		options = append(options, grpc.WithStaticStreamWindowSize(key.windowBytes), grpc.WithReadBufferSize(bulkReadBufferBytes))
 	} else {
 		options = append(options, grpc.WithStaticStreamWindowSize(streamWindowBytes))
 	}

@@ -36,8 +36,6 @@ const (
 	// Windows are fixed: gRPC's dynamic sizing starts at 64 KiB and adds a ping per burst of data.
 	streamWindowBytes     = 16 << 20
 	connectionWindowBytes = 32 << 20
-	// bulkWindowBytes bounds how far a sender runs ahead of a paced receiver, per file.
-	bulkWindowBytes = 1 << 20
 	// writeBufferBytes is the largest socket write. Connections borrow the buffer only while writing.
 	writeBufferBytes = 256 << 10
 
