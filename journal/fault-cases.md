@@ -100,6 +100,7 @@ Tests that were wrong:
 - On two oversubscribed cores, `TestLeaderKillResendsAtMostOneWindow` counted 10 to 11 chunks too many. The counters include
   change batches above 256 KiB, which a slow run accumulates. An instrumented run showed 98 chunks with and without the kill,
   and one such batch. The test now writes 60-byte records, so that batches stay in the log. Its limit is unchanged.
+- On a busy machine the same test once saw no two downloads at once, so its kill never fired. It now fills the window at a point of its choice.
 - The repair test assumed that three log retentions of writes truncate the log at once. It now waits for the truncation.
 - Deleting only a follower's store did not make it lag: it replayed its log from its staged files.
 - The fault injector does not count a sync that is already running when its delay is set.

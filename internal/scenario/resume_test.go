@@ -26,12 +26,13 @@ func TestLeaderKillResendsAtMostOneWindow(t *testing.T) {
 			c.waitForCleanUp(destinationGroup, 0)
 			baselineBytes := c.getReceivedBytes(c.getLeader(sourceGroup))
 
-			// Slow destination disks keep the window full.
-			c.setFaults(faultinject.Faults{DiskBytesPerSecond: 2 << 20}, listFounders(destinationGroup)...)
 			stopTraffic := c.startTraffic(model)
-			id := c.startMove(model.Partition, destinationGroup, nil)
+			id := c.startSlowMove(model.Partition, destinationGroup)
 			c.waitForCopiedBytes(id, partitionBytes/4)
 			leader, observer := c.getLeader(group), c.getFollower(destinationGroup)
+			// Slow destination disks fill the window once the rate limit is lifted.
+			c.setFaults(faultinject.Faults{DiskBytesPerSecond: 1 << 20}, listFounders(destinationGroup)...)
+			c.releaseMove(id)
 			c.waitUntil(func() error {
 				downloads := c.listFiles(observer, "staging/*/*.partial")
 				return checkCondition(len(downloads) >= 2, "node %d is downloading %d files", observer, len(downloads))
