@@ -23,6 +23,8 @@ const (
 	// After outageDuration, which no cutover or election reaches, the limit is maxOutageBackoff.
 	outageDuration   = 3 * time.Second
 	maxOutageBackoff = 100 * time.Millisecond
+	// The backoff after REASON_OVERLOADED doubles up to this, so that retries do not add to the load.
+	maxOverloadBackoff = 250 * time.Millisecond
 
 	// refreshInterval is how often a call that keeps failing looks its partition up again.
 	refreshInterval = time.Second
@@ -132,7 +134,8 @@ func (c *call) isRetryable() bool {
 }
 
 func (c *call) fail(cause error) error {
-	if cause == nil && !c.isAnswered && c.last.refusal != nil && c.client.ctx.Err() == nil {
+	isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED
+	if cause == nil && !c.isAnswered && c.last.refusal != nil && !isOverloaded && c.client.ctx.Err() == nil {
 		cause = c.newUnreachableError()
 	}
 	if cause == nil && status.Code(c.last.err) == codes.DeadlineExceeded {
@@ -198,17 +201,7 @@ func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome 
 	if c.kind == kindWrite {
 		watcher.minAge = minAbandonedWriteAge
 	}
-	attemptContext, abandon := context.WithCancelCause(ctx)
-	defer abandon(nil)
-	timer := time.AfterFunc(stallTimeout, func() { watcher.watch(attemptContext, abandon) })
-	defer timer.Stop()
-
-	result := c.send(attemptContext, target, connection, method)
-	if result.err != nil && result.refusal == nil && errors.Is(context.Cause(attemptContext), errSuperseded) {
-		result.err = status.Errorf(codes.Unavailable, "%s did not answer within %v, and %v",
-			target.address, time.Since(watcher.startedAt).Round(time.Millisecond), errSuperseded)
-	}
-	return result
+	return c.send(ctx, watcher, connection, method)
 }
 
 // updateRouting applies what a failed attempt at target revealed to the caches, and sets c.next.
@@ -273,6 +266,9 @@ func (c *call) waitForNextRound(ctx context.Context) error {
 		}
 	}
 	c.backoff = computeBackoff(c.backoff, elapsed)
+	if c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED {
+		c.backoff = max(c.backoff, min(elapsed, maxOverloadBackoff))
+	}
 	c.visited, c.next = c.visited[:0], nil
 	if !waitFor(ctx, nil, c.backoff-rand.N(c.backoff/4)) {
 		return ctx.Err()

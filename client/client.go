@@ -37,6 +37,7 @@ type Client struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	stalls     stallMonitor
 	control    *group
 	partitions sync.Map // partition name -> *partitionEntry
 

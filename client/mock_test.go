@@ -42,7 +42,7 @@ func startMockNode(t testing.TB, handler mockHandler) *mockNode {
 	listener := listenOnLoopback(t)
 	n := &mockNode{address: listener.Addr().String()}
 	n.setHandler(handler)
-	multiplexer := multiplex.NewServer(n.serveMultiplexedCall)
+	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall})
 	t.Cleanup(multiplexer.Close)
 	n.server = grpc.NewServer(grpc.NumStreamWorkers(16), grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.serveCall))
 	bulkmoverpb.RegisterKVServer(n.server, mockKVServer{multiplexer: multiplexer})

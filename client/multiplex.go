@@ -31,18 +31,28 @@ func (c *call) getMultiplexedMethod() multiplex.Method {
 	return multiplexedMethods[c.method]
 }
 
-// send makes the call once: on the connection's stream if it can, and otherwise as a unary call.
-func (c *call) send(ctx context.Context, target *node, connection *connection, method multiplex.Method) outcome {
+// send makes the attempt that watcher describes: on the connection's stream if it can, and otherwise as a unary call.
+func (c *call) send(ctx context.Context, watcher stallWatcher, connection *connection, method multiplex.Method) outcome {
 	request, isRequestMessage := c.request.(proto.Message)
 	response, isResponseMessage := c.response.(proto.Message)
+	var started *multiplex.Call
 	if method != notMultiplexed && isRequestMessage && isResponseMessage {
-		switch err := connection.multiplexer.Invoke(ctx, method, request, response); {
-		case errors.Is(err, multiplex.ErrQueueFull):
-			// Unlike REASON_OVERLOADED, this makes the call try the other replicas: target may be paused.
-			return newUnsentOutcome("%s is overloaded or paused: %v", target.address, err)
-		case !errors.Is(err, multiplex.ErrRequiresUnary):
-			return target.recordOutcome(err)
+		var err error
+		if started, err = connection.multiplexer.Start(ctx, method, request); errors.Is(err, multiplex.ErrQueueFull) {
+			c.client.probeGroup(watcher.group, c.entry) // The node may be paused.
+			return watcher.node.queueFull
 		}
 	}
-	return target.send(ctx, connection, c.method, c.request, c.response, c.options)
+	// Nearly every call ends here, without the context and the timer that watching it takes.
+	if started != nil && started.WaitForAnswer(ctx, stallTimeout) {
+		return watcher.node.recordOutcome(started.Wait(ctx, response))
+	}
+	return watcher.watchAttempt(ctx, func(ctx context.Context) outcome {
+		if started != nil {
+			if err := started.Wait(ctx, response); !errors.Is(err, multiplex.ErrRequiresUnary) {
+				return watcher.node.recordOutcome(err)
+			}
+		}
+		return watcher.node.send(ctx, connection, c.method, c.request, c.response, c.options)
+	})
 }

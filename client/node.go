@@ -35,6 +35,8 @@ type node struct {
 	settings *settings
 	// clientContext ends before close is called, so that no connection is created afterwards.
 	clientContext context.Context
+	// queueFull is the outcome of multiplex.ErrQueueFull, built once because an overload repeats it.
+	queueFull outcome
 
 	mutex       sync.Mutex // serializes the creation and the closing of connections
 	connections atomic.Pointer[[]*connection]
@@ -50,7 +52,8 @@ type connection struct {
 }
 
 func newNode(clientContext context.Context, address string, settings *settings) *node {
-	return &node{address: address, settings: settings, clientContext: clientContext}
+	err := bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil, "%s is overloaded or paused: %v", address, multiplex.ErrQueueFull)
+	return &node{address: address, settings: settings, clientContext: clientContext, queueFull: outcome{err: err, refusal: bulkmoverpb.GetRefusal(err)}}
 }
 
 func buildDialOptions(settings *settings) []grpc.DialOption {

@@ -3,7 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
@@ -27,7 +32,7 @@ const (
 
 var errSuperseded = errors.New("another node now serves the request")
 
-// stallWatcher is the immutable description of an attempt, for the goroutine that watches it.
+// stallWatcher describes an attempt, for the goroutine that watches it.
 type stallWatcher struct {
 	client    *Client
 	entry     *partitionEntry // nil for a call to the control group
@@ -37,23 +42,80 @@ type stallWatcher struct {
 	// answerCount is that of node at startedAt.
 	answerCount uint64
 	minAge      time.Duration // before the attempt may be abandoned
+	// ctx is the attempt's context, which abandon ends.
+	ctx         context.Context
+	abandon     context.CancelCauseFunc
+	nextProbeAt time.Time
 }
 
-// watch probes the group until ctx, the attempt's context, ends or the attempt is superseded.
-func (w *stallWatcher) watch(ctx context.Context, abandon context.CancelCauseFunc) {
+// stallMonitor watches all of a client's stalled attempts on one goroutine. An overloaded node stalls
+// thousands, and a goroutine and timer for each would overload the client too.
+type stallMonitor struct {
+	mutex     sync.Mutex
+	added     []*stallWatcher
+	isRunning bool
+}
+
+// watchAttempt calls send with a context that ends if the attempt stalls and is superseded.
+func (w stallWatcher) watchAttempt(ctx context.Context, send func(context.Context) outcome) outcome {
+	w.ctx, w.abandon = context.WithCancelCause(ctx)
+	defer w.abandon(nil)
+	if remaining := stallTimeout - time.Since(w.startedAt); remaining > 0 {
+		defer time.AfterFunc(remaining, w.start).Stop()
+	} else {
+		w.start()
+	}
+	result := send(w.ctx)
+	if result.err != nil && result.refusal == nil && errors.Is(context.Cause(w.ctx), errSuperseded) {
+		result.err = status.Errorf(codes.Unavailable, "%s did not answer within %v, and %v",
+			w.node.address, time.Since(w.startedAt).Round(time.Millisecond), errSuperseded)
+	}
+	return result
+}
+
+// start probes the group until the attempt ends or is superseded.
+func (w *stallWatcher) start() {
 	if w.node.answerCount.Load() == w.answerCount {
 		w.node.markSuspect()
 	}
-	for {
+	w.probeIfDue(time.Now())
+	monitor := &w.client.stalls
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if monitor.added = append(monitor.added, w); !monitor.isRunning {
+		monitor.isRunning = true
+		go monitor.run()
+	}
+}
+
+// run returns once no attempt is stalled.
+func (m *stallMonitor) run() {
+	var watchers []*stallWatcher
+	for isRunning := true; isRunning; {
+		time.Sleep(minProbeInterval)
+		m.mutex.Lock()
+		watchers, m.added = append(watchers, m.added...), nil
+		m.isRunning = len(watchers) > 0
+		isRunning = m.isRunning
+		m.mutex.Unlock()
+		now := time.Now()
+		watchers = slices.DeleteFunc(watchers, func(w *stallWatcher) bool {
+			if w.ctx.Err() == nil && now.Sub(w.startedAt) >= w.minAge && w.isSuperseded() {
+				w.abandon(errSuperseded)
+			}
+			if w.ctx.Err() != nil {
+				return true
+			}
+			w.probeIfDue(now)
+			return false
+		})
+	}
+}
+
+func (w *stallWatcher) probeIfDue(now time.Time) {
+	if !now.Before(w.nextProbeAt) {
 		w.client.probeGroup(w.group, w.entry)
-		age := time.Since(w.startedAt)
-		if !waitFor(ctx, nil, min(max(age/20, minProbeInterval), maxProbeInterval)) {
-			return
-		}
-		if time.Since(w.startedAt) >= w.minAge && w.isSuperseded() {
-			abandon(errSuperseded)
-			return
-		}
+		w.nextProbeAt = now.Add(min(now.Sub(w.startedAt)/20, maxProbeInterval))
 	}
 }
 

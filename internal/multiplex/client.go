@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,8 +17,17 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
-// reopenInterval spaces the attempts to open a stream at a node that rejects it.
-const reopenInterval = time.Second
+const (
+	// reopenInterval spaces the attempts to open a stream at a node that rejects it.
+	reopenInterval = time.Second
+	// No message is sent while maxSentCalls are unanswered. It is a fraction of a node's limit, so that
+	// a burst waits in the client, where it costs nothing, instead of being refused and repeated.
+	maxSentCalls = maxRunningBytes / workerBytes / 4
+	// With busySentCalls unanswered, messages are busyInterval apart. Each message wakes about ten threads
+	// in three nodes, so fewer messages lower the latency of a busy stream (journal/request-path.md).
+	busySentCalls = 32
+	busyInterval  = 250 * time.Microsecond
+)
 
 // ErrQueueFull means that a call was not sent, because the node does not receive calls as fast as they are made.
 var ErrQueueFull = errors.New("the queue of unsent calls is full")
@@ -42,38 +50,30 @@ func NewClient(ctx context.Context, connection grpc.ClientConnInterface) *Client
 // IsOpen reports whether the node has accepted a stream that has not ended.
 func (c *Client) IsOpen() bool { return c.stream.Load() != nil }
 
-// Invoke makes one call, and does not retain request. After ErrRequiresUnary or ErrQueueFull the call
-// had no effect. Any other error is a status, which has a Refusal detail only if the node refused this call.
+// Start queues one call, and does not retain request. The caller must then call Wait. The errors are
+// ErrRequiresUnary and ErrQueueFull.
 //
-// Invoke does not wait for a stream to open. So the unary call reports every failure to connect or
+// Start does not wait for a stream to open. So the unary call reports every failure to connect or
 // to authorize, and serves a node without KV.Multiplex.
-func (c *Client) Invoke(ctx context.Context, method Method, request, response proto.Message) error {
+func (c *Client) Start(ctx context.Context, method Method, request proto.Message) (*Call, error) {
 	stream := c.stream.Load()
 	if stream == nil && c.isRunning.CompareAndSwap(false, true) {
 		go c.runStream()
 	}
-	if stream == nil || ctx.Err() != nil {
-		return ErrRequiresUnary
-	}
 	size := proto.Size(request)
-	if size > MaxPayloadBytes {
-		return ErrRequiresUnary
+	if stream == nil || size > MaxPayloadBytes || ctx.Err() != nil {
+		return nil, ErrRequiresUnary
 	}
 	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(make([]byte, 0, size), request)
 	if err != nil {
-		return ErrRequiresUnary
+		return nil, ErrRequiresUnary
 	}
-	call := &pendingCall{message: bulkmoverpb.CallBatch_Call{Method: method, Request: encoded}, done: make(chan struct{})}
+	call := &Call{stream: stream, message: bulkmoverpb.CallBatch_Call{Method: method, Request: encoded}, done: make(chan struct{})}
 	call.deadline, _ = ctx.Deadline()
 	if err := stream.enqueueCall(call); err != nil {
-		return err
+		return nil, err
 	}
-	select {
-	case <-call.done:
-	case <-ctx.Done():
-		stream.failCall(call, status.FromContextError(ctx.Err()).Err())
-	}
-	return call.decodeResult(response)
+	return call, nil
 }
 
 func (c *Client) runStream() {
@@ -89,42 +89,12 @@ func (c *Client) runStream() {
 		_ = notify.Sleep(ctx, reopenInterval)
 		return
 	}
-	stream := &clientStream{stream: opened, wake: make(chan struct{}, 1), pending: map[uint64]*pendingCall{}}
+	stream := &clientStream{stream: opened, wake: make(chan struct{}, 1), pending: map[uint64]*Call{}}
 	go stream.sendCalls(ctx)
 	c.stream.Store(stream)
 	err = stream.receiveResults()
 	c.stream.Store(nil)
 	stream.close(status.Errorf(codes.Unavailable, "the stream ended before the call was answered: %s", status.Convert(err).Message()))
-}
-
-type pendingCall struct {
-	message  bulkmoverpb.CallBatch_Call
-	deadline time.Time // zero if there is none
-
-	// The stream's mutex guards the rest. done is closed once result or err is set.
-	isSent bool
-	done   chan struct{}
-	result *bulkmoverpb.ResultBatch_Result
-	err    error
-}
-
-func (p *pendingCall) decodeResult(response proto.Message) error {
-	switch {
-	case p.err != nil:
-		return p.err
-	case p.result.RequiresUnary:
-		return ErrRequiresUnary
-	case len(p.result.Status) > 0:
-		failure := &statuspb.Status{}
-		if err := proto.Unmarshal(p.result.Status, failure); err != nil || failure.Code == int32(codes.OK) {
-			return status.Errorf(codes.Internal, "the result's status of %d bytes does not encode an error", len(p.result.Status))
-		}
-		return status.ErrorProto(failure)
-	}
-	if err := proto.Unmarshal(p.result.Response, response); err != nil {
-		return status.Errorf(codes.Internal, "decode the response: %v", err)
-	}
-	return nil
 }
 
 type clientStream struct {
@@ -134,18 +104,20 @@ type clientStream struct {
 	mutex  sync.Mutex
 	lastID uint64
 	// pending holds the calls that have not ended, by ID. It is nil after close.
-	pending map[uint64]*pendingCall
+	pending map[uint64]*Call
+	// sentCount is the number of pending calls that have been sent.
+	sentCount int
 	// unsent can include calls that have ended, which are never sent.
-	unsent queue[*pendingCall]
+	unsent queue[*Call]
 }
 
-func (s *clientStream) enqueueCall(call *pendingCall) error {
+func (s *clientStream) enqueueCall(call *Call) error {
 	s.mutex.Lock()
 	switch {
 	case s.pending == nil:
 		s.mutex.Unlock()
 		return ErrRequiresUnary
-	case s.unsent.isFull():
+	case s.unsent.byteCount >= maxQueuedCallBytes:
 		s.mutex.Unlock()
 		return ErrQueueFull
 	}
@@ -158,19 +130,21 @@ func (s *clientStream) enqueueCall(call *pendingCall) error {
 }
 
 // failCall ends call, unless it has ended: with errIfSent if it may have reached the node.
-func (s *clientStream) failCall(call *pendingCall, errIfSent error) {
+func (s *clientStream) failCall(call *Call, errIfSent error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.failCallLocked(call, errIfSent)
 }
 
-func (s *clientStream) failCallLocked(call *pendingCall, errIfSent error) {
+func (s *clientStream) failCallLocked(call *Call, errIfSent error) {
 	if s.pending[call.message.Id] == nil {
 		return
 	}
 	delete(s.pending, call.message.Id)
 	if call.err = ErrRequiresUnary; call.isSent {
 		call.err = errIfSent
+		s.sentCount--
+		notify.Wake(s.wake)
 	}
 	close(call.done)
 }
@@ -186,18 +160,23 @@ func (s *clientStream) close(errIfSent error) {
 
 // sendCalls returns when the stream ends, which receiveResults reports.
 func (s *clientStream) sendCalls(ctx context.Context) {
-	var calls []*pendingCall
+	var calls []*Call
 	for {
 		s.mutex.Lock()
-		calls = s.unsent.popBatch(calls[:0])
+		if calls = calls[:0]; s.canSendLocked() {
+			calls = s.unsent.popBatch(calls)
+		}
 		batch := s.markSentLocked(calls)
-		hasMore := len(s.unsent.items) > 0
+		hasMore, isBusy := s.canSendLocked(), s.sentCount >= busySentCalls
 		s.mutex.Unlock()
 		clear(calls)
 		if len(batch.Calls) > 0 && s.stream.Send(batch) != nil {
 			return
 		}
 		if !hasMore {
+			if isBusy {
+				time.Sleep(busyInterval)
+			}
 			select {
 			case <-s.wake:
 			case <-ctx.Done():
@@ -207,13 +186,17 @@ func (s *clientStream) sendCalls(ctx context.Context) {
 	}
 }
 
+func (s *clientStream) canSendLocked() bool {
+	return len(s.unsent.items) > 0 && s.sentCount < maxSentCalls
+}
+
 // markSentLocked returns the message for those of calls that have not ended. Its timeout is their longest.
-func (s *clientStream) markSentLocked(calls []*pendingCall) *bulkmoverpb.CallBatch {
+func (s *clientStream) markSentLocked(calls []*Call) *bulkmoverpb.CallBatch {
 	batch := &bulkmoverpb.CallBatch{Calls: make([]*bulkmoverpb.CallBatch_Call, 0, len(calls))}
 	var latestDeadline time.Time
 	isUnlimited := false
 	for _, call := range calls {
-		if call.err != nil || call.result != nil {
+		if call.err != nil {
 			continue
 		}
 		call.isSent, batch.Calls = true, append(batch.Calls, &call.message)
@@ -222,6 +205,7 @@ func (s *clientStream) markSentLocked(calls []*pendingCall) *bulkmoverpb.CallBat
 			latestDeadline = call.deadline
 		}
 	}
+	s.sentCount += len(batch.Calls)
 	if !isUnlimited {
 		batch.TimeoutMs = uint32(min(max(time.Until(latestDeadline).Milliseconds(), 0)+1, math.MaxUint32))
 	}
@@ -229,7 +213,7 @@ func (s *clientStream) markSentLocked(calls []*pendingCall) *bulkmoverpb.CallBat
 }
 
 func (s *clientStream) receiveResults() error {
-	var answered []*pendingCall
+	var answered []*Call
 	for {
 		batch, err := s.stream.Recv()
 		if err != nil {
@@ -237,12 +221,17 @@ func (s *clientStream) receiveResults() error {
 		}
 		s.mutex.Lock()
 		for _, result := range batch.Results {
-			if call := s.pending[result.Id]; call != nil {
+			if call := s.pending[result.Id]; call != nil && call.isSent {
 				delete(s.pending, result.Id)
 				call.result, answered = result, append(answered, call)
 			}
 		}
+		s.sentCount -= len(answered)
+		canSend := s.canSendLocked()
 		s.mutex.Unlock()
+		if canSend {
+			notify.Wake(s.wake)
+		}
 		// Waking a goroutine can take a system call, so the mutex is released first.
 		for _, call := range answered {
 			close(call.done)

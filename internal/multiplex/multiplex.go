@@ -1,5 +1,5 @@
 // Package multiplex implements both ends of KV.Multiplex, which carries many small calls on one
-// gRPC stream. Each end sends whatever is waiting as one message, and never waits for more.
+// gRPC stream. Each end sends whatever is waiting as one message. Only a busy client waits for more.
 // See journal/request-path.md.
 package multiplex
 
@@ -20,8 +20,9 @@ const (
 	// itemOverheadBytes approximates the memory of a queued call or result beyond its payload. It also
 	// keeps a message within bulkmoverpb.MaxMultiplexedCalls.
 	itemOverheadBytes = targetBatchBytes / bulkmoverpb.MaxMultiplexedCalls
-	// maxQueuedBytes bounds the calls, or the results, that wait to be sent on one stream.
-	maxQueuedBytes = 8 << 20
+	// These bound what waits to be sent on one stream.
+	maxQueuedCallBytes   = 64 << 20
+	maxQueuedResultBytes = 8 << 20
 )
 
 // ErrRequiresUnary means that a call had no effect, and must be made as a unary call.
@@ -37,8 +38,6 @@ type queuedItem[T any] struct {
 	value     T
 	byteCount int
 }
-
-func (q *queue[T]) isFull() bool { return q.byteCount >= maxQueuedBytes }
 
 func (q *queue[T]) push(value T, payloadBytes int) {
 	q.items = append(q.items, queuedItem[T]{value, payloadBytes + itemOverheadBytes})

@@ -27,6 +27,8 @@ const (
 
 type serveFunction func(bulkmoverpb.KV_MultiplexServer) error
 
+type callFunction = func(context.Context, Method, []byte) (proto.Message, error)
+
 type testService struct {
 	bulkmoverpb.UnimplementedKVServer
 	serve serveFunction
@@ -64,8 +66,8 @@ func connectToService(t *testing.T, serve serveFunction) *grpc.ClientConn {
 	return connection
 }
 
-func newTestServer(t *testing.T, handler Handler) *Server {
-	server := NewServer(handler)
+func newTestServer(t *testing.T, handler callFunction) *Server {
+	server := NewServer(Handler{Serve: handler})
 	t.Cleanup(server.Close)
 	return server
 }
@@ -80,13 +82,17 @@ func openClient(t *testing.T, serve serveFunction) *Client {
 }
 
 func invokeWithValue(ctx context.Context, client *Client, method Method, value []byte) ([]byte, error) {
+	call, err := client.Start(ctx, method, &bulkmoverpb.Record{Value: value})
+	if err != nil {
+		return nil, err
+	}
 	response := &bulkmoverpb.Record{}
-	err := client.Invoke(ctx, method, &bulkmoverpb.Record{Value: value}, response)
+	err = call.Wait(ctx, response)
 	return response.Value, err
 }
 
 // echoGetAndBlockPut counts each Put in putCount, and blocks it until its context ends.
-func echoGetAndBlockPut(putCount *atomic.Int64) Handler {
+func echoGetAndBlockPut(putCount *atomic.Int64) callFunction {
 	return func(ctx context.Context, method Method, request []byte) (proto.Message, error) {
 		if method == methodPut {
 			putCount.Add(1)
@@ -203,6 +209,36 @@ func TestCallsReportedAsUnsentNeverArrive(t *testing.T) {
 	}
 }
 
+func TestBurstWaitsInTheClient(t *testing.T) {
+	resume := make(chan struct{})
+	var callCount atomic.Int64
+	client := openClient(t, newTestServer(t, func(context.Context, Method, []byte) (proto.Message, error) {
+		callCount.Add(1)
+		<-resume
+		return &bulkmoverpb.Record{}, nil
+	}).Serve)
+	const maxArrivedCount = maxSentCalls + bulkmoverpb.MaxMultiplexedCalls
+	var callers sync.WaitGroup
+	for range maxArrivedCount + 100 {
+		callers.Go(func() {
+			if _, err := invokeWithValue(t.Context(), client, methodGet, nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	stream := client.stream.Load()
+	waitUntil(t, "every call is sent or queued", func() bool {
+		stream.mutex.Lock()
+		defer stream.mutex.Unlock()
+		return len(stream.pending) == maxArrivedCount+100 && !stream.canSendLocked() && callCount.Load() == int64(stream.sentCount)
+	})
+	if actual := callCount.Load(); actual > maxArrivedCount {
+		t.Errorf("%d calls arrived before any result, expected at most %d", actual, maxArrivedCount)
+	}
+	close(resume)
+	callers.Wait()
+}
+
 func openStream(t *testing.T, server *Server) bulkmoverpb.KV_MultiplexClient {
 	stream, err := bulkmoverpb.NewKVClient(connectToService(t, server.Serve)).Multiplex(t.Context())
 	requireNoError(t, err)
@@ -215,6 +251,39 @@ func newBatch(count int, method Method, request []byte) *bulkmoverpb.CallBatch {
 		batch.Calls = append(batch.Calls, &bulkmoverpb.CallBatch_Call{Method: method, Request: request})
 	}
 	return batch
+}
+
+func TestReadsOfOneMessageSharePreparationButNotDelay(t *testing.T) {
+	type preparedKey struct{}
+	var prepareCount atomic.Int64
+	server := NewServer(Handler{
+		PrepareReads: func(ctx context.Context) context.Context {
+			return context.WithValue(ctx, preparedKey{}, prepareCount.Add(1))
+		},
+		Serve: func(ctx context.Context, _ Method, request []byte) (proto.Message, error) {
+			if len(request) > 0 {
+				<-ctx.Done()
+			}
+			return &bulkmoverpb.WriteResponse{Version: uint64(ctx.Value(preparedKey{}).(int64))}, nil
+		},
+	})
+	t.Cleanup(server.Close)
+	stream, message := openStream(t, server), newBatch(maxGroupCalls, methodGet, nil)
+	message.Calls[0].Request = []byte("block")
+	for expected := range uint64(2) {
+		requireNoError(t, stream.Send(message))
+		for resultCount := 0; resultCount < maxGroupCalls-1; {
+			batch, err := stream.Recv()
+			requireNoError(t, err)
+			for _, result := range batch.Results {
+				response := &bulkmoverpb.WriteResponse{}
+				requireNoError(t, proto.Unmarshal(result.Response, response))
+				if resultCount++; response.Version != expected+1 {
+					t.Fatalf("a read of message %d used preparation %d", expected+1, response.Version)
+				}
+			}
+		}
+	}
 }
 
 func TestServerRefusesCallsOverItsLimit(t *testing.T) {
@@ -251,8 +320,8 @@ func TestUnreceivedResultsAreBounded(t *testing.T) {
 			resultCount, responseBytes = resultCount+1, responseBytes+len(result.Response)
 		}
 	}
-	if responseBytes > 2*maxQueuedBytes {
-		t.Fatalf("the server held %d bytes of responses, expected at most %d", responseBytes, 2*maxQueuedBytes)
+	if responseBytes > 2*maxQueuedResultBytes {
+		t.Fatalf("the server held %d bytes of responses, expected at most %d", responseBytes, 2*maxQueuedResultBytes)
 	}
 }
 

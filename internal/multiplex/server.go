@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,14 +14,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/workerpool"
 )
 
 const (
 	// maxRunningBytes bounds the calls in progress on all streams, each counted with workerBytes for its stack.
 	maxRunningBytes = 128 << 20
 	workerBytes     = 8 << 10
-	// A worker keeps its grown stack between calls.
-	maxIdleWorkers = 512
 )
 
 // The statuses of an overloaded node are encoded once, so that a refusal costs less than a call.
@@ -28,42 +28,33 @@ var (
 	tooManyCallsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 		"the node has %d bytes of calls in progress", maxRunningBytes))
 	tooManyResultsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-		"the stream has %d bytes of results that the client has not received", maxQueuedBytes))
+		"the stream has %d bytes of results that the client has not received", maxQueuedResultBytes))
 )
 
-// Handler serves one call. It returns ErrRequiresUnary for a method that it does not know, and in
-// place of a value over MaxPayloadBytes.
-type Handler func(ctx context.Context, method Method, request []byte) (proto.Message, error)
+// Handler serves the calls.
+type Handler struct {
+	// Serve returns ErrRequiresUnary for a method that it does not know, and in place of a value over MaxPayloadBytes.
+	Serve func(ctx context.Context, method Method, request []byte) (proto.Message, error)
+	// PrepareReads, if set, does the waiting that several reads can share, and returns the context to serve them with.
+	PrepareReads func(ctx context.Context) context.Context
+}
 
-// Server runs each call of its streams on a goroutine of its own, so that none waits for another.
+// Server runs the calls of its streams concurrently: none waits for another for more than sharedWorkerTimeout.
 type Server struct {
-	handler Handler
-	// tasks is unbuffered: a send succeeds only if a worker is idle.
-	tasks           chan task
-	idleWorkerCount atomic.Int64
-	runningBytes    atomic.Int64
-}
-
-type task struct {
-	batch *runningBatch
-	call  *bulkmoverpb.CallBatch_Call
-}
-
-// runningBatch is what the calls of one message share.
-type runningBatch struct {
-	stream       *serverStream
-	ctx          context.Context
-	cancel       context.CancelFunc
-	runningCount atomic.Int64
+	handler      Handler
+	workers      *workerpool.Pool[task]
+	runningBytes atomic.Int64
 }
 
 // NewServer returns a server that passes each call to handler.
 func NewServer(handler Handler) *Server {
-	return &Server{handler: handler, tasks: make(chan task)}
+	s := &Server{handler: handler}
+	s.workers = workerpool.New(s.runTask)
+	return s
 }
 
 // Close ends the idle workers. Every call of Serve must have returned.
-func (s *Server) Close() { close(s.tasks) }
+func (s *Server) Close() { s.workers.Close() }
 
 // Serve implements KV.Multiplex. It returns after the handlers of the stream's calls have.
 func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
@@ -86,59 +77,10 @@ func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
 			return err
 		case len(batch.Calls) > bulkmoverpb.MaxMultiplexedCalls:
 			return bulkmoverpb.NewInvalid("the message has more calls than the limit of %d", bulkmoverpb.MaxMultiplexedCalls)
-		case len(batch.Calls) > 0:
-			s.startCalls(accepted, batch)
 		}
-	}
-}
-
-func computeCallBytes(call *bulkmoverpb.CallBatch_Call) int64 {
-	return int64(len(call.Request)+len(call.ProtoReflect().GetUnknown())) + workerBytes
-}
-
-func (s *Server) startCalls(stream *serverStream, message *bulkmoverpb.CallBatch) {
-	batch := &runningBatch{stream: stream, ctx: stream.stream.Context(), cancel: func() {}}
-	if message.TimeoutMs > 0 {
-		batch.ctx, batch.cancel = context.WithTimeout(batch.ctx, time.Duration(message.TimeoutMs)*time.Millisecond)
-	}
-	batch.runningCount.Store(int64(len(message.Calls)))
-	stream.batches.Add(1)
-	for _, call := range message.Calls {
-		if len(call.Request) > MaxPayloadBytes {
-			batch.finishCall(call, &bulkmoverpb.ResultBatch_Result{RequiresUnary: true})
-			continue
+		for calls := range slices.Chunk(batch.Calls, maxGroupCalls) {
+			s.startGroup(accepted, calls, time.Duration(batch.TimeoutMs)*time.Millisecond)
 		}
-		if byteCount := computeCallBytes(call); s.runningBytes.Add(byteCount) > maxRunningBytes {
-			s.runningBytes.Add(-byteCount)
-			batch.finishCall(call, &bulkmoverpb.ResultBatch_Result{Status: tooManyCallsStatus})
-			continue
-		}
-		select {
-		case s.tasks <- task{batch, call}:
-		default:
-			go s.runWorker(task{batch, call})
-		}
-	}
-}
-
-func (s *Server) runWorker(next task) {
-	for isOpen := true; isOpen; {
-		result := encodeResult(s.handler(next.batch.ctx, next.call.Method, next.call.Request))
-		s.runningBytes.Add(-computeCallBytes(next.call))
-		next.batch.finishCall(next.call, result)
-		if isOpen = s.idleWorkerCount.Add(1) <= maxIdleWorkers; isOpen {
-			next, isOpen = <-s.tasks
-		}
-		s.idleWorkerCount.Add(-1)
-	}
-}
-
-func (b *runningBatch) finishCall(call *bulkmoverpb.CallBatch_Call, result *bulkmoverpb.ResultBatch_Result) {
-	result.Id = call.Id
-	b.stream.enqueueResult(result, call.Method == bulkmoverpb.CallBatch_Call_METHOD_GET)
-	if b.runningCount.Add(-1) == 0 {
-		b.cancel()
-		b.stream.batches.Done()
 	}
 }
 
@@ -167,8 +109,8 @@ func encodeStatus(err error) []byte {
 
 type serverStream struct {
 	stream bulkmoverpb.KV_MultiplexServer
-	// batches counts the messages that have a call in progress.
-	batches sync.WaitGroup
+	// groups counts the call groups that have a call in progress.
+	groups sync.WaitGroup
 
 	mutex                sync.Mutex
 	hasResults, hasSpace sync.Cond
@@ -181,14 +123,14 @@ type serverStream struct {
 func (s *serverStream) waitForSpace() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.unsent.isFull() {
+	for s.unsent.byteCount >= maxQueuedResultBytes {
 		s.hasSpace.Wait()
 	}
 }
 
 func (s *serverStream) enqueueResult(result *bulkmoverpb.ResultBatch_Result, isRead bool) {
 	s.mutex.Lock()
-	if isRead && s.unsent.isFull() {
+	if isRead && s.unsent.byteCount >= maxQueuedResultBytes {
 		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, Status: tooManyResultsStatus}
 	}
 	s.unsent.push(result, len(result.Response)+len(result.Status))
@@ -198,7 +140,7 @@ func (s *serverStream) enqueueResult(result *bulkmoverpb.ResultBatch_Result, isR
 
 // close waits for the calls in progress, and makes sendResults return after their results.
 func (s *serverStream) close() {
-	s.batches.Wait()
+	s.groups.Wait()
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()

@@ -39,7 +39,7 @@ func (s kvServer) recordRequest(name string, signal pacing.Signal, startedAt tim
 
 // readStore is a linearizable read; read returns the number of bytes that it found.
 func (s kvServer) readStore(ctx context.Context, name string, read func(*partition.Store) (int, error)) error {
-	startedAt, byteCount := time.Now(), 0
+	startedAt, byteCount := getStartTime(ctx), 0
 	err := s.replica.Read(ctx, name, func(store *partition.Store) (err error) {
 		byteCount, err = read(store)
 		return err

@@ -15,7 +15,25 @@ func (s kvServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
 	return s.multiplexer.Serve(stream)
 }
 
-// serveMultiplexedCall implements multiplex.Handler.
+func (s kvServer) newMultiplexer() *multiplex.Server {
+	return multiplex.NewServer(multiplex.Handler{Serve: s.serveMultiplexedCall, PrepareReads: s.prepareReads})
+}
+
+type startTimeKey struct{}
+
+// prepareReads keeps the time of the shared wait in the latency of each read.
+func (s kvServer) prepareReads(ctx context.Context) context.Context {
+	return s.replica.ShareReadIndex(context.WithValue(ctx, startTimeKey{}, time.Now()))
+}
+
+// getStartTime returns when the node began to serve the read that has ctx, which is now unless it was prepared.
+func getStartTime(ctx context.Context) time.Time {
+	if startedAt, isPrepared := ctx.Value(startTimeKey{}).(time.Time); isPrepared {
+		return startedAt
+	}
+	return time.Now()
+}
+
 func (s kvServer) serveMultiplexedCall(ctx context.Context, method multiplex.Method, request []byte) (proto.Message, error) {
 	switch method {
 	case bulkmoverpb.CallBatch_Call_METHOD_GET:
@@ -47,7 +65,7 @@ func serveEncodedRequest[Request, Response proto.Message](
 	if err := n.router.checkGroup(true); err != nil {
 		return nil, err
 	}
-	startedAt := time.Now()
+	startedAt := getStartTime(ctx)
 	response, err := handler(ctx, request)
 	if !errors.Is(err, multiplex.ErrRequiresUnary) {
 		n.requests.recordCall(method, startedAt, err)

@@ -117,7 +117,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), exports: transfer.NewExports(), load: newLoadTracker(),
 		requests: newRequestMetrics(), budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: config.FixedBulkRate, Logger: config.Logger}),
 	}
-	n.multiplexer = multiplex.NewServer(kvServer{node: n}.serveMultiplexedCall)
+	n.multiplexer = kvServer{node: n}.newMultiplexer()
 	defer n.multiplexer.Close()
 	defer n.pool.Close()
 	defer n.exports.Close()

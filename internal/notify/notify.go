@@ -3,6 +3,7 @@ package notify
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -47,6 +48,29 @@ func (s *Signal) WaitUntil(ctx context.Context, condition func() bool) error {
 		}
 	}
 	return nil
+}
+
+// Latch replaces a channel that is closed once, if very many goroutines select on it. A select locks
+// its channels, and a contended channel lock blocks whole threads (journal/request-path.md).
+type Latch [64]chan struct{}
+
+// NewLatch returns a latch that is not closed.
+func NewLatch() *Latch {
+	latch := &Latch{}
+	for index := range latch {
+		latch[index] = make(chan struct{})
+	}
+	return latch
+}
+
+// GetChannel returns a channel that Close closes.
+func (l *Latch) GetChannel() <-chan struct{} { return l[rand.IntN(len(l))] }
+
+// Close may be called once.
+func (l *Latch) Close() {
+	for _, channel := range l {
+		close(channel)
+	}
 }
 
 // Wake makes a receive on channel, which must have capacity 1, succeed. It never blocks.

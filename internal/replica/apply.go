@@ -12,41 +12,57 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/storecopy"
 )
 
+type decodedEntry struct {
+	*raftpb.Entry
+	header              entryHeader
+	command             *clusterpb.Command
+	configurationChange *raftpb.ConfChangeV2
+}
+
 // applyEntries applies committed entries to the catalog, and enqueues the store commands.
-func (l *loop) applyEntries(entries []*raftpb.Entry) error {
-	now := time.Now()
-	for _, entry := range entries {
-		if term := entry.GetTerm(); term > l.appliedTerm {
+func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
+	decoded := make([]decodedEntry, len(entries))
+	for index, entry := range entries {
+		next := &decoded[index]
+		next.Entry = entry
+		if next.header, next.command, next.configurationChange, err = decodeRaftEntry(entry); err != nil {
+			return fmt.Errorf("apply log index %d: %w", entry.GetIndex(), err)
+		}
+	}
+	for now := time.Now(); len(decoded) > 0; {
+		term := decoded[0].GetTerm()
+		if term > l.appliedTerm {
 			l.failPendingProposals(func(pending *proposal) bool { return pending.term < term }, l.NewNotLeaderError())
 		}
-		if err := l.applyEntry(entry, now); err != nil {
-			return fmt.Errorf("apply log index %d: %w", entry.GetIndex(), err)
+		// Consecutive writes share one lock, because each Lock waits until every blocked reader has run.
+		l.catalogMutex.Lock()
+		var last decodedEntry
+		var isAccepted bool
+		for isWrite := true; isWrite && len(decoded) > 0 && decoded[0].GetTerm() == term; isWrite = last.command.GetWrite() != nil {
+			last, decoded = decoded[0], decoded[1:]
+			isAccepted = l.applyEntryLocked(last, now)
+		}
+		l.catalogMutex.Unlock()
+		if isAccepted && last.command.GetWrite() == nil {
+			l.announceCommand(last.command, last.configurationChange)
 		}
 	}
 	return nil
 }
 
-func (l *loop) applyEntry(entry *raftpb.Entry, now time.Time) error {
-	header, command, configurationChange, err := decodeRaftEntry(entry)
-	if err != nil {
-		return err
-	}
+func (l *loop) applyEntryLocked(entry decodedEntry, now time.Time) (isAccepted bool) {
 	sizeBytes := len(entry.GetData())
-
-	l.catalogMutex.Lock()
 	l.appliedIndex, l.appliedTerm = entry.GetIndex(), entry.GetTerm()
 	l.appliedBytes += uint64(sizeBytes)
-	if header.term != entry.GetTerm() {
-		l.catalogMutex.Unlock()
-		return nil
+	if entry.header.term != entry.GetTerm() {
+		return false
 	}
-	isAccepted := l.applyCommandLocked(command, sizeBytes, l.pending[header.proposalID], now)
-	l.catalogMutex.Unlock()
-	delete(l.pending, header.proposalID)
+	defer delete(l.pending, entry.header.proposalID)
+	return l.applyCommandLocked(entry.command, sizeBytes, l.pending[entry.header.proposalID], now)
+}
 
-	if !isAccepted || command.GetWrite() != nil {
-		return nil
-	}
+// announceCommand follows an accepted command other than a write.
+func (l *loop) announceCommand(command *clusterpb.Command, configurationChange *raftpb.ConfChangeV2) {
 	defer l.changed.Broadcast()
 	l.emptyAppends.flush(l.sendMessage)
 	l.peers.observeMembers(l.catalog.GetMembers(), l.appliedIndex)
@@ -57,7 +73,6 @@ func (l *loop) applyEntry(entry *raftpb.Entry, now time.Time) error {
 		change := command.GetChangeMember()
 		l.logger.Info("membership changed", "action", change.Action.String(), "member", change.NodeId)
 	}
-	return nil
 }
 
 // applyCommandLocked applies the command at appliedIndex, and completes waiter, which may be nil.

@@ -144,7 +144,7 @@ func (r *Replica) runInLoop(ctx context.Context, request func(*loop)) error {
 	select {
 	case r.requests <- request:
 		return nil
-	case <-r.stopped:
+	case <-r.stopped.GetChannel():
 		return r.NewNotLeaderError()
 	case <-ctx.Done():
 		return ctx.Err()
@@ -174,7 +174,7 @@ func (r *Replica) Deliver(ctx context.Context, message *raftpb.Message) error {
 	}
 	select {
 	case r.messages <- message:
-	case <-r.stopped:
+	case <-r.stopped.GetChannel():
 	case <-ctx.Done():
 	}
 	return ctx.Err()

@@ -129,14 +129,14 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 	}
 	select {
 	case r.proposals <- submitted:
-	case <-r.stopped:
+	case <-r.stopped.GetChannel():
 		submitted.release()
 		return Result{}, r.NewNotLeaderError()
 	}
 	select {
 	case <-submitted.done:
 		return submitted.result, submitted.err
-	case <-r.stopped:
+	case <-r.stopped.GetChannel():
 		return Result{}, errStopped
 	case <-ctx.Done():
 		return Result{}, status.FromContextError(ctx.Err()).Err()

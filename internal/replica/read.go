@@ -29,9 +29,18 @@ type readBatch struct {
 	startedAt time.Time
 	// index is 0 until the round has confirmed the leader.
 	index uint64
-	// done is closed once the catalog has applied index, or err is set.
-	done chan struct{}
-	err  error
+	// waiters are closed once the catalog has applied index, or err is set. Each read has its own,
+	// because a select locks its channels, and a contended channel lock blocks whole threads.
+	waiters []chan struct{}
+	err     error
+}
+
+// complete ends a batch that has been taken from the queue.
+func (b *readBatch) complete(err error) {
+	b.err = err
+	for _, waiter := range b.waiters {
+		close(waiter)
+	}
 }
 
 // readQueue collects the reads for the next round.
@@ -41,13 +50,14 @@ type readQueue struct {
 	next  *readBatch
 }
 
-func (q *readQueue) join() *readBatch {
+func (q *readQueue) join(waiter chan struct{}) *readBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.next == nil {
-		q.next = &readBatch{done: make(chan struct{})}
+		q.next = &readBatch{}
 		notify.Wake(q.wake)
 	}
+	q.next.waiters = append(q.next.waiters, waiter)
 	return q.next
 }
 
@@ -65,15 +75,27 @@ func (r *Replica) WaitForReadIndex(ctx context.Context) error {
 	if !r.IsRunning() {
 		return r.NewNotLeaderError()
 	}
-	batch := r.reads.join()
+	done := make(chan struct{})
+	batch := r.reads.join(done)
 	select {
-	case <-batch.done:
+	case <-done:
 		return batch.err
-	case <-r.stopped:
+	case <-r.stopped.GetChannel():
 		return r.NewNotLeaderError()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+type sharedReadIndexKey struct{}
+
+// ShareReadIndex returns a context for reads that all began before the call. If this replica leads, it
+// waits for one ReadIndex round, and Read with that context does not wait for another.
+func (r *Replica) ShareReadIndex(ctx context.Context) context.Context {
+	if !r.GetLeadership().IsLeader || r.WaitForReadIndex(ctx) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, sharedReadIndexKey{}, r)
 }
 
 // Read is a linearizable read of partition name. read must take all that it returns from one call
@@ -82,8 +104,10 @@ func (r *Replica) Read(ctx context.Context, name string, read func(*partition.St
 	if _, err := r.admit(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead); err != nil {
 		return err
 	}
-	if err := r.WaitForReadIndex(ctx); err != nil {
-		return err
+	if ctx.Value(sharedReadIndexKey{}) != r {
+		if err := r.WaitForReadIndex(ctx); err != nil {
+			return err
+		}
 	}
 	_, err := r.ReadLocally(ctx, name, read)
 	return err
@@ -141,7 +165,7 @@ func (l *loop) completeReadBatches(states []raft.ReadState) {
 		}
 		isReached := batch.index != 0 && batch.index <= l.appliedIndex
 		if isReached {
-			close(batch.done)
+			batch.complete(nil)
 		}
 		return isReached
 	})
@@ -152,8 +176,7 @@ func (l *loop) failReadBatches(isFailed func(*readBatch) bool) {
 		if !isFailed(batch) {
 			return false
 		}
-		batch.err = l.NewNotLeaderError()
-		close(batch.done)
+		batch.complete(l.NewNotLeaderError())
 		return true
 	})
 }

@@ -83,7 +83,7 @@ type Replica struct {
 	sender        *transport.RaftSender
 
 	// stopped is closed when the Raft loop has ended or will never start.
-	stopped    chan struct{}
+	stopped    *notify.Latch
 	isRunning  atomic.Bool
 	leadership atomic.Pointer[Leadership]
 	// truncatedIndex is this process's latest truncation; a restored snapshot does not count.
@@ -116,7 +116,7 @@ type Replica struct {
 // Open loads the replica's durable state and starts to open its stores.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{
-		config: config, logger: config.Logger, catalog: catalog.New(nil), stopped: make(chan struct{}),
+		config: config, logger: config.Logger, catalog: catalog.New(nil), stopped: notify.NewLatch(),
 		messages: make(chan *raftpb.Message, inboxLength), proposals: make(chan *proposal, inboxLength), requests: make(chan func(*loop)),
 		proposalBudget: semaphore.NewWeighted(maxPendingProposalBytes), reads: readQueue{wake: make(chan struct{}, 1)},
 	}
@@ -177,7 +177,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	}
 	r.isRunning.Store(false)
 	r.leadership.Store(&Leadership{})
-	close(r.stopped)
+	r.stopped.Close()
 	r.changed.Broadcast()
 	if errors.Is(err, errLostState) {
 		r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", err)

@@ -7,7 +7,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/workerpool"
 )
 
 const (
@@ -18,7 +21,8 @@ const (
 
 	zipfExponent       = 1.01
 	defaultMaxInFlight = 16384
-	maxSleep           = 50 * time.Millisecond // bounds the time to notice cancellation
+	minSleep           = 100 * time.Microsecond // bounds the wake-ups of a fast stream; the delay counts as latency
+	maxSleep           = 50 * time.Millisecond  // bounds the time to notice cancellation
 )
 
 var errTooManyInFlight = errors.New("the stream has reached its limit of requests in flight")
@@ -93,8 +97,9 @@ type request struct {
 
 type streamRun struct {
 	Stream
-	requests chan request // unbuffered: a send succeeds only if a worker is idle
-	workers  sync.WaitGroup
+	workers        *workerpool.Pool[request]
+	inFlightCount  atomic.Int64
+	scratchBuffers sync.Pool // of *[]byte
 
 	mutex  sync.Mutex
 	result StreamResult
@@ -108,10 +113,12 @@ func (s Stream) Run(ctx context.Context) (*StreamResult, error) {
 	if s.MaxInFlight == 0 {
 		s.MaxInFlight = defaultMaxInFlight
 	}
-	run := &streamRun{Stream: s, requests: make(chan request), result: StreamResult{Latencies: Timeline{}}}
+	run := &streamRun{Stream: s, result: StreamResult{Latencies: Timeline{}}}
+	run.scratchBuffers.New = func() any { return new([]byte) }
+	requestContext := context.WithoutCancel(ctx)
+	run.workers = workerpool.New(func(next request) { run.sendRequest(requestContext, next) })
 	err := run.dispatchRequests(ctx)
-	close(run.requests)
-	run.workers.Wait()
+	run.workers.Close()
 	return &run.result, err
 }
 
@@ -123,10 +130,9 @@ func (r *streamRun) dispatchRequests(ctx context.Context) error {
 	defer timer.close()
 	random := rand.New(rand.NewPCG(r.Seed, 0))
 	zipf := rand.NewZipf(random, zipfExponent, 1, r.Model.KeyCount-1)
-	workerCount := 0
 	for scheduled := time.Now().Add(r.drawInterval(random, time.Now())); ctx.Err() == nil; {
 		if remaining := time.Until(scheduled); remaining > 0 {
-			if err := timer.sleep(min(remaining, maxSleep)); err != nil {
+			if err := timer.sleep(min(max(remaining, minSleep), maxSleep)); err != nil {
 				return err
 			}
 			continue
@@ -137,15 +143,11 @@ func (r *streamRun) dispatchRequests(ctx context.Context) error {
 		} else {
 			next.index = r.Model.permuteIndex(zipf.Uint64())
 		}
-		select {
-		case r.requests <- next:
-		default:
-			if workerCount < r.MaxInFlight {
-				workerCount++
-				r.workers.Go(func() { r.runWorker(context.WithoutCancel(ctx), next) })
-			} else {
-				r.recordResult(scheduled, time.Since(scheduled), errTooManyInFlight)
-			}
+		if r.inFlightCount.Load() < int64(r.MaxInFlight) {
+			r.inFlightCount.Add(1)
+			r.workers.Start(next)
+		} else {
+			r.recordResult(scheduled, time.Since(scheduled), errTooManyInFlight)
 		}
 		scheduled = scheduled.Add(r.drawInterval(random, scheduled))
 	}
@@ -163,23 +165,18 @@ func (r *streamRun) drawInterval(random *rand.Rand, previous time.Time) time.Dur
 	return time.Duration(min(nanoseconds, float64(24*time.Hour)))
 }
 
-// runWorker serves next and then further requests. Reuse avoids growing a new stack per request.
-func (r *streamRun) runWorker(ctx context.Context, next request) {
+func (r *streamRun) sendRequest(ctx context.Context, next request) {
+	defer r.inFlightCount.Add(-1)
 	send := r.Model.readKey
 	if r.IsWrite {
 		send = r.Model.writeKey
 	}
-	var scratch []byte
-	for isOpen := true; isOpen; next, isOpen = <-r.requests {
-		sendDelay := time.Since(next.scheduled)
-		requestContext, cancel := context.WithTimeout(ctx, RequestTimeout)
-		err := send(requestContext, r.Store, next.index, &scratch)
-		r.recordResult(next.scheduled, sendDelay, err)
-		cancel()
-		if cap(scratch) > 32<<10 {
-			scratch = nil // Idle workers must not each retain the largest value.
-		}
-	}
+	scratch := r.scratchBuffers.Get().(*[]byte)
+	defer r.scratchBuffers.Put(scratch)
+	sendDelay := time.Since(next.scheduled)
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	r.recordResult(next.scheduled, sendDelay, send(ctx, r.Store, next.index, scratch))
 }
 
 func (r *streamRun) recordResult(scheduled time.Time, sendDelay time.Duration, err error) {

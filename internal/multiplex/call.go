@@ -1,0 +1,70 @@
+package multiplex
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// Call is a call that has been started.
+type Call struct {
+	stream   *clientStream
+	message  bulkmoverpb.CallBatch_Call
+	deadline time.Time // zero if there is none
+
+	// The stream's mutex guards the rest. done is closed once result or err is set.
+	isSent bool
+	done   chan struct{}
+	result *bulkmoverpb.ResultBatch_Result
+	err    error
+}
+
+var timers = sync.Pool{New: func() any { return time.NewTimer(time.Hour) }}
+
+// WaitForAnswer reports whether the node sent a response or a status within timeout and before ctx ended.
+func (c *Call) WaitForAnswer(ctx context.Context, timeout time.Duration) bool {
+	timer := timers.Get().(*time.Timer)
+	defer timers.Put(timer)
+	timer.Reset(timeout)
+	defer timer.Stop()
+	select {
+	case <-c.done:
+		return c.err == nil && !c.result.RequiresUnary
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// Wait ends the call with its result, or when ctx ends. After ErrRequiresUnary the call had no effect.
+// Any other error is a status, which has a Refusal detail only if the node refused this call.
+func (c *Call) Wait(ctx context.Context, response proto.Message) error {
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		c.stream.failCall(c, status.FromContextError(ctx.Err()).Err())
+	}
+	switch {
+	case c.err != nil:
+		return c.err
+	case c.result.RequiresUnary:
+		return ErrRequiresUnary
+	case len(c.result.Status) > 0:
+		failure := &statuspb.Status{}
+		if err := proto.Unmarshal(c.result.Status, failure); err != nil || failure.Code == int32(codes.OK) {
+			return status.Errorf(codes.Internal, "the result's status of %d bytes does not encode an error", len(c.result.Status))
+		}
+		return status.ErrorProto(failure)
+	}
+	if err := proto.Unmarshal(c.result.Response, response); err != nil {
+		return status.Errorf(codes.Internal, "decode the response: %v", err)
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package multiplex
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+const (
+	// maxGroupCalls bounds the calls that contend for the lock of one context's Done channel.
+	maxGroupCalls = 32
+	// A cached read takes less time than waking a goroutine, so minSharedReads or more in a group run in turn
+	// on one worker. After sharedWorkerTimeout, each that has not begun gets a worker of its own.
+	minSharedReads      = 4
+	sharedWorkerTimeout = 500 * time.Microsecond
+)
+
+// callGroup is consecutive calls of one message.
+type callGroup struct {
+	stream       *serverStream
+	cancel       context.CancelFunc
+	runningCount atomic.Int64
+}
+
+// task is one call, or several reads.
+type task struct {
+	ctx   context.Context
+	group *callGroup
+	calls []*bulkmoverpb.CallBatch_Call
+}
+
+func computeCallBytes(call *bulkmoverpb.CallBatch_Call) int64 {
+	return int64(len(call.Request)+len(call.ProtoReflect().GetUnknown())) + workerBytes
+}
+
+func isRead(call *bulkmoverpb.CallBatch_Call) bool {
+	return call.Method == bulkmoverpb.CallBatch_Call_METHOD_GET
+}
+
+// startGroup starts or refuses each of calls. A timeout of 0 is no limit.
+func (s *Server) startGroup(stream *serverStream, calls []*bulkmoverpb.CallBatch_Call, timeout time.Duration) {
+	group, ctx := &callGroup{stream: stream}, stream.stream.Context()
+	if timeout > 0 {
+		ctx, group.cancel = context.WithTimeout(ctx, timeout)
+	} else {
+		ctx, group.cancel = context.WithCancel(ctx)
+	}
+	group.runningCount.Store(int64(len(calls)))
+	stream.groups.Add(1)
+	// Tasks do not point into calls, which would keep the whole message in memory.
+	reads := make([]*bulkmoverpb.CallBatch_Call, 0, len(calls))
+	for _, call := range calls {
+		switch byteCount := computeCallBytes(call); {
+		case len(call.Request) > MaxPayloadBytes:
+			group.finishCall(call, &bulkmoverpb.ResultBatch_Result{RequiresUnary: true})
+		case s.runningBytes.Add(byteCount) > maxRunningBytes:
+			s.runningBytes.Add(-byteCount)
+			group.finishCall(call, &bulkmoverpb.ResultBatch_Result{Status: tooManyCallsStatus})
+		case isRead(call):
+			reads = append(reads, call)
+		default:
+			s.workers.Start(task{ctx, group, []*bulkmoverpb.CallBatch_Call{call}})
+		}
+	}
+	if len(reads) >= minSharedReads {
+		s.workers.Start(task{ctx, group, reads})
+	} else {
+		s.startEachCall(task{ctx, group, reads})
+	}
+}
+
+func (s *Server) startEachCall(all task) {
+	for index := range all.calls {
+		s.workers.Start(task{all.ctx, all.group, all.calls[index : index+1]})
+	}
+}
+
+func (s *Server) runTask(next task) {
+	if len(next.calls) > 1 {
+		s.runReads(next)
+		return
+	}
+	call := next.calls[0]
+	result := encodeResult(s.handler.Serve(next.ctx, call.Method, call.Request))
+	s.runningBytes.Add(-computeCallBytes(call))
+	next.group.finishCall(call, result)
+}
+
+func (s *Server) runReads(reads task) {
+	if s.handler.PrepareReads != nil {
+		reads.ctx = s.handler.PrepareReads(reads.ctx)
+	}
+	var claimedCount atomic.Int64
+	totalCount := int64(len(reads.calls))
+	timer := time.AfterFunc(sharedWorkerTimeout, func() {
+		s.startEachCall(task{reads.ctx, reads.group, reads.calls[min(claimedCount.Swap(totalCount), totalCount):]})
+	})
+	defer timer.Stop()
+	for count := claimedCount.Add(1); count <= totalCount; count = claimedCount.Add(1) {
+		s.runTask(task{reads.ctx, reads.group, reads.calls[count-1 : count]})
+	}
+}
+
+func (g *callGroup) finishCall(call *bulkmoverpb.CallBatch_Call, result *bulkmoverpb.ResultBatch_Result) {
+	result.Id = call.Id
+	g.stream.enqueueResult(result, isRead(call))
+	if g.runningCount.Add(-1) == 0 {
+		g.cancel()
+		g.stream.groups.Done()
+	}
+}
