@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 const (
@@ -20,11 +21,12 @@ const (
 	heartbeatTicks = 2
 	// inboxLength is a count. The bytes are bounded by the leader's maxInflightBytes and by the
 	// proposal budget.
-	inboxLength       = 1024
-	maxMessageBytes   = 1 << 20
-	maxInflightBytes  = 64 << 20
+	inboxLength     = 1024
+	maxMessageBytes = 1 << 20
+	// One acknowledgement can make the loop read maxInflightBytes from the disk, without a heartbeat.
+	maxInflightBytes  = 16 << 20
 	maxInflightCount  = 4096
-	maxCommittedBytes = 8 << 20
+	maxCommittedBytes = 2 << 20
 )
 
 // loop is the state that only the Raft loop's goroutine uses.
@@ -100,10 +102,17 @@ func newLoop(r *Replica) (*loop, error) {
 func (l *loop) run(ctx context.Context) (err error) {
 	defer recoverLogReadFailure(&err)
 	defer l.failPendingProposals(func(*proposal) bool { return true }, errStopped)
-	ticker := time.NewTicker(l.config.ElectionTimeout / electionTicks)
+	tickInterval := l.config.ElectionTimeout / electionTicks
+	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
-		for l.raw.HasReady() {
+		// A backlog of entries is read from the disk. Each phase therefore ends after tickInterval, so
+		// that heartbeats are sent and answered meanwhile.
+		for startedAt := time.Now(); l.raw.HasReady(); {
+			if time.Since(startedAt) > tickInterval {
+				notify.Wake(l.reads.wake)
+				break
+			}
 			if err := l.handleReady(l.raw.Ready()); err != nil {
 				return err
 			}
@@ -125,7 +134,7 @@ func (l *loop) run(ctx context.Context) (err error) {
 		case <-l.reads.wake:
 		}
 		// Whatever else has arrived shares this iteration's append and messages.
-		for count := len(l.messages); count > 0 && err == nil; count-- {
+		for count, startedAt := len(l.messages), time.Now(); count > 0 && err == nil && time.Since(startedAt) < tickInterval; count-- {
 			err = l.receive(<-l.messages)
 		}
 		if err != nil {
