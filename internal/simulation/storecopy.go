@@ -146,7 +146,7 @@ func (c *storeCopy) step() {
 		}
 		c.store.retainsChanges = queued.retainsChanges
 		c.store.applyCommand(queued.index, queued.command)
-		c.releaseWhenDurable(received)
+		c.releaseWhenDurable(queued.command.GetIngest())
 		c.removeCommands(queued.index)
 		c.checkAppliedState()
 		if queued.respond != nil {
@@ -159,26 +159,26 @@ func (c *storeCopy) step() {
 	}
 }
 
-// releaseWhenDurable gives up the staged files of received after the next flush, and schedules one.
-func (c *storeCopy) releaseWhenDurable(received *clusterpb.Transfer) {
-	if len(received.ListStagedFiles()) == 0 {
-		return
+// releaseWhenDurable gives up the staged files of ingest, which may be nil, after a flush: at once for a
+// Prepare, and otherwise within unflushedFileTimeout.
+func (c *storeCopy) releaseWhenDurable(ingest *clusterpb.Ingest) {
+	if len(ingest.GetTransfer().ListStagedFiles()) > 0 {
+		if c.unflushed = append(c.unflushed, ingest.Transfer); len(c.unflushed) == 1 {
+			c.node.runAfter(unflushedFileTimeout, c.flushAppliedFiles)
+		}
 	}
-	release := func() {
+	if ingest.GetPrepareAttempt() != 0 || c.store.firstUnflushedIndex == 0 {
+		c.flushAppliedFiles()
+	}
+}
+
+func (c *storeCopy) flushAppliedFiles() {
+	if c.isUsable && len(c.unflushed) > 0 {
+		c.store.flush()
 		for _, durable := range c.unflushed {
 			c.node.markApplied(c.id, durable)
 		}
 		c.unflushed = nil
-	}
-	if c.unflushed = append(c.unflushed, received); c.store.firstUnflushedIndex == 0 {
-		release()
-	} else if len(c.unflushed) == 1 {
-		c.node.runAfter(unflushedFileTimeout, func() {
-			if c.isUsable && len(c.unflushed) > 0 {
-				c.store.flush()
-				release()
-			}
-		})
 	}
 }
 

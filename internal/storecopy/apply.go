@@ -60,7 +60,7 @@ func (c *Copy) applyCommand(store *partition.Store, index uint64, command *clust
 	case *clusterpb.Command_BeginIncoming:
 		return store.BeginMove(index, kind.BeginIncoming.StartIndex)
 	case *clusterpb.Command_Ingest:
-		return c.applyTransfer(store, index, kind.Ingest.Transfer)
+		return c.applyIngest(store, index, kind.Ingest)
 	case *clusterpb.Command_VerifyPartition:
 		return c.takeSnapshot(store, index)
 	default:
@@ -68,9 +68,10 @@ func (c *Copy) applyCommand(store *partition.Store, index uint64, command *clust
 	}
 }
 
-// applyTransfer applies the transfer at index. If a file cannot be had, it leaves the command in
+// applyIngest applies the transfer at index. If a file cannot be had, it leaves the command in
 // the queue for another try, or gives the command up for a repair.
-func (c *Copy) applyTransfer(store *partition.Store, index uint64, transfer *clusterpb.Transfer) error {
+func (c *Copy) applyIngest(store *partition.Store, index uint64, ingest *clusterpb.Ingest) error {
+	transfer := ingest.Transfer
 	for _, file := range store.ListNeededFiles(transfer) {
 		if !c.set.config.Staging.Has(c.id, file) {
 			return c.fetchMissingFile(index, file)
@@ -80,11 +81,16 @@ func (c *Copy) applyTransfer(store *partition.Store, index uint64, transfer *clu
 		return c.discardDamagedFile(err)
 	}
 	c.isWaitingForFile.Store(false)
+	c.changed.Broadcast()
 	c.mutex.Lock()
 	for _, file := range transfer.ListStagedFiles() {
 		c.unflushedFiles = append(c.unflushedFiles, appliedFile{index, file, time.Now()})
 	}
 	c.mutex.Unlock()
+	if ingest.PrepareAttempt != 0 {
+		// The loss of a staged file only aborts a move, but the source may commit from now on.
+		return c.flushAppliedFiles(store, 0)
+	}
 	c.releaseDurableFiles(store)
 	return nil
 }
@@ -125,11 +131,11 @@ func (c *Copy) releaseDurableFiles(store *partition.Store) {
 	}
 }
 
-// flushAppliedFiles flushes the store if a staged file has waited unflushedFileTimeout for that.
-func (c *Copy) flushAppliedFiles(store *partition.Store) error {
+// flushAppliedFiles flushes the store if a staged file has waited timeout for that.
+func (c *Copy) flushAppliedFiles(store *partition.Store, timeout time.Duration) error {
 	c.releaseDurableFiles(store)
 	c.mutex.Lock()
-	isDue := len(c.unflushedFiles) > 0 && time.Since(c.unflushedFiles[0].appliedAt) >= unflushedFileTimeout
+	isDue := len(c.unflushedFiles) > 0 && time.Since(c.unflushedFiles[0].appliedAt) >= timeout
 	c.mutex.Unlock()
 	if !isDue {
 		return nil

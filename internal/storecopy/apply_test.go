@@ -33,6 +33,11 @@ func exportStagedChanges(t *testing.T, engine *partition.Engine) (*clusterpb.Cha
 }
 
 func TestStagedChangeBatchIsKeptUntilAFlush(t *testing.T) {
+	t.Run("by maintenance", func(t *testing.T) { checkStagedChangeBatch(t, false) })
+	t.Run("by a Prepare", func(t *testing.T) { checkStagedChangeBatch(t, true) })
+}
+
+func checkStagedChangeBatch(t *testing.T, isPrepared bool) {
 	set, closeSet := openSet(t, vfs.Default, t.TempDir())
 	defer closeSet()
 	changes, content := exportStagedChanges(t, set.config.Engine)
@@ -55,8 +60,13 @@ func TestStagedChangeBatchIsKeptUntilAFlush(t *testing.T) {
 	if durableIndex := local.GetStore().GetDurableIndex(); durableIndex >= 2 || !isKept() {
 		t.Fatalf("expected a durable index below 2 and a staged file; the index is %d", durableIndex)
 	}
-	waitUntil(t, "maintenance releases the file", func() bool {
-		requireNoError(t, set.Maintain(t.Context(), true))
+	if isPrepared {
+		set.Enqueue(testStoreID, Entry{Index: 4, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: &clusterpb.Ingest{PrepareAttempt: 1}}}})
+	}
+	waitUntil(t, "the file is released", func() bool {
+		if !isPrepared {
+			requireNoError(t, set.Maintain(t.Context(), true))
+		}
 		return !isKept()
 	})
 	if durableIndex := local.GetStore().GetDurableIndex(); durableIndex < 2 {

@@ -193,7 +193,7 @@ func (s *Set) Maintain(ctx context.Context, isCatalogCurrent bool) error {
 		if store := existing.GetStore(); store != nil && store.IsDamaged() {
 			notify.Wake(existing.wake)
 		} else if store != nil {
-			if err := existing.flushAppliedFiles(store); err != nil && !errors.Is(err, partition.ErrClosed) {
+			if err := existing.flushAppliedFiles(store, unflushedFileTimeout); err != nil && !errors.Is(err, partition.ErrClosed) {
 				existing.logger.Error("flushing the applied change batches failed", "error", err)
 			}
 		}
