@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -11,13 +12,15 @@ import (
 
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/history"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/workload"
 )
 
 const (
 	historyCheckTimeout = 2 * time.Minute
 	// ballastBytes of untouched heap make the generator's garbage collections seconds apart.
-	ballastBytes = 512 << 20
+	ballastBytes      = 512 << 20
+	heapCheckInterval = 100 * time.Millisecond
 )
 
 // generator runs streams and history recorders from their addition until stop.
@@ -42,7 +45,20 @@ func newGenerator(ctx context.Context, e *environment, seed uint64) *generator {
 	}
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	runtime.GC()
+	g.group.Go(g.collectGarbageEarly)
 	return g
+}
+
+// collectGarbageEarly starts each collection halfway to the heap's goal. With a ballast the runtime starts
+// it at the goal, where every request that allocates has to wait for it (journal/request-path.md).
+func (g *generator) collectGarbageEarly() error {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	for notify.Sleep(g.ctx, heapCheckInterval) == nil {
+		if metrics.Read(samples); samples[0].Value.Uint64() > samples[1].Value.Uint64()+ballastBytes/2 {
+			runtime.GC()
+		}
+	}
+	return nil
 }
 
 // newClient returns a client with its own connections, which stop closes.
