@@ -8,6 +8,17 @@ import (
 )
 
 // The input surrounds MaxBatchKeys-1 keys, so that small inputs cross the limit.
+func TestExcessCallsAreNotDecoded(t *testing.T) {
+	batch := &CallBatch{Calls: make([]*CallBatch_Call, 10*MaxMultiplexedCalls)}
+	encoded, err := proto.Marshal(batch)
+	if err == nil {
+		err = proto.Unmarshal(TruncateExcessElements(encoded, batch), batch)
+	}
+	if err != nil || len(batch.Calls) != MaxMultiplexedCalls+1 {
+		t.Fatalf("decoded %d calls with error %v, expected %d", len(batch.Calls), err, MaxMultiplexedCalls+1)
+	}
+}
+
 func FuzzTruncationKeepsVerdict(f *testing.F) {
 	const partition, key = "\x0a\x01p", "\x12\x01k"
 	f.Add([]byte(partition), []byte(key))

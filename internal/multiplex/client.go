@@ -23,8 +23,8 @@ const (
 	// No message is sent while maxSentCalls are unanswered. It is a fraction of a node's limit, so that
 	// a burst waits in the client, where it costs nothing, instead of being refused and repeated.
 	maxSentCalls = maxRunningBytes / workerBytes / 4
-	// With busySentCalls unanswered, messages are busyInterval apart. Each message wakes about ten threads
-	// in three nodes, so fewer messages lower the latency of a busy stream (journal/request-path.md).
+	// With busySentCalls unanswered, messages are busyInterval apart. Each message wakes threads
+	// in three nodes, so this saves a sixth of the CPU time of a busy stream (journal/request-path.md).
 	busySentCalls = 32
 	busyInterval  = 250 * time.Microsecond
 )
