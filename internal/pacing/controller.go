@@ -51,7 +51,8 @@ func (c *controller) step(usedBytesPerSecond, pressureSeconds float64) {
 	seconds := controlInterval.Seconds()
 	pressureSeconds = min(pressureSeconds, maxIntervalPressure)
 	c.usage += (usedBytesPerSecond - c.usage) * seconds / usageTimeConstant.Seconds()
-	gain := minGain + (maxGain-minGain)*math.Pow(c.calmSeconds/maxCalmSeconds, 2)
+	calmShare := c.calmSeconds / maxCalmSeconds
+	gain := minGain + (maxGain-minGain)*calmShare*calmShare
 	change := -min(gain*pressureSeconds, maxCut)
 	switch {
 	case c.bytesPerSecond < max(headroom*max(c.usage, usedBytesPerSecond), initialBytesPerSecond):
