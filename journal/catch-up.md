@@ -70,7 +70,7 @@ goroutines. Starved of CPU (load 60 to 250), the loop sent and answered no heart
   writes now share one lock.
 - At 30 MB/s the log's cache of 8 MiB holds 0.3 s. Beyond that the loop read entries from the log's files: all committed ones in one iteration, and up to 64 MiB
   for one acknowledgement. Each phase of an iteration now ends after one tick, and at most 16 MiB are in flight per follower.
-  The runs here also applied at most 2 MiB at a time. That limit is back at 8 MiB, because the peak log size in a scenario test was higher with it.
+  The runs here also applied at most 2 MiB at a time. That limit is back at 8 MiB: its gain was never measured by itself.
 
 With both fixes the stalls sampled in a run at load 80 to 105 were about 0.2 s, and that run still had two elections. A node that gets no CPU
 for an election timeout is, to its peers, a paused node. The nine runs of the previous table all had both fixes, and two of them had one election.

@@ -26,7 +26,7 @@ const (
 	// One acknowledgement can make the loop read maxInflightBytes from the disk, without a heartbeat.
 	maxInflightBytes  = 16 << 20
 	maxInflightCount  = 4096
-	maxCommittedBytes = 2 << 20
+	maxCommittedBytes = 8 << 20
 )
 
 // loop is the state that only the Raft loop's goroutine uses.
