@@ -1845,7 +1845,9 @@ type ReplaceNodeRequest struct {
 	OldNodeId uint64       `protobuf:"varint,1,opt,name=old_node_id,json=oldNodeId,proto3" json:"old_node_id,omitempty"`
 	NewNode   *NodeAddress `protobuf:"bytes,2,opt,name=new_node,json=newNode,proto3" json:"new_node,omitempty"`
 	// Ignored unless old_node_id is 0.
-	Group         uint64 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Group uint64 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	// A repeated request with the same non-empty request_id continues the first, and succeeds if that did.
+	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1901,9 +1903,18 @@ func (x *ReplaceNodeRequest) GetGroup() uint64 {
 	return 0
 }
 
+func (x *ReplaceNodeRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As in ReplaceNodeRequest.
+	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1945,11 +1956,20 @@ func (x *RemoveNodeRequest) GetNodeId() uint64 {
 	return 0
 }
 
+func (x *RemoveNodeRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 type TransferLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// 0 selects any current voter.
-	NodeId        uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As in ReplaceNodeRequest.
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1996,6 +2016,13 @@ func (x *TransferLeaderRequest) GetNodeId() uint64 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *TransferLeaderRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type Verification_Replica struct {
@@ -2303,16 +2330,22 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"R\n" +
 	"\x0fAddGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\x80\x01\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\x9f\x01\n" +
 	"\x12ReplaceNodeRequest\x12\x1e\n" +
 	"\vold_node_id\x18\x01 \x01(\x04R\toldNodeId\x124\n" +
 	"\bnew_node\x18\x02 \x01(\v2\x19.bulkmover.v1.NodeAddressR\anewNode\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\x04R\x05group\",\n" +
+	"\x05group\x18\x03 \x01(\x04R\x05group\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\"K\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"F\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"e\n" +
 	"\x15TransferLeaderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId*\xe9\x01\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId*\xe9\x01\n" +
 	"\tMoveState\x12\x1a\n" +
 	"\x16MOVE_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11MOVE_STATE_QUEUED\x10\x01\x12\x16\n" +

@@ -70,7 +70,7 @@ func (x DirectoryEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DirectoryEntry_State.Descriptor instead.
 func (DirectoryEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{2, 0}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // ControlRecord is a value in the control group's partition.
@@ -84,6 +84,7 @@ type ControlRecord struct {
 	//	*ControlRecord_Entry
 	//	*ControlRecord_Move
 	//	*ControlRecord_LoadedTerm
+	//	*ControlRecord_GroupChanges
 	Kind          isControlRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -178,6 +179,15 @@ func (x *ControlRecord) GetLoadedTerm() uint64 {
 	return 0
 }
 
+func (x *ControlRecord) GetGroupChanges() *GroupChanges {
+	if x != nil {
+		if x, ok := x.Kind.(*ControlRecord_GroupChanges); ok {
+			return x.GroupChanges
+		}
+	}
+	return nil
+}
+
 type isControlRecord_Kind interface {
 	isControlRecord_Kind()
 }
@@ -204,6 +214,10 @@ type ControlRecord_LoadedTerm struct {
 	LoadedTerm uint64 `protobuf:"varint,6,opt,name=loaded_term,json=loadedTerm,proto3,oneof"`
 }
 
+type ControlRecord_GroupChanges struct {
+	GroupChanges *GroupChanges `protobuf:"bytes,7,opt,name=group_changes,json=groupChanges,proto3,oneof"`
+}
+
 func (*ControlRecord_LastId) isControlRecord_Kind() {}
 
 func (*ControlRecord_Group) isControlRecord_Kind() {}
@@ -213,6 +227,115 @@ func (*ControlRecord_Entry) isControlRecord_Kind() {}
 func (*ControlRecord_Move) isControlRecord_Kind() {}
 
 func (*ControlRecord_LoadedTerm) isControlRecord_Kind() {}
+
+func (*ControlRecord_GroupChanges) isControlRecord_Kind() {}
+
+// GroupChanges holds the latest accepted ReplaceNode, RemoveNode and TransferLeader requests, oldest first.
+type GroupChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*GroupChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupChanges) Reset() {
+	*x = GroupChanges{}
+	mi := &file_clusterpb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupChanges) ProtoMessage() {}
+
+func (x *GroupChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupChanges.ProtoReflect.Descriptor instead.
+func (*GroupChanges) Descriptor() ([]byte, []int) {
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GroupChanges) GetChanges() []*GroupChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// GroupChange is what a request referred to at its first attempt.
+type GroupChange struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Group     uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The node to add, to remove or to make the leader.
+	NodeId        uint64 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupChange) Reset() {
+	*x = GroupChange{}
+	mi := &file_clusterpb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupChange) ProtoMessage() {}
+
+func (x *GroupChange) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
+func (*GroupChange) Descriptor() ([]byte, []int) {
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GroupChange) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *GroupChange) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupChange) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
 
 // GroupRecord registers a data group.
 type GroupRecord struct {
@@ -228,7 +351,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_clusterpb_control_proto_msgTypes[1]
+	mi := &file_clusterpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +363,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[1]
+	mi := &file_clusterpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +376,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupRecord) GetId() uint64 {
@@ -294,7 +417,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_clusterpb_control_proto_msgTypes[2]
+	mi := &file_clusterpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +429,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[2]
+	mi := &file_clusterpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +442,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DirectoryEntry) GetName() string {
@@ -380,7 +503,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_clusterpb_control_proto_msgTypes[3]
+	mi := &file_clusterpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +515,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[3]
+	mi := &file_clusterpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +528,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MoveRecord) GetMove() *bulkmoverpb.Move {
@@ -440,7 +563,7 @@ var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\"\xad\x02\n" +
+	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\"\xf8\x02\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\alast_id\x18\x02 \x01(\x04H\x00R\x06lastId\x129\n" +
@@ -448,8 +571,16 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x05entry\x18\x04 \x01(\v2$.bulkmover.cluster.v1.DirectoryEntryH\x00R\x05entry\x126\n" +
 	"\x04move\x18\x05 \x01(\v2 .bulkmover.cluster.v1.MoveRecordH\x00R\x04move\x12!\n" +
 	"\vloaded_term\x18\x06 \x01(\x04H\x00R\n" +
-	"loadedTermB\x06\n" +
-	"\x04kind\"\x94\x01\n" +
+	"loadedTerm\x12I\n" +
+	"\rgroup_changes\x18\a \x01(\v2\".bulkmover.cluster.v1.GroupChangesH\x00R\fgroupChangesB\x06\n" +
+	"\x04kind\"K\n" +
+	"\fGroupChanges\x12;\n" +
+	"\achanges\x18\x01 \x03(\v2!.bulkmover.cluster.v1.GroupChangeR\achanges\"[\n" +
+	"\vGroupChange\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\x94\x01\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\x12D\n" +
@@ -486,29 +617,33 @@ func file_clusterpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_clusterpb_control_proto_goTypes = []any{
 	(DirectoryEntry_State)(0),       // 0: bulkmover.cluster.v1.DirectoryEntry.State
 	(*ControlRecord)(nil),           // 1: bulkmover.cluster.v1.ControlRecord
-	(*GroupRecord)(nil),             // 2: bulkmover.cluster.v1.GroupRecord
-	(*DirectoryEntry)(nil),          // 3: bulkmover.cluster.v1.DirectoryEntry
-	(*MoveRecord)(nil),              // 4: bulkmover.cluster.v1.MoveRecord
-	(*bulkmoverpb.NodeAddress)(nil), // 5: bulkmover.v1.NodeAddress
-	(*bulkmoverpb.Move)(nil),        // 6: bulkmover.v1.Move
+	(*GroupChanges)(nil),            // 2: bulkmover.cluster.v1.GroupChanges
+	(*GroupChange)(nil),             // 3: bulkmover.cluster.v1.GroupChange
+	(*GroupRecord)(nil),             // 4: bulkmover.cluster.v1.GroupRecord
+	(*DirectoryEntry)(nil),          // 5: bulkmover.cluster.v1.DirectoryEntry
+	(*MoveRecord)(nil),              // 6: bulkmover.cluster.v1.MoveRecord
+	(*bulkmoverpb.NodeAddress)(nil), // 7: bulkmover.v1.NodeAddress
+	(*bulkmoverpb.Move)(nil),        // 8: bulkmover.v1.Move
 }
 var file_clusterpb_control_proto_depIdxs = []int32{
-	2, // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
-	3, // 1: bulkmover.cluster.v1.ControlRecord.entry:type_name -> bulkmover.cluster.v1.DirectoryEntry
-	4, // 2: bulkmover.cluster.v1.ControlRecord.move:type_name -> bulkmover.cluster.v1.MoveRecord
-	5, // 3: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
-	5, // 4: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
-	0, // 5: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
-	6, // 6: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
+	5, // 1: bulkmover.cluster.v1.ControlRecord.entry:type_name -> bulkmover.cluster.v1.DirectoryEntry
+	6, // 2: bulkmover.cluster.v1.ControlRecord.move:type_name -> bulkmover.cluster.v1.MoveRecord
+	2, // 3: bulkmover.cluster.v1.ControlRecord.group_changes:type_name -> bulkmover.cluster.v1.GroupChanges
+	3, // 4: bulkmover.cluster.v1.GroupChanges.changes:type_name -> bulkmover.cluster.v1.GroupChange
+	7, // 5: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
+	7, // 6: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
+	0, // 7: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
+	8, // 8: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_control_proto_init() }
@@ -522,6 +657,7 @@ func file_clusterpb_control_proto_init() {
 		(*ControlRecord_Entry)(nil),
 		(*ControlRecord_Move)(nil),
 		(*ControlRecord_LoadedTerm)(nil),
+		(*ControlRecord_GroupChanges)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -529,7 +665,7 @@ func file_clusterpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_control_proto_rawDesc), len(file_clusterpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
