@@ -113,6 +113,22 @@ func TestLatencyFromAnotherCauseDoesNotStopBulkWork(t *testing.T) {
 	}
 }
 
+func TestRareStallsFromAnotherCauseDoNotWearDownRate(t *testing.T) {
+	model := newLeaderModel(deviceModels["queue"], 262*megabyte, 1)
+	model.runFor(20*time.Second, false)
+	model.runFor(30*time.Second, true)
+	var rate float64
+	for range 6 {
+		model.extraLatencyMs = 50
+		model.runFor(500*time.Millisecond, true)
+		model.extraLatencyMs = 0
+		_, rate = model.runFor(15*time.Second, true)
+	}
+	if rate < 0.4*model.capacity {
+		t.Errorf("after 6 stalls the rate is %.0f of a capacity of %.0f", rate, model.capacity)
+	}
+}
+
 func TestFollowerAdoptsOnlyRecentReportOfLeader(t *testing.T) {
 	budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)})
 	budget.ObservePeer(2, false, &clusterpb.PacingReport{BytesPerSecond: 1 * megabyte, Limit: "follower"})
