@@ -80,7 +80,7 @@ Each rule was broken by itself, in one run.
 
 ## Results
 
-These are all the runs of the command after the last fix. None found a violation. "Stress" is
+These are the first runs of the command after the last fix. None found a violation. "Stress" is
 `--concurrent-faults 9 -- --election-timeout 150ms --fixed-bulk-rate 200MB/s`. The data directories were on tmpfs, each process had
 `GOMAXPROCS=2`, and the machine was overloaded by other work.
 
@@ -107,6 +107,18 @@ These are all the runs of the command after the last fix. None found a violation
 
 Four stress runs on slightly earlier commits (seeds 31 to 34: up to 12 faults at a time, chunks of 16 KiB to 1 MiB) completed 709 moves under
 2,578 faults with no violation. Seed 23 passed with `-race` after the fix of bug 4.
+
+### On commit 2a1e0f4
+
+Three more runs of `bulkmover fault-test --moves 70 --seed N` found no violation. They ran at once on 32 cores, under `nice` with
+`GOMAXPROCS=2` and data on tmpfs, beside the 10 GB repair test and the simulation. The script that collected the output lost the
+counts of seed 101 and the first counts of seed 102. A run succeeds only after its 70 moves, so at least 214 completed.
+
+| Seed | Completed moves | Aborted | Faults | Repairs | Seconds |
+| --- | --- | --- | --- | --- | --- |
+| 101 | at least 70 | not recorded | not recorded | not recorded | 185 |
+| 102 | 72 | 11 | not recorded | 130 | 178 |
+| 103 | 72 | 10 | 174 | 132 | 233 |
 
 ## Cost
 

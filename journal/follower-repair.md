@@ -55,6 +55,29 @@ The peak log comes from loading the new partition at full speed. RSS rises at 1 
 may use 768 MiB: its own 256 MiB and the unused memtable budget. It levels off once each exporter has read that much, as the
 third row shows. The simulation covers 500 GB (`simulation.TestFollowerMisses500Gigabytes`).
 
+### At 10 GB
+
+Commit 2a1e0f4, with `-repair-megabytes=10000 -step-timeout=12m`, so 32 MiB chunks and 64 MiB of log retention. Each subtest ran once
+and passed, on a 32-core AMD EPYC virtual machine with `GOMAXPROCS=32`, and used 64 GiB of disk at its peak. The interrupted one shared
+the machine with three fault tests and the simulation, all under `nice`; the other ran alone. The rates are not comparable for that reason.
+
+| Run | Missed bytes | Received bytes | Ratio | Repair time | Rate | Test time |
+| --- | --- | --- | --- | --- | --- | --- |
+| Uninterrupted | 10,664,213,744 | 10,673,117,510 | 1.001 | 25.3 s | 421 MB/s | 287 s |
+| Interrupted | 10,661,120,336 | 10,645,966,602 | 0.999 | 20.8 s | 511 MB/s | 269 s |
+
+| Peak in MB | Follower down | Quarter 1 | Quarter 2 | Quarter 3 | Quarter 4 | The test's limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| Log, uninterrupted | 228.2 | 130.4 | 80.7 | 81.1 | 81.6 | 279 |
+| Log, interrupted | 192.3 | 62.3 | 62.7 | 63.6 | 64.1 | 279 |
+| Staging, uninterrupted | 851.9 | 817.0 | 892.6 | 922.3 | 979.9 | 1,074 |
+| Staging, interrupted | 904.9 | 878.5 | 1,045.0 | 902.4 | 867.5 | 1,074 |
+| RSS, uninterrupted | 811 | 1,191 | 1,136 | 1,093 | 1,092 | 1,611 |
+| RSS, interrupted | 970 | 1,281 | 1,158 | 1,191 | 1,203 | 1,611 |
+
+Log and RSS are flat. Staging has the least margin: it reached 97% of the test's limit in the quarter after the follower's restart.
+In the uninterrupted run it rose in each quarter, by 163 MB over 7.5 GB received; one run does not show where that levels off.
+
 ## What was not flat at first
 
 **RSS.** It rose by one byte per byte read, past the cache's size. The Go heap stayed under 400 MB. Pebble allocates cached blocks with

@@ -120,6 +120,7 @@ Times are simulated, with 400 MB/s per node in the directed tests.
 | --- | --- |
 | 10,000 seeds, first run | 8 violations, all of the log bound (above) |
 | 10,000 seeds, after the fixes | no violation in 172 simulated hours: 104,955 commits, 54,512 repairs, 183,499 crashes, 25,152 wipes, 15.2 million acknowledged writes; 31 CPU minutes |
+| The same 10,000 seeds on commit 2a1e0f4 | no violation in 172.5 simulated hours: 105,130 commits, 55,221 repairs, 182,780 crashes, 25,099 wipes, 15,167,532 acknowledged writes; 28 CPU minutes, 310 s with 6 seeds at a time |
 | Leader change with 8 chunks in flight, prefixes 0 to 8, both groups, 3 seeds each | at most one window sent again |
 | One of 6 nodes killed, powered off or paused at 20 cutover steps (360 cases) | longest write gap 618 ms |
 | 2 TB move, with the source's leader killed 9 times | 63 of 59,607 chunks exported again; longest write gap 687 ms; at most 671 log entries and 735 MiB staged |
