@@ -10,8 +10,8 @@ import (
 const movePollInterval = 100 * time.Millisecond
 
 // Admin returns the administration API, routed to the control group's leader. Calls are repeated
-// after an unknown outcome, except CreatePartition and DropPartition. StartMove gets a random
-// request_id if it has none, which makes that safe.
+// after an unknown outcome, except CreatePartition and DropPartition. A request whose request_id
+// is empty gets a random one, which makes that safe.
 func (c *Client) Admin() bulkmoverpb.AdminClient {
 	return bulkmoverpb.NewAdminClient(c)
 }

@@ -221,6 +221,14 @@ func TestStartMoveIsRepeatedWithOneRequestID(t *testing.T) {
 	}
 }
 
+func TestGroupChangesGetRequestID(t *testing.T) {
+	for _, request := range []any{&bulkmoverpb.ReplaceNodeRequest{}, &bulkmoverpb.RemoveNodeRequest{}, (*bulkmoverpb.TransferLeaderRequest)(nil)} {
+		if addRequestID(request).(interface{ GetRequestId() string }).GetRequestId() == "" {
+			t.Errorf("a %T has no request ID", request)
+		}
+	}
+}
+
 func TestCreateAndDropAreNotRepeated(t *testing.T) {
 	control := startMockGroup(t, 0, failWith(errMockUnknownOutcome))
 	admin := newTestClient(t, control.getAddresses()).Admin()

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
@@ -54,10 +55,8 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	if err != nil {
 		return newCallError(err, false, nil)
 	}
-	if start, ok := request.(*bulkmoverpb.StartMoveRequest); ok && start.GetRequestId() == "" {
-		identified := &bulkmoverpb.StartMoveRequest{RequestId: rand.Text()}
-		proto.Merge(identified, start)
-		request = identified
+	if kind == kindIdempotentWrite {
+		request = addRequestID(request)
 	}
 	routed := call{
 		client: c, method: method, kind: kind, partition: partition,
@@ -67,6 +66,21 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		unreachableTimeout: c.settings.unreachableTimeout,
 	}
 	return routed.run(ctx)
+}
+
+// addRequestID returns a copy of request with a random request_id, if that field exists and is empty.
+func addRequestID(request any) any {
+	original, ok := request.(interface {
+		proto.Message
+		GetRequestId() string
+	})
+	if !ok || original.GetRequestId() != "" {
+		return request
+	}
+	identified := original.ProtoReflect().New()
+	proto.Merge(identified.Interface(), original)
+	identified.Set(identified.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(rand.Text()))
+	return identified.Interface()
 }
 
 // NewStream always fails: the only stream, KV.Multiplex, belongs to one node.

@@ -129,18 +129,12 @@ func (s *Service) ReplaceNode(ctx context.Context, request *bulkmoverpb.ReplaceN
 	if node.Id == request.OldNodeId {
 		return nil, bulkmoverpb.NewInvalid("node %d cannot replace itself; to replace only its disk, restart it with an empty data directory", node.Id)
 	}
-	target, err := current.getGroup(request.Group)
-	if request.OldNodeId != 0 {
-		target, err = current.findGroupOfNode(request.OldNodeId)
-	}
+	target, _, err := current.resolveGroupChange(request.RequestId, node.Id, func() (*group, uint64, error) {
+		target, err := current.findGroupToJoin(ctx, request)
+		return target, node.Id, err
+	})
 	if err != nil {
 		return nil, err
-	}
-	// The group accepts an ExpectMember for any existing member as a repetition.
-	for _, member := range current.refreshGroup(ctx, target, time.Now().Add(-maxPollAge)).status.GetNodes() {
-		if member.Id == node.Id && member.Voter {
-			return nil, bulkmoverpb.NewInvalid("node %d is already a voter in group %d", node.Id, target.id)
-		}
 	}
 	// The claim lasts until the poll in changeGroup has recorded the node as a member.
 	if err := current.claimNode(target.id, node); err != nil {
@@ -152,6 +146,23 @@ func (s *Service) ReplaceNode(ctx context.Context, request *bulkmoverpb.ReplaceN
 			ExpectMember: &clusterpb.ExpectMember{Node: node, ReplacesNodeId: request.OldNodeId},
 		}})
 	})
+}
+
+func (s *session) findGroupToJoin(ctx context.Context, request *bulkmoverpb.ReplaceNodeRequest) (*group, error) {
+	target, err := s.getGroup(request.Group)
+	if request.OldNodeId != 0 {
+		target, err = s.findGroupOfNode(request.OldNodeId)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The group accepts an ExpectMember for any existing member as a repetition.
+	for _, member := range s.refreshGroup(ctx, target, time.Now().Add(-maxPollAge)).status.GetNodes() {
+		if member.Id == request.NewNode.Id && member.Voter {
+			return nil, bulkmoverpb.NewInvalid("node %d is already a voter in group %d", member.Id, target.id)
+		}
+	}
+	return target, nil
 }
 
 func (s *session) claimNode(groupID uint64, node *bulkmoverpb.NodeAddress) error {
@@ -179,12 +190,18 @@ func (s *Service) RemoveNode(ctx context.Context, request *bulkmoverpb.RemoveNod
 	if err != nil {
 		return nil, err
 	}
-	target, err := current.findGroupOfNode(request.NodeId)
+	target, _, err := current.resolveGroupChange(request.RequestId, request.NodeId, func() (*group, uint64, error) {
+		target, err := current.findGroupOfNode(request.NodeId)
+		return target, request.NodeId, err
+	})
 	if err != nil {
 		return nil, err
 	}
 	return current.changeGroup(ctx, target, func(ctx context.Context) error {
 		_, err := target.leader.RemoveMember(ctx, request)
+		if getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+			return nil // A concurrent attempt has removed the node.
+		}
 		return err
 	})
 }
@@ -202,10 +219,38 @@ func (s *Service) TransferLeader(ctx context.Context, request *bulkmoverpb.Trans
 	if request.NodeId != 0 && !containsNode(current.getNodes(target), request.NodeId) {
 		return nil, newNotFound("group %d has no node %d", request.Group, request.NodeId)
 	}
+	// A transfer to a named node is idempotent. One to any other node would be undone by its repetition.
+	nodeID := request.NodeId
+	if nodeID == 0 {
+		target, nodeID, err = current.resolveGroupChange(request.RequestId, 0, func() (*group, uint64, error) {
+			successorID, err := current.selectSuccessor(ctx, target)
+			return target, successorID, err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	return current.changeGroup(ctx, target, func(ctx context.Context) error {
-		_, err := target.leader.TransferLeader(ctx, request)
+		_, err := target.leader.TransferLeader(ctx, &bulkmoverpb.TransferLeaderRequest{Group: target.id, NodeId: nodeID})
 		return err
 	})
+}
+
+// selectSuccessor returns a live voter other than the group's leader, a current one if possible.
+func (s *session) selectSuccessor(ctx context.Context, target *group) (nodeID uint64, err error) {
+	status := s.getFreshStatus(ctx, target)
+	if len(status.Nodes) == 1 {
+		return 0, bulkmoverpb.NewInvalid("group %d has no other voter", target.id)
+	}
+	for _, node := range status.Nodes {
+		if node.Voter && node.Live && node.Id != status.LeaderNodeId && (nodeID == 0 || node.Current) {
+			nodeID = node.Id
+		}
+	}
+	if nodeID == 0 {
+		return 0, bulkmoverpb.NewUnavailable("group %d has no leader, or no other live voter", target.id)
+	}
+	return nodeID, nil
 }
 
 // changeGroup runs call and returns the group's status after it. call outlives the session, which a

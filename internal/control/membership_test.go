@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -94,6 +95,27 @@ func TestMembershipChangesApplyToEveryGroup(t *testing.T) {
 	requireEqual(t, "the stored node IDs", [3]uint64{nodes[0].Id, nodes[1].Id, nodes[2].Id}, [3]uint64{5, 6, 101})
 	c.groups[1].setLeader(5)
 	mustCall(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: 1, Nodes: c.groups[1].nodes})
+}
+
+func TestGroupChangesAreRepeatableAtTheNextLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, Config{})
+	for _, group := range c.groups {
+		oldNodeID, newNode := group.nodes[0].Id, group.startNode(t, 100+group.id)
+		replacement := &bulkmoverpb.ReplaceNodeRequest{OldNodeId: oldNodeID, NewNode: newNode, RequestId: fmt.Sprint("replace ", group.id)}
+		removal := &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID, RequestId: fmt.Sprint("remove ", group.id)}
+		transfer := &bulkmoverpb.TransferLeaderRequest{Group: group.id, RequestId: fmt.Sprint("transfer ", group.id)}
+		for range 2 {
+			requireEqual(t, "the group of ReplaceNode", mustCall(c, (*Service).ReplaceNode, replacement).Id, group.id)
+			status := mustCall(c, (*Service).RemoveNode, removal)
+			requireEqual(t, "the group of RemoveNode", status.Id, group.id)
+			requireEqual(t, "the member count", len(status.Nodes), 3)
+			requireEqual(t, "the leader", mustCall(c, (*Service).TransferLeader, transfer).LeaderNodeId, group.nodes[2].Id)
+			c.log.changeLeader()
+		}
+		requireRefusal(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID, RequestId: "other"}, reasonNotFound, "not a member")
+		requireRefusal(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: newNode.Id, RequestId: removal.RequestId}, reasonInvalid, "was used for node")
+	}
 }
 
 func TestAdminActionIsLoggedWithCaller(t *testing.T) {

@@ -27,8 +27,8 @@ func (s *Service) StartMove(ctx context.Context, request *bulkmoverpb.StartMoveR
 	if err != nil {
 		return nil, err
 	}
-	if len(request.RequestId) > maxRequestIDBytes {
-		return nil, bulkmoverpb.NewInvalid("request_id is %d bytes; the limit is %d", len(request.RequestId), maxRequestIDBytes)
+	if err := validateRequestID(request.RequestId); err != nil {
+		return nil, err
 	}
 	current.mutex.RLock()
 	move, err := current.planMove(request)

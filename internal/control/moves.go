@@ -141,8 +141,8 @@ func checkUpdate(record *clusterpb.MoveRecord, request *bulkmoverpb.UpdateMoveRe
 		return nil
 	case !isCompleted(record):
 		return bulkmoverpb.NewInvalid("move %d was aborted: %s", request.Id, record.Move.Progress.AbortReason)
-	case request.Paused != nil || request.MaxRate != nil || request.GetHoldCutover():
-		// Releasing the cutover is allowed, since a client repeats that call after an unknown outcome.
+	case request.GetPaused() || request.GetHoldCutover() || request.MaxRate != nil && *request.MaxRate != record.Move.Options.MaxRate:
+		// An update that let the move complete is allowed, since a client repeats it after an unknown outcome.
 		return bulkmoverpb.NewInvalid("move %d has completed; only the retention of its source copy can change", request.Id)
 	case request.GetKeepSourceMs() > 0 && !isSourceRetained(record):
 		return newSourceReleasedError(record.Move)

@@ -173,6 +173,7 @@ func TestReverseMoveNeedsRetainedSource(t *testing.T) {
 	requireRefusal(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: forward.Id}, reasonInvalid, "start a new move")
 	mustCall(c, (*Service).UpdateMove, &updateRequest{Id: forward.Id, HoldCutover: new(false)})
 	requireRefusal(c, (*Service).UpdateMove, &updateRequest{Id: forward.Id, Paused: new(true)}, reasonInvalid, "has completed")
+	mustCall(c, (*Service).UpdateMove, &updateRequest{Id: forward.Id, Paused: new(false), MaxRate: new(forward.Options.MaxRate), HoldCutover: new(false)})
 
 	mustCall(c, (*Service).UpdateMove, &updateRequest{Id: forward.Id, KeepSourceMs: new(uint64(60_000))})
 	requireEqual(t, "keep_source_ms at the source", c.groups[1].getMove(forward.Id).Spec.Options.KeepSourceMs, 60_000)

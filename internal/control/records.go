@@ -14,8 +14,9 @@ import (
 const (
 	formatVersion = 1
 
-	lastIDKey     = "last-id"
-	loadedTermKey = "loaded-term"
+	lastIDKey       = "last-id"
+	loadedTermKey   = "loaded-term"
+	groupChangesKey = "group-changes"
 )
 
 func formatGroupKey(id uint64) string   { return fmt.Sprintf("group/%020d", id) }
@@ -29,6 +30,8 @@ type changeSet struct {
 	groups  map[uint64]*clusterpb.GroupRecord
 	entries map[string]*clusterpb.DirectoryEntry
 	moves   map[uint64]*clusterpb.MoveRecord
+	// groupChanges replaces the stored list unless it is nil.
+	groupChanges []*clusterpb.GroupChange
 	// intent is the handle of the creation or drop that the change begins; nil if none.
 	intent *partitionIntent
 }
@@ -48,7 +51,7 @@ func (c *changeSet) allocateID() uint64 {
 }
 
 func (c *changeSet) isEmpty() bool {
-	return len(c.groups)+len(c.entries)+len(c.moves) == 0
+	return len(c.groups)+len(c.entries)+len(c.moves)+len(c.groupChanges) == 0
 }
 
 // editEntry adds a copy of entry to the change set and returns the copy.
@@ -66,6 +69,9 @@ func (c *changeSet) editMove(record *clusterpb.MoveRecord) *clusterpb.MoveRecord
 func (c *changeSet) encodeMutations() ([]*bulkmoverpb.Mutation, error) {
 	records := map[string]*clusterpb.ControlRecord{
 		lastIDKey: {Kind: &clusterpb.ControlRecord_LastId{LastId: c.lastID}},
+	}
+	if c.groupChanges != nil {
+		records[groupChangesKey] = &clusterpb.ControlRecord{Kind: &clusterpb.ControlRecord_GroupChanges{GroupChanges: &clusterpb.GroupChanges{Changes: c.groupChanges}}}
 	}
 	for id, group := range c.groups {
 		records[formatGroupKey(id)] = &clusterpb.ControlRecord{Kind: &clusterpb.ControlRecord_Group{Group: group}}
@@ -118,6 +124,8 @@ func (c *changeSet) decodeRecord(key, value []byte) error {
 		expectedKey = loadedTermKey
 	case *clusterpb.ControlRecord_LastId:
 		expectedKey, c.lastID = lastIDKey, kind.LastId
+	case *clusterpb.ControlRecord_GroupChanges:
+		expectedKey, c.groupChanges = groupChangesKey, kind.GroupChanges.Changes
 	case *clusterpb.ControlRecord_Group:
 		expectedKey, c.groups[kind.Group.Id] = formatGroupKey(kind.Group.Id), kind.Group
 	case *clusterpb.ControlRecord_Entry:

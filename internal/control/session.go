@@ -39,6 +39,8 @@ type session struct {
 	// openMoveIDByPartition indexes openMoveIDs; a partition has at most one open move.
 	openMoveIDByPartition map[string]uint64
 	moveIDByRequestID     map[string]uint64
+	// groupChanges has at most maxGroupChanges elements, oldest first.
+	groupChanges []*clusterpb.GroupChange
 	// trackers has an element for each move for which needsTracker holds.
 	trackers map[uint64]*moveTracker
 	// intents has an element for each unfinished creation or drop, by operation ID.
@@ -161,6 +163,9 @@ func (s *session) applyChanges(changes *changeSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastID = changes.lastID
+	if changes.groupChanges != nil {
+		s.groupChanges = changes.groupChanges
+	}
 	for _, record := range changes.groups {
 		s.applyGroup(record)
 	}

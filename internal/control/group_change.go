@@ -1,0 +1,51 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// maxGroupChanges is how many later requests a repeated ReplaceNode, RemoveNode or TransferLeader can outlast.
+const maxGroupChanges = 256
+
+// resolveGroupChange returns the group and the node that a request refers to. resolve checks the request
+// against the group's state, which the request then changes. Its result is therefore stored under
+// requestID, unless that is empty, and a repeated request gets the stored result. expectedNodeID is the
+// node that the request names, or 0.
+func (s *session) resolveGroupChange(requestID string, expectedNodeID uint64, resolve func() (*group, uint64, error)) (*group, uint64, error) {
+	if err := validateRequestID(requestID); err != nil {
+		return nil, 0, err
+	}
+	if requestID == "" {
+		return resolve()
+	}
+	// An attempt is stored before it takes effect, so one that makes resolve fail is found afterwards.
+	target, nodeID, resolveError := resolve()
+	err := s.runTransaction(func(changes *changeSet) error {
+		for _, stored := range s.groupChanges {
+			if stored.RequestId != requestID {
+				continue
+			}
+			if expectedNodeID != 0 && stored.NodeId != expectedNodeID {
+				return bulkmoverpb.NewInvalid("request_id %q was used for node %d, not node %d", requestID, stored.NodeId, expectedNodeID)
+			}
+			target, nodeID = s.groups[stored.Group], stored.NodeId
+			return nil
+		}
+		if resolveError == nil {
+			kept := s.groupChanges[max(0, len(s.groupChanges)+1-maxGroupChanges):]
+			changes.groupChanges = append(slices.Clone(kept), &clusterpb.GroupChange{RequestId: requestID, Group: target.id, NodeId: nodeID})
+		}
+		return resolveError
+	})
+	return target, nodeID, err
+}
+
+func validateRequestID(id string) error {
+	if len(id) > maxRequestIDBytes {
+		return bulkmoverpb.NewInvalid("request_id is %d bytes; the limit is %d", len(id), maxRequestIDBytes)
+	}
+	return nil
+}
