@@ -80,10 +80,6 @@ func (r *Replica) checkSpaceForWrites() error {
 		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 			"node %d has %d bytes of free disk space; writes need %d", r.config.NodeID, freeBytes, minFreeBytesForWrites)
 	}
-	if logBytes := r.log.GetSizeBytes(); logBytes > logCapFactor*r.config.LogRetentionBytes {
-		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-			"the log of group %d is %d bytes, and cannot be truncated until a majority holds every partition", r.config.Group, logBytes)
-	}
 	return nil
 }
 

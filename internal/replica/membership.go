@@ -74,10 +74,21 @@ func (r *Replica) findSuccessor() (nodeID uint64, cause string) {
 
 // hasLaggingPartition reports whether the copy of a partition that the group owns is lagging.
 func (r *Replica) hasLaggingPartition() bool {
-	laggingIDs := r.copies.GetStatus(0).LaggingIDs
+	return r.containsOwnedStore(r.copies.GetStatus(0).LaggingIDs)
+}
+
+// canLead reports whether member is live, has applied the recent log to its catalog, and holds every
+// partition that the group owns. It may lack an incoming one: a move proceeds at the speed of a majority,
+// so the slowest replica can lag until the cutover.
+func (r *Replica) canLead(member *clusterpb.Member) bool {
+	status := r.peers.getStatus(member)
+	return status != nil && r.peers.getPeer(member.NodeId).isCatalogCurrent && !r.containsOwnedStore(status.LaggingStoreIds)
+}
+
+func (r *Replica) containsOwnedStore(storeIDs []uint64) bool {
 	r.catalogMutex.RLock()
 	defer r.catalogMutex.RUnlock()
-	return slices.ContainsFunc(laggingIDs, func(id uint64) bool {
+	return slices.ContainsFunc(storeIDs, func(id uint64) bool {
 		owned, err := r.catalog.ResolveRead(r.catalog.GetStore(id).GetPartition())
 		return err == nil && owned.StoreID == id
 	})
@@ -167,7 +178,7 @@ func (r *Replica) changeMember(ctx context.Context, action clusterpb.ChangeMembe
 	return err
 }
 
-// TransferLeader hands the leadership to nodeID, or to any current voter if that is 0.
+// TransferLeader hands the leadership to nodeID, or if that is 0 to any voter, a current one if possible.
 func (r *Replica) TransferLeader(ctx context.Context, nodeID uint64) error {
 	if !r.GetLeadership().IsLeader {
 		return r.NewNotLeaderError()
@@ -183,6 +194,9 @@ func (r *Replica) TransferLeader(ctx context.Context, nodeID uint64) error {
 		return bulkmoverpb.NewInvalid("group %d has no other voter that matches node ID %d", r.config.Group, nodeID)
 	}
 	index := slices.IndexFunc(candidates, r.isCurrent)
+	if index < 0 {
+		index = slices.IndexFunc(candidates, r.canLead)
+	}
 	if index < 0 {
 		return bulkmoverpb.NewUnavailable("no voter of group %d that could lead is live and current", r.config.Group)
 	}

@@ -35,6 +35,8 @@ type peer struct {
 	// isCurrent is true if the latest answer had applied, in every store, what this replica had
 	// applied one exchange earlier.
 	isCurrent bool
+	// isCatalogCurrent is isCurrent without regard to the stores.
+	isCatalogCurrent bool
 	// previousIndex is this replica's applied index when the previous exchange began.
 	previousIndex uint64
 	// earlierIndex is the peer's applied index in the answer before the latest.
@@ -208,8 +210,8 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	known.isLive, known.hasEnded, known.isExchanging = err == nil, true, false
-	known.isCurrent = err == nil && answer.LeaderNodeId != 0 && len(answer.LaggingStoreIds) == 0 &&
-		answer.AppliedIndex > 0 && answer.Node.GetAppliedIndex() >= known.previousIndex
+	known.isCatalogCurrent = err == nil && answer.LeaderNodeId != 0 && answer.AppliedIndex >= max(known.previousIndex, 1)
+	known.isCurrent = known.isCatalogCurrent && len(answer.LaggingStoreIds) == 0 && answer.Node.GetAppliedIndex() >= known.previousIndex
 	known.previousIndex = own.AppliedIndex
 	if err == nil {
 		known.earlierIndex = cmp.Or(known.status, answer).AppliedIndex

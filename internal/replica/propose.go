@@ -120,12 +120,9 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 	submitted := &proposal{data: data, configurationChange: change, term: term, release: func() {}, done: make(chan struct{})}
 	// Catalog commands are few and small, and must get through when writes are refused.
 	if command.GetWrite() != nil {
-		cost := int64(len(data)) + proposalOverheadBytes
-		if !r.proposalBudget.TryAcquire(cost) {
-			return Result{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-				"node %d has %d bytes of writes in progress", r.config.NodeID, maxPendingProposalBytes)
+		if submitted.release, err = r.reserveWrite(int64(len(data))); err != nil {
+			return Result{}, err
 		}
-		submitted.release = func() { r.proposalBudget.Release(cost) }
 	}
 	select {
 	case r.proposals <- submitted:
@@ -141,6 +138,27 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 	case <-ctx.Done():
 		return Result{}, status.FromContextError(ctx.Err()).Err()
 	}
+}
+
+// reserveWrite charges a write of sizeBytes to the proposal budget and to the log's cap, until release.
+// The writes in progress count as part of the log, so at most one write takes it past the cap.
+func (r *Replica) reserveWrite(sizeBytes int64) (release func(), err error) {
+	if !r.proposalBudget.TryAcquire(sizeBytes + proposalOverheadBytes) {
+		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+			"node %d has %d bytes of writes in progress", r.config.NodeID, maxPendingProposalBytes)
+	}
+	release = func() {
+		r.pendingWriteBytes.Add(-sizeBytes)
+		r.proposalBudget.Release(sizeBytes + proposalOverheadBytes)
+	}
+	earlierBytes := uint64(r.pendingWriteBytes.Add(sizeBytes) - sizeBytes)
+	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > logCapFactor*r.config.LogRetentionBytes {
+		release()
+		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority holds every partition",
+			r.config.Group, logBytes, earlierBytes)
+	}
+	return release, nil
 }
 
 // submitProposals passes the proposals of this iteration to raft, the ordinary ones in one message.

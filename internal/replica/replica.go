@@ -88,6 +88,8 @@ type Replica struct {
 	leadership atomic.Pointer[Leadership]
 	// truncatedIndex is this process's latest truncation; a restored snapshot does not count.
 	truncatedIndex atomic.Uint64
+	// peerLogBytes is the least getPeerLogBytes at truncatedIndex so far. It counts towards the log's cap.
+	peerLogBytes atomic.Uint64
 	// changed announces each change of leadership and each catalog command other than a write.
 	changed notify.Signal
 
@@ -102,7 +104,9 @@ type Replica struct {
 	proposals      chan *proposal
 	requests       chan func(*loop)
 	proposalBudget *semaphore.Weighted
-	reads          readQueue
+	// pendingWriteBytes is the encoded size of the writes between admission and apply.
+	pendingWriteBytes atomic.Int64
+	reads             readQueue
 
 	// membershipMutex serializes configuration changes: raft ignores a second one in progress.
 	membershipMutex sync.Mutex

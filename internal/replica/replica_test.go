@@ -129,6 +129,26 @@ func TestImpairedLeaderFindsSuccessorWithoutItsFault(t *testing.T) {
 	requireSuccessor(0)
 }
 
+func TestVoterThatLacksOnlyIncomingPartitionCanLead(t *testing.T) {
+	const ownedID, incomingID = 7, 8
+	r, _ := newTestReplica(t, newVoters(3))
+	for index, command := range []*clusterpb.Command{
+		{Kind: &clusterpb.Command_CreatePartition{CreatePartition: &clusterpb.CreatePartition{Id: ownedID, Partition: "owned"}}},
+		{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{MoveId: incomingID, Partition: "incoming"}}},
+	} {
+		_, err := r.catalog.Apply(uint64(index+2), command)
+		requireNoError(t, err)
+	}
+	canLead := func(isCatalogCurrent bool, laggingID uint64) bool {
+		status := &clusterpb.ReplicaStatus{ReplicaId: getTestReplicaID(2), LaggingStoreIds: []uint64{laggingID}}
+		r.peers.peers[2] = &peer{status: status, isLive: true, isCatalogCurrent: isCatalogCurrent}
+		return r.canLead(newVoters(3)[1])
+	}
+	if actual, expected := [3]bool{canLead(true, incomingID), canLead(true, ownedID), canLead(false, incomingID)}, [3]bool{true, false, false}; actual != expected {
+		t.Errorf("the voter can lead: %v; expected %v", actual, expected)
+	}
+}
+
 // startLoop runs the Raft loop and the append worker until the test ends. The channel gets the loop's error.
 func startLoop(t *testing.T, raftLoop *loop) <-chan error {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)

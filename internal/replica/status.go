@@ -46,10 +46,7 @@ func (r *Replica) ListNodeStatuses() []*bulkmoverpb.NodeStatus {
 	own := r.GetStatus()
 	var nodes []*bulkmoverpb.NodeStatus
 	for _, member := range own.Members {
-		status := own
-		if member.NodeId != r.config.NodeID {
-			status = r.peers.getStatus(member)
-		}
+		status := r.newStatusGetter(own)(member)
 		node := &bulkmoverpb.NodeStatus{Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: status != nil, Current: r.isCurrent(member)}
 		proto.Merge(node, status.GetNode())
 		nodes = append(nodes, node)

@@ -76,6 +76,8 @@ func (t *truncator) run(ctx context.Context) error {
 
 func (t *truncator) step(ctx context.Context) error {
 	r := t.replica
+	own := r.GetStatus()
+	r.peerLogBytes.Store(min(r.peerLogBytes.Load(), getPeerLogBytes(own, r.newStatusGetter(own), own.TruncatedIndex)))
 	if err := t.captureIfDue(); err != nil {
 		return err
 	}
@@ -84,35 +86,47 @@ func (t *truncator) step(ctx context.Context) error {
 	if err != nil || len(t.checkpoints) == 0 {
 		return err
 	}
-	own := r.GetStatus()
-	if own.DurableIndex < t.latest.index {
+	// A flush can be slow, and the log grows meanwhile, so what is durable already goes first.
+	if err := t.truncateLog(); err != nil {
+		return err
+	}
+	if own = r.GetStatus(); own.DurableIndex < t.latest.index {
 		if err := r.copies.Flush(ctx, t.latest.index, t.latest.lastIndexes); err != nil {
 			return err
 		}
-		own = r.GetStatus()
-	}
-	getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
-		if member.NodeId == r.config.NodeID {
-			return own
+		if err := t.truncateLog(); err != nil {
+			return err
 		}
-		return r.peers.getStatus(member)
 	}
-	oldest := t.checkpoints[0]
-	isOverRetention := r.log.GetSizeBytes() > r.config.LogRetentionBytes
-	isTruncatedByPeer := isOverRetention && canFollowPeerTruncation(own, getStatus, oldest.index)
-	if own.DurableIndex >= oldest.index && (isTruncatedByPeer || canTruncate(own.Members, getStatus, oldest.index, isOverRetention)) {
+	var blockingIDs []uint64
+	if logBytes, retention := r.log.GetSizeBytes(), r.config.LogRetentionBytes; logBytes > abandonFactor*retention ||
+		logBytes+r.peerLogBytes.Load() > logCapFactor*retention {
+		// Index 0 excludes the stores whose majority has merely not flushed yet.
+		own = r.GetStatus()
+		blockingIDs = listUnderReplicatedStores(own.Members, r.newStatusGetter(own), 0)
+	}
+	r.abandonIncomingMoves(ctx, t.selectPersistent(blockingIDs, time.Now()))
+	return nil
+}
+
+// truncateLog truncates to each checkpoint in turn, as far as the group's state allows.
+func (t *truncator) truncateLog() error {
+	r := t.replica
+	for ; len(t.checkpoints) > 0; t.checkpoints = slices.Delete(t.checkpoints, 0, 1) {
+		own, oldest := r.GetStatus(), t.checkpoints[0]
+		getStatus := r.newStatusGetter(own)
+		isOverRetention := r.log.GetSizeBytes() > r.config.LogRetentionBytes
+		isTruncatedByPeer := isOverRetention && canFollowPeerTruncation(own, getStatus, oldest.index)
+		if own.DurableIndex < oldest.index || !isTruncatedByPeer && !canTruncate(own.Members, getStatus, oldest.index, isOverRetention) {
+			break
+		}
+		r.peerLogBytes.Store(getPeerLogBytes(own, getStatus, oldest.index))
 		if err := r.log.Truncate(oldest.snapshot); err != nil {
 			return err
 		}
 		r.truncatedIndex.Store(oldest.index)
 		r.copies.SkipTruncatedCommands(oldest.lastIndexes)
 	}
-	var blockingIDs []uint64
-	if r.log.GetSizeBytes() > abandonFactor*r.config.LogRetentionBytes {
-		// Index 0 excludes the stores whose majority has merely not flushed yet.
-		blockingIDs = listUnderReplicatedStores(own.Members, getStatus, 0)
-	}
-	r.abandonIncomingMoves(ctx, t.selectPersistent(blockingIDs, time.Now()))
 	return nil
 }
 
@@ -134,7 +148,7 @@ func (t *truncator) captureIfDue() error {
 	newBytes := r.appliedBytes - t.latest.appliedBytes
 	r.catalogMutex.RUnlock()
 	interval := checkpointInterval
-	if r.log.GetSizeBytes() > r.config.LogRetentionBytes {
+	if r.log.GetSizeBytes() > r.config.LogRetentionBytes || r.peerLogBytes.Load() > logCapFactor/2*r.config.LogRetentionBytes {
 		interval = overRetentionCheckpointInterval
 	}
 	if newBytes == 0 || newBytes < r.config.LogRetentionBytes/2 && time.Since(t.latest.capturedAt) < interval {
@@ -150,6 +164,15 @@ func (t *truncator) captureIfDue() error {
 
 // statusGetter returns the status of a member's replica, or nil if it is not live.
 type statusGetter func(*clusterpb.Member) *clusterpb.ReplicaStatus
+
+func (r *Replica) newStatusGetter(own *clusterpb.ReplicaStatus) statusGetter {
+	return func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
+		if member.NodeId == r.config.NodeID {
+			return own
+		}
+		return r.peers.getStatus(member)
+	}
+}
 
 // canTruncate reports whether the log through index may go. Normally every replica must have made
 // it durable, so that none needs repair. Past the retention a majority suffices, counted for each
@@ -169,6 +192,32 @@ func canTruncate(members []*clusterpb.Member, getStatus statusGetter, index uint
 // durable majority, which this replica may be cut off from, most of all while its own store lags.
 func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus statusGetter, index uint64) bool {
 	return slices.ContainsFunc(own.Members, func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index })
+}
+
+// getPeerLogBytes returns an upper bound on what a peer still holds of the log through index: the least
+// among the other voters that are durable through index, or 0 if there is none. A peer truncates later
+// than this replica, and its log would otherwise reach twice the cap. A slow minority does not count.
+func getPeerLogBytes(own *clusterpb.ReplicaStatus, getStatus statusGetter, index uint64) uint64 {
+	var sizes []uint64
+	for _, member := range own.Members {
+		status := getStatus(member)
+		if !member.Voter || status == nil || status == own || status.DurableIndex < index {
+			continue
+		}
+		if status.TruncatedIndex >= index {
+			return 0
+		}
+		sizeBytes := status.Node.GetLogBytes()
+		if own.TruncatedIndex == index && status.LastLogIndex >= own.LastLogIndex {
+			// The peer's log includes all of this replica's, which starts after index.
+			sizeBytes -= min(sizeBytes, own.Node.GetLogBytes())
+		}
+		sizes = append(sizes, sizeBytes)
+	}
+	if len(sizes) == 0 {
+		return 0
+	}
+	return slices.Min(sizes)
 }
 
 // listUnderReplicatedStores returns the stores that lag somewhere and that no majority holds through

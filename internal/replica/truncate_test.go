@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
 )
 
 func TestTruncationRule(t *testing.T) {
@@ -70,5 +74,67 @@ func TestReplicaFollowsPeerTruncation(t *testing.T) {
 	}
 	if actual, expected := [3]bool{canFollow(100), canFollow(101), canFollow(100, 7)}, [3]bool{true, false, true}; actual != expected {
 		t.Errorf("truncation is allowed: %v; expected %v", actual, expected)
+	}
+}
+
+// A snapshot proves no durable majority, so no peer may follow it.
+func TestRestoredSnapshotIsNotReportedAsTruncation(t *testing.T) {
+	r, _ := newTestReplica(t, newVoters(3))
+	snapshot, err := newSnapshot(catalog.New(newVoters(3)), 100, 1)
+	requireNoError(t, err)
+	requireNoError(t, r.log.Reset(snapshot, &raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(100))}))
+	requireNoError(t, r.restoreSnapshot(snapshot))
+	if status := r.GetStatus(); status.AppliedIndex != 100 || status.TruncatedIndex != 0 {
+		t.Errorf("the applied index is %d and the truncated index %d; expected 100 and 0", status.AppliedIndex, status.TruncatedIndex)
+	}
+}
+
+func TestOneStepTruncatesDownToTheRetention(t *testing.T) {
+	const entryBytes = 100 << 10
+	r, _ := newTestReplica(t, newVoters(3))
+	r.config.LogRetentionBytes = 2*entryBytes + entryBytes/2
+	truncator := &truncator{replica: r}
+	for index := uint64(2); index <= 7; index++ {
+		requireNoError(t, r.log.Append(&raftpb.HardState{Term: new(uint64(1)), Commit: &index},
+			[]*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: make([]byte, entryBytes)}}))
+		r.appliedIndex, r.appliedBytes = index, r.appliedBytes+2*entryBytes
+		requireNoError(t, truncator.captureIfDue())
+	}
+	setPeerStatus(r, 2, &clusterpb.ReplicaStatus{DurableIndex: 7})
+	requireNoError(t, truncator.step(t.Context()))
+	if actual := r.GetStatus().TruncatedIndex; actual != 5 {
+		t.Errorf("the truncated index is %d; expected 5", actual)
+	}
+}
+
+func TestWritesInProgressCountTowardsTheLogCap(t *testing.T) {
+	r, _ := newTestReplica(t, newVoters(3))
+	r.config.LogRetentionBytes = 1 << 20
+	release, err := r.reserveWrite(logCapFactor<<20 + 1)
+	requireNoError(t, err)
+	if _, err := r.reserveWrite(1); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
+		t.Errorf("a write past the cap returns %v; expected REASON_OVERLOADED", err)
+	}
+	release()
+	_, err = r.reserveWrite(1)
+	requireNoError(t, err)
+}
+
+func TestLogOfTheFastestDurablePeerCountsTowardsTheCap(t *testing.T) {
+	const index = 100
+	newStatus := func(durableIndex, truncatedIndex, logBytes uint64) *clusterpb.ReplicaStatus {
+		return &clusterpb.ReplicaStatus{DurableIndex: durableIndex, TruncatedIndex: truncatedIndex, Node: &bulkmoverpb.NodeStatus{LogBytes: logBytes}}
+	}
+	own, late, caughtUp := newStatus(index, index, 400), newStatus(index, index-1, 900), newStatus(index, index-1, 700)
+	own.Members, own.LastLogIndex, caughtUp.LastLogIndex = newVoters(3), 2*index, 2*index
+	for third, expected := range map[*clusterpb.ReplicaStatus]uint64{
+		nil: 900, newStatus(index-1, 0, 5): 900, newStatus(index, 0, 500): 500, newStatus(index, index, 500): 0, caughtUp: 300,
+	} {
+		getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
+			return []*clusterpb.ReplicaStatus{own, late, third}[member.NodeId-1]
+		}
+		if actual := getPeerLogBytes(own, getStatus, index); actual != expected {
+			t.Errorf("with third status %v a peer holds %d bytes; expected %d", third, actual, expected)
+		}
 	}
 }
