@@ -103,7 +103,34 @@ Tests that were wrong:
 - On a busy machine the same test once saw no two downloads at once, so its kill never fired. It now fills the window at a point of its choice.
 - The repair test assumed that three log retentions of writes truncate the log at once. It now waits for the truncation.
 - Deleting only a follower's store did not make it lag: it replayed its log from its staged files.
-- The fault injector does not count a sync that is already running when its delay is set.
+- The fault injector did not count a sync that was already running when its delay was set. It does now.
+- `TestNoReplicaServesHalfMovedPartition` waited for the source's release with a helper that fails at once on an ended move, so it
+  passed only if the release preceded its first poll. It now polls the same condition with the ordinary step timeout.
+
+A model that wrote none of the first five corrections reviewed them, and the change to `truncated_index`. The two changes to
+`TestLeaderKillResendsAtMostOneWindow` keep its limit and its check that the kill precedes the end of the copy, and a chunk is limited by its
+file size, so the limit is still eight chunks. The copy shrank to 64 chunks, of which the quarter before the kill still exceeds a window. Both
+versions require two concurrent downloads, not a full window. The wait for the truncation only adds a condition. The case with a deleted store
+was corrected before its first commit, so there is no earlier version to compare. Two changes were weaker, and are restored.
+`TestLeaderWithStalledDiskHandsOver` had replaced its count of delayed syncs by a change of leader, which any election satisfies; it now checks both.
+`replica.TestReplicaFollowsPeerTruncation` rightly lets a lagging replica follow a peer, but nothing tested the premise, which
+`replica.TestRestoredSnapshotIsNotReportedAsTruncation` now does. The edits to `control/fault_test.go` only follow a renamed constant and a
+reworded message. The reviewer wrote the last correction above, which has had no second review.
+
+## Failures on an overloaded machine
+
+Five tests failed at load averages of 60 to 150. The causes come from reading the code: none of the failures was reproduced. One was the wrong test
+above, and one the abort without a fault.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `node remove` of the control leader: "not a member of any group" | The client resent a call that had succeeded. `ReplaceNode` and `UpdateMove` could refuse their repetitions too, and a repeated transfer to any node moved the leadership twice. | The control group stores what a request ID referred to (`control.TestGroupChangesAreRepeatableAtTheNextLeader`). A completed move accepts the update that released it. |
+| `leader transfer` refused for 10 s during a move | Probably: the target had to be current in the incoming store too, but a move runs at a majority's speed, so the slowest replica can lag until the cutover. | It needs only the partitions that its group owns. |
+| A log of 19.0 MB, with a cap of 8.4 MB and 8 MiB of writes in flight | The leader ignored the writes in progress, and refilled its log before its follower had truncated. A step truncated to one checkpoint only, and only after its flush. | Both count towards the cap, and a step truncates as far as it can, before and after the flush. |
+
+Peak log of `TestStalledFollowerBlocksNoMoveAndPinsNoLog` on four shared cores and a RAM disk: 10.6 to 13.7 MB before (8 runs), 9.2 to 14.5 MB with
+the writes in progress and the longer step (5 runs), and 7.4 to 8.5 MB with the follower's log as well (10 runs). Only the fastest follower counts, so that a
+slow minority blocks no write. A replica that appends but cannot flush its stores is therefore not bounded by the cap.
 
 ## The tests can fail
 

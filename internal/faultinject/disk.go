@@ -215,13 +215,19 @@ func (f *limitedFile) chargeSync(syncFile func() error) error {
 			return &fs.PathError{Op: "sync", Path: f.path, Err: syscall.EIO}
 		}
 	}
+	isCounted := f.injector.faults.Load().SyncDelay > 0
 	request := f.queueDirtyBytes(math.MaxInt64)
 	err := syncFile()
 	f.injector.diskWrites.waitFor(request)
 	// The delay is read again in each iteration, so that clearing the fault ends a long delay.
 	for start := time.Now(); ; {
-		delay := cmp.Or(f.injector.faults.Load().SyncDelay, f.injector.profile.syncDelay)
-		if sleepAtMost(pollInterval, start.Add(delay)) {
+		delay := f.injector.faults.Load().SyncDelay
+		if delay > 0 && !isCounted {
+			// The fault was set during this sync.
+			isCounted = true
+			f.injector.incrementCount(&f.injector.status.SlowedDiskOperationCount)
+		}
+		if sleepAtMost(pollInterval, start.Add(cmp.Or(delay, f.injector.profile.syncDelay))) {
 			return err
 		}
 	}

@@ -209,6 +209,9 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	c.checkWriteGap("stalled disks", stopTraffic())
 	c.checkModel(model, destinationGroup)
 	for _, node := range stalled {
+		if c.getFaultStatus(node).SlowedDiskOperationCount == 0 {
+			t.Errorf("no sync of node %d was delayed", node)
+		}
 		if c.getLeader(c.getNode(node).Group) == node {
 			t.Errorf("node %d still leads", node)
 		}

@@ -84,7 +84,9 @@ func TestNoReplicaServesHalfMovedPartition(t *testing.T) {
 	c.isolateNode(delayed, listPeers(delayed))
 	id := c.startSlowMove(records.partition, destinationGroup)
 	c.finishMove(id)
-	c.waitForProgress(id, "a released source", func(progress *bulkmoverpb.MoveProgress) bool { return !progress.SourceRetained })
+	c.waitUntil(func() error {
+		return checkCondition(!c.getMove(id).Progress.SourceRetained, "the source of move %d retains its copy", id)
+	})
 	c.setFaults(faultinject.Faults{}, delayed)
 	c.waitForCleanUp(sourceGroup, 0)
 	c.waitUntil(func() error {
