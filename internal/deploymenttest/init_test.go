@@ -5,23 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/porchester-graph/bulkmover/internal/localcluster"
 )
 
 // selectFreeAddresses returns addresses whose gRPC and HTTP ports are free. They are below the
-// ephemeral range, so no connection takes one before its node starts.
+// ephemeral range, and reserved, so no connection or other test takes one before its node starts.
 func selectFreeAddresses(t *testing.T, count int) (addresses []string) {
 	for port := 10000 + rand.IntN(20000); len(addresses) < count; port++ {
 		var errs []error
 		for _, candidate := range []int{port, port + 1000} {
-			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", candidate))
+			release, err := localcluster.ReservePort(candidate)
 			if err == nil {
-				err = listener.Close()
+				t.Cleanup(release)
 			}
 			errs = append(errs, err)
 		}

@@ -23,6 +23,19 @@ func formatAddress(port int) string {
 // node is down. A reservation is a UDP socket with the same port number, which is never used.
 type portReservations []net.PacketConn
 
+// ReservePort fails unless port is free, and keeps every local cluster from drawing it until release.
+func ReservePort(port int) (release func(), err error) {
+	var reservations portReservations
+	if !reservations.reservePort(port) {
+		return nil, fmt.Errorf("port %d is reserved", port)
+	}
+	if err := checkPort(port); err != nil {
+		reservations.releaseAll()
+		return nil, err
+	}
+	return reservations.releaseAll, nil
+}
+
 // reserveNodePorts checks that the node's ports are free, and replaces a 0 with a free port.
 func (r *portReservations) reserveNodePorts(node *layoutNode) (err error) {
 	for _, port := range []*int{&node.Port, &node.HTTPPort} {
