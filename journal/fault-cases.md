@@ -169,3 +169,6 @@ The tests assert recovery and log the gaps. On an idle machine, this also assert
 ```sh
 go test ./internal/scenario -count=1 -v -max-write-gap=2s
 ```
+
+The correction of `TestNoReplicaServesHalfMovedPartition` had a second review, also by a model: it waits for the same condition with the
+same timeout, and only no longer fails because the move has ended, which the preceding step requires.

@@ -120,6 +120,11 @@ counts of seed 101 and the first counts of seed 102. A run succeeds only after i
 | 102 | 72 | 11 | not recorded | 130 | 178 |
 | 103 | 72 | 10 | 174 | 132 | 233 |
 
+### On commit b7ec317
+
+Seeds 201, 202 and 203 completed 72, 73 and 72 moves under 127, 105 and 124 faults, with no violation; 16 more moves aborted. They ran at
+once, with data on tmpfs and the pacing threshold at 1.5x.
+
 ## Cost
 
 `TestMovesUnderRandomFaults` is a run of 8 moves or more with every fault. It took 104 s on two cores of its own, of which 54 s were

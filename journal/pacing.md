@@ -53,14 +53,43 @@ sync's from 1.1-2.2 ms to 2.6-5.3 ms. The network, a user-space tunnel there, is
 flow-control window, so the window is now sized from the measured round trip (256 KiB up to 4 ms). A constant small window would
 have limited a 20 ms link to about 100 MB/s.
 
+## Whole moves
+
+| Controller | Setting | MB/s | Worst ratio |
+| --- | --- | --- | --- |
+| First row above (`ecae854`) | One machine, `native`, 5 GB, alternating with the next row | 93, 58, 69 | 4.8, 1.04, 5.1 |
+| 1.6x, one rate per group (`1427b54`) | The same | 39, 144, 27 | 2.1, 1.45, 1.54 |
+| The same (`22df7be`) | Separate machines, 20 GB | 18 | 1.45 |
+| 1.8x, a 40 s baseline, no repayment | One machine, `native`, 5 GB | 91 | 5.9 |
+| 1.7x, a 15 s baseline, recovery to 80% at 25%/s | The same, stopped at 71% | from 110 down to 20 | not reported |
+| The same, recovery to 92% at 60%/s (`43bd387`) | Separate machines, 20 GB | 59 | 2.07 |
+| The same at 1.5x, which is the present default | Separate machines, 20 GB | 42 | 1.32 |
+| The same | One machine, `native`, 5 GB, a tenth of the reads and a quarter of the writes, other tests running | 66, 41 | 1.44, 1.57 |
+
+The 18 MB/s move began at 90 MB/s and was worn down: the threshold stayed near 12 ms, while the rate wandered between 11 and 82 MB/s with
+the excess never repaid for long. Each stall of the shared hosts cut the rate by up to a quarter per interval, and it regained at most 3% a
+second. The controller now returns quickly to the rate that it had sustained. The 40 s baseline was a mistake: it included the cold caches after the start, which
+put the write threshold at 33 ms on the destination, where the p99 had settled at 7.6 ms.
+
+The threshold went back to 1.5x because 1.7x broke the limit of 2, and the move is the side that must yield.
+
+**The controller is not good enough yet.** It has no evidence of whether a cut helped, so it follows the baseline's errors in both
+directions. On one machine the p99 of two consecutive baselines differs by up to 5 times, without any move. At 25 MB/s there, about 1%
+of writes still exceeded the threshold, and the cause was not found. The candidates are the log's checkpoint every 30 s, with
+its flushes and compactions, which a probe holds back; and the file system's journal commits for each chunk, which all nine nodes share.
+The next design to try compares interleaved periods at two rates, so that drift cancels and a cut is kept only if it lowers the pressure.
+
+A source pays for one read and three sends from one bucket, so its rate must be 4/3 of the move's. At a fixed rate, a separate bucket for
+exports gave 109, 99 and 110 MB/s against 80, 94 and 73; its effect on the source's p99 was not measured, and it is not shipped.
+
 ## The controller in a model
 
 `internal/pacing/budget_test.go` closes the loop around two device models, at capacities of 30, 262 and 2,000 MB/s, five seeds each.
 
 | Device | Share of capacity | p99 ratio |
 | --- | --- | --- |
-| FIFO queue | 85-87% | 1.55-1.59 |
-| Token bucket | 95-98% | 1.11-1.34 |
+| FIFO queue | 83-85% | 1.45-1.51 |
+| Token bucket | 95-98% | 1.11-1.14; 1.55-1.77 at 30 MB/s, which is below the initial rate |
 
 The gain is high (70%/s) only after seconds without pressure, and stays at 3%/s until any excess has been repaid, so the controller
 meets a token bucket's limit rarely and slowly.

@@ -10,7 +10,7 @@ import (
 const (
 	// A request is slow if it takes over slowFactor times the baseline's p99, and over minSlowLatency
 	// more. While at most 1% are slow, p99 is within that factor; allowedSlowFraction leaves a margin.
-	slowFactor          = 1.7
+	slowFactor          = 1.5
 	minSlowLatency      = 200 * time.Microsecond
 	allowedSlowFraction = 0.009
 
