@@ -83,3 +83,9 @@ the write rate. `limited_by` then names the latency.
 **With the controller on, the benchmark has not completed on this machine.** Two runs with 500 MB and the full traffic, on a disk that
 all nine nodes and other jobs shared (load 22 to 40), reached their timeouts of 40 and 90 s. They had no election. The destination's latency limited both, and the
 backlog stayed between 5,000 and 26,000 writes. The benchmark still has to be run on an idle machine, or on separate ones.
+
+## Open: two cores
+
+In a run of all tests on two cores, while a 5 GB benchmark used the same disk, `TestMoveCompletesUnderOverwrites` failed: the move stayed in
+`catching_up` for 90 s, 1,277 writes behind at the end, and the source changed its leader twice with no fault on it. The likely cause is
+that no change batch was short enough for the mover to freeze, but this was not confirmed. The test is unchanged and was not rerun on two cores.
