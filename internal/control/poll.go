@@ -14,6 +14,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
@@ -191,7 +192,7 @@ func (g *group) requestPoll(minStartTime time.Time) (groupPoll, <-chan struct{})
 	if !g.latest.startTime.Before(minStartTime) {
 		return g.latest, nil
 	}
-	sendWakeup(g.wakeup)
+	notify.Wake(g.wakeup)
 	return g.latest, g.polled
 }
 

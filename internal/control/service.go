@@ -178,11 +178,3 @@ func sleepFor(ctx context.Context, duration time.Duration, wakeup <-chan struct{
 	}
 	return ctx.Err() == nil
 }
-
-// sendWakeup leaves one pending value on wakeup, which has a capacity of 1.
-func sendWakeup(wakeup chan<- struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
-}

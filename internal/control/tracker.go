@@ -11,6 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 const (
@@ -52,7 +53,7 @@ func (t *moveTracker) isReservationIn(poll groupPoll) bool {
 func (s *session) updateTracker(id uint64, record *clusterpb.MoveRecord) {
 	tracker := s.trackers[id]
 	if tracker != nil {
-		sendWakeup(tracker.wakeup)
+		notify.Wake(tracker.wakeup)
 	}
 	if !needsTracker(record) {
 		delete(s.trackers, id)

@@ -41,20 +41,12 @@ func (s peerServer) Propose(ctx context.Context, command *clusterpb.Command) (*c
 	return &clusterpb.ProposeResponse{Index: result.Index, StoreId: result.StoreID, StoreLastIndex: result.StoreLastIndex}, err
 }
 
-// confirmLeader returns nil once this node leads and its catalog has every earlier command.
-func (n *node) confirmLeader(ctx context.Context) error {
-	if !n.replica.GetLeadership().IsLeader {
-		return n.replica.NewNotLeaderError()
-	}
-	return n.replica.WaitForReadIndex(ctx)
-}
-
 func (s peerServer) GetGroupStatus(ctx context.Context, request *clusterpb.GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error) {
 	if addresses := request.Control.ListAddresses(); len(addresses) > 0 {
 		s.router.controlAddresses.Store(&addresses)
 		s.router.isPolled.Store(true)
 	}
-	if err := s.confirmLeader(ctx); err != nil {
+	if err := s.replica.ConfirmLeader(ctx); err != nil {
 		return nil, err
 	}
 	total, loads := s.load.getLoads()
@@ -111,7 +103,7 @@ func (s peerServer) DescribePartitions(ctx context.Context, request *clusterpb.D
 		}
 		return err
 	}
-	if err := s.confirmLeader(ctx); err != nil {
+	if err := s.replica.ConfirmLeader(ctx); err != nil {
 		return nil, err
 	}
 	if request.Partition != "" {
@@ -127,7 +119,7 @@ func (s peerServer) DescribePartitions(ctx context.Context, request *clusterpb.D
 
 func (s peerServer) GetOutgoingMove(ctx context.Context, request *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error) {
 	if request.RequireLeader {
-		if err := s.confirmLeader(ctx); err != nil {
+		if err := s.replica.ConfirmLeader(ctx); err != nil {
 			return nil, err
 		}
 	}

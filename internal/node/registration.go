@@ -17,7 +17,7 @@ const registrationInterval = 500 * time.Millisecond
 func (n *node) registerGroup(ctx context.Context) {
 	var previousFailure string
 	for notify.Sleep(ctx, registrationInterval) == nil && !n.router.isPolled.Load() {
-		if n.confirmLeader(ctx) != nil {
+		if n.replica.ConfirmLeader(ctx) != nil {
 			continue
 		}
 		var storeCount int

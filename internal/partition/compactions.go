@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
 
@@ -31,12 +32,7 @@ func newCompactionLimiter(limit int, pacer pacing.Pacer) *compactionLimiter {
 	return &compactionLimiter{limit: limit, pacer: pacer, wakeup: make(chan struct{}, 1)}
 }
 
-func (l *compactionLimiter) wakeDispatcher() {
-	select {
-	case l.wakeup <- struct{}{}:
-	default:
-	}
-}
+func (l *compactionLimiter) wakeDispatcher() { notify.Wake(l.wakeup) }
 
 func (l *compactionLimiter) runDispatcher(ctx context.Context) {
 	for {

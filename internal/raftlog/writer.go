@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 const zeroFillRetryInterval = time.Second
@@ -142,10 +144,7 @@ func (w *writer) flush() error {
 		w.idleBuffer = data
 	}
 	if w.segments.needsSpareSegment(endOffset) {
-		select {
-		case w.zeroFillRequests <- struct{}{}:
-		default:
-		}
+		notify.Wake(w.zeroFillRequests)
 	}
 	return nil
 }

@@ -96,10 +96,7 @@ func (r *Replica) containsOwnedStore(storeIDs []uint64) bool {
 
 // findMemberAsLeader returns member nodeID from a linearizable read of the catalog, or nil.
 func (r *Replica) findMemberAsLeader(ctx context.Context, nodeID uint64) (*clusterpb.Member, error) {
-	if !r.GetLeadership().IsLeader {
-		return nil, r.NewNotLeaderError()
-	}
-	if err := r.WaitForReadIndex(ctx); err != nil {
+	if err := r.ConfirmLeader(ctx); err != nil {
 		return nil, err
 	}
 	return catalog.FindMember(r.GetMembers(), nodeID), nil

@@ -187,3 +187,11 @@ func (l *loop) expireReadBatches(now time.Time) {
 		return !hasLeader || now.Sub(batch.startedAt) > readTimeoutFactor*l.config.ElectionTimeout
 	})
 }
+
+// ConfirmLeader returns nil once this replica leads and its catalog has every earlier command.
+func (r *Replica) ConfirmLeader(ctx context.Context) error {
+	if !r.GetLeadership().IsLeader {
+		return r.NewNotLeaderError()
+	}
+	return r.WaitForReadIndex(ctx)
+}

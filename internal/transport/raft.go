@@ -17,6 +17,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 const (
@@ -102,10 +103,7 @@ func (s *RaftSender) enqueueMessage(address string, message *raftpb.Message) boo
 	}
 	lane.queue = append(lane.queue, queuedMessage{message, sizeBytes})
 	lane.queuedBytes += sizeBytes
-	select {
-	case lane.wakeup <- struct{}{}:
-	default:
-	}
+	notify.Wake(lane.wakeup)
 	return true
 }
 
