@@ -11,8 +11,12 @@ const (
 	// maxPrefetchWorkers is a disk queue depth: a worker mostly waits for reads that miss the caches.
 	maxPrefetchWorkers       = 16
 	minKeysPerPrefetchWorker = 8
-	// minRangeProbeKeys is the key count from which a probe of their range adds under 2% to the reads.
-	minRangeProbeKeys = 64
+	// minScanKeys is the key count from which a scan that finds them sparse adds little to the reads.
+	minScanKeys = 64
+	// A scan may skip scanBytesPerKey for each key that it resolves, which costs about as much as a
+	// point read. A skipped record counts as its size plus skippedRecordOverheadBytes.
+	scanBytesPerKey            = 4 << 10
+	skippedRecordOverheadBytes = 64
 )
 
 // trackedRecord is the latest content of a key that a batch reads or writes.
@@ -43,9 +47,9 @@ func mergeEqualKeys(uses []trackedRecord) (distinct []trackedRecord, byPosition 
 
 // prefetchRecords reads sorted records in parallel, one contiguous key range per worker.
 func (s *Store) prefetchRecords(records []trackedRecord) error {
-	if len(records) >= minRangeProbeKeys {
-		// A load in key order writes where the store has nothing, so one seek replaces every read.
-		if hasRecord, err := s.hasRecordBetween(records[0].key, records[len(records)-1].key); err != nil || !hasRecord {
+	if len(records) >= minScanKeys {
+		var err error
+		if records, err = s.scanDenseRecords(records); err != nil {
 			return err
 		}
 	}
@@ -60,14 +64,40 @@ func (s *Store) prefetchRecords(records []trackedRecord) error {
 	return workers.Wait()
 }
 
-// hasRecordBetween includes both firstKey and lastKey.
-func (s *Store) hasRecordBetween(firstKey, lastKey []byte) (bool, error) {
-	iterator, err := s.database.NewIter(newDataBounds(firstKey, append(bytes.Clone(lastKey), 0)))
+// scanDenseRecords reads sorted records with one iterator while few stored records lie between them,
+// as in a load in key order, even if its batches are reordered. It returns the records that are left.
+func (s *Store) scanDenseRecords(records []trackedRecord) ([]trackedRecord, error) {
+	view, err := s.NewView()
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	hasRecord := iterator.First()
-	return hasRecord, iterator.Close()
+	defer view.Close()
+	hasher := hasherPool.Get().(*recordHasher)
+	defer hasherPool.Put(hasher)
+	budgetBytes := scanBytesPerKey
+	err = view.Scan(records[0].key, append(bytes.Clone(records[len(records)-1].key), 0), func(key, value []byte) bool {
+		for len(records) > 0 && bytes.Compare(records[0].key, key) < 0 {
+			records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
+		}
+		if len(records) > 0 && bytes.Equal(records[0].key, key) {
+			records[0].setStoredValue(hasher, value)
+			records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
+		} else {
+			budgetBytes -= len(key) + len(value) + skippedRecordOverheadBytes
+		}
+		return budgetBytes > 0
+	})
+	if budgetBytes > 0 {
+		return nil, err // The scan reached the last key, so the records that are left are absent.
+	}
+	return records, err
+}
+
+func (r *trackedRecord) setStoredValue(hasher *recordHasher, value []byte) {
+	r.digest = hasher.computeDigest(r.key, value)
+	if r.hasCondition {
+		r.value = bytes.Clone(value)
+	}
 }
 
 // readRecords needs no snapshot, because its caller is the only mutator. It uses no iterator: a seek
@@ -79,13 +109,7 @@ func (s *Store) readRecords(records []trackedRecord) error {
 	for index := range records {
 		record := &records[index]
 		dataKey = appendDataKey(dataKey[:0], record.key)
-		err := visitValue(s.database, dataKey, func(value []byte) {
-			record.digest = hasher.computeDigest(record.key, value)
-			if record.hasCondition {
-				record.value = bytes.Clone(value)
-			}
-		})
-		if err != nil {
+		if err := visitValue(s.database, dataKey, func(value []byte) { record.setStoredValue(hasher, value) }); err != nil {
 			return err
 		}
 	}

@@ -269,11 +269,11 @@ func TestSplitRangeGivesContiguousRangesNearTarget(t *testing.T) {
 
 // TestSortedBatchFindsRecordsAtItsBounds covers the probe that lets a sorted load skip its reads.
 func TestSortedBatchFindsRecordsAtItsBounds(t *testing.T) {
-	for _, existingIndex := range []int{0, 1, 2, minRangeProbeKeys, minRangeProbeKeys + 1} {
+	for _, existingIndex := range []int{0, 1, 2, minScanKeys, minScanKeys + 1} {
 		store := newSource(t)
 		store.write(newPut(formatKey(existingIndex), []byte("old")))
 		var mutations []*bulkmoverpb.Mutation
-		for keyIndex := range minRangeProbeKeys {
+		for keyIndex := range minScanKeys {
 			mutations = append(mutations, newPut(formatKey(1+keyIndex), []byte("new")))
 		}
 		store.write(mutations...)
