@@ -47,6 +47,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if err := b.loadPartitions(ctx, slices.Concat(b.moving, b.others)); err != nil {
 		return nil, err
 	}
+	defer func() { err = errors.Join(err, b.saveModels(slices.Concat(b.moving, b.others))) }()
 	if !config.SkipPreparation && config.RunCount > 0 {
 		if err := b.applyProfile(ctx); err != nil {
 			return nil, err

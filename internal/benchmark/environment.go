@@ -44,7 +44,7 @@ func openEnvironment(ctx context.Context, config ClusterConfig, initialProfile s
 		return e, err
 	}
 	if config.KeepData {
-		e.directory = filepath.Join(cmp.Or(config.ParentDirectory, os.TempDir()), fmt.Sprintf("bulkmover-bench-%d", config.Seed))
+		e.directory = config.getKeptDirectory()
 	} else if e.directory, err = os.MkdirTemp(config.ParentDirectory, "bulkmover-"); err != nil {
 		return nil, err
 	}
@@ -53,6 +53,11 @@ func openEnvironment(ctx context.Context, config ClusterConfig, initialProfile s
 		return nil, errors.Join(err, e.close())
 	}
 	return e, nil
+}
+
+// getKeptDirectory returns where KeepData leaves the models and a local cluster.
+func (c *ClusterConfig) getKeptDirectory() string {
+	return filepath.Join(cmp.Or(c.ParentDirectory, os.TempDir()), fmt.Sprintf("bulkmover-bench-%d", c.Seed))
 }
 
 func (e *environment) printf(format string, arguments ...any) {

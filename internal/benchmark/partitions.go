@@ -70,7 +70,7 @@ func (e *environment) getPartition(ctx context.Context, name string) (*bulkmover
 	return reported, nil
 }
 
-// loadPartitions creates and loads the partitions, or scans those that hold their data already.
+// loadPartitions creates and loads the partitions, or reuses those that hold their data already.
 func (e *environment) loadPartitions(ctx context.Context, partitions []partition) error {
 	if _, err := e.getGroups(ctx); err != nil {
 		return err
@@ -87,7 +87,7 @@ func (e *environment) loadPartitions(ctx context.Context, partitions []partition
 		if err := e.createPartition(ctx, p); err != nil {
 			return err
 		}
-		if isLoaded, err := p.Resume(ctx, e.client); isLoaded || err != nil {
+		if isLoaded, err := e.reuseData(ctx, p); isLoaded || err != nil {
 			reusedCount.Add(1)
 			return err
 		}

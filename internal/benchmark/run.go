@@ -174,7 +174,11 @@ func (r *run) measurePeriods(ctx context.Context) error {
 // checkAnswers checks the history, every key and digest, and the replicas of the moved partitions.
 // Only the last run scans the other partitions, which still hold the effects of all runs.
 func (r *run) checkAnswers(ctx context.Context, traffic *generator) error {
-	var errs []error
+	errs := []error{r.waitUntilCurrent(ctx)}
+	var replicas errgroup.Group
+	for _, move := range r.result.Moves {
+		replicas.Go(func() error { return r.verifyReplicas(ctx, move.Partition, move.DestinationGroup) })
+	}
 	if !r.IsIdle {
 		r.result.HistoryOutcomes = traffic.history.CountOutcomes()
 		r.printf("Checking that %d operations on contended keys are linearizable", len(traffic.history.Operations))
@@ -187,10 +191,5 @@ func (r *run) checkAnswers(ctx context.Context, traffic *generator) error {
 	if r.index == r.RunCount-1 {
 		scanned = slices.Concat(r.moving, r.others)
 	}
-	errs = append(errs, r.verifyPartitions(ctx, scanned, true), takeViolations(r.others), r.waitUntilCurrent(ctx))
-	var replicas errgroup.Group
-	for _, move := range r.result.Moves {
-		replicas.Go(func() error { return r.verifyReplicas(ctx, move.Partition, move.DestinationGroup) })
-	}
-	return errors.Join(append(errs, replicas.Wait())...)
+	return errors.Join(append(errs, r.verifyPartitions(ctx, scanned, true), takeViolations(r.others), replicas.Wait())...)
 }

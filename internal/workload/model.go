@@ -101,10 +101,12 @@ func (m *Model) addViolation(index uint64, format string, arguments ...any) {
 	}
 }
 
+// getShard maps neighbouring keys to one shard, so that concurrent scans rarely contend.
+func (m *Model) getShard(index uint64) *modelShard { return &m.shards[index>>10%modelShardCount] }
+
 // lockKey returns the locked shard and the state of the key at index.
 func (m *Model) lockKey(index uint64) (*modelShard, keyState) {
-	// Neighbouring keys share a shard, so that concurrent scans rarely contend.
-	shard := &m.shards[index>>10%modelShardCount]
+	shard := m.getShard(index)
 	shard.mutex.Lock()
 	state, isWritten := shard.keys[index]
 	if !isWritten {

@@ -182,3 +182,43 @@ func TestResumeContinuesFromTheStoredGenerations(t *testing.T) {
 		t.Errorf("Resume of an empty store returned %v and %v; expected false and no error", isLoaded, err)
 	}
 }
+
+func TestCheckpointIsRestoredOnlyForAnUnchangedPartition(t *testing.T) {
+	first, store := loadModel(t, ShapeBlobs, 1e6)
+	var scratch []byte
+	index := findLoadedKey(first, 0, false)
+	writeKey := func(model *Model) {
+		if err := model.writeKey(t.Context(), store, index, &scratch); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writeKey(first)
+	writeKey(first)
+	encoded, err := first.EncodeCheckpoint(t.Context(), store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	restoreModel := func(dataset *Dataset, expected bool) *Model {
+		t.Helper()
+		model := NewModel(dataset)
+		if isRestored, err := model.RestoreCheckpoint(t.Context(), store, encoded); isRestored != expected || err != nil {
+			t.Fatalf("RestoreCheckpoint returned %v and %v; expected %v and no error", isRestored, err, expected)
+		}
+		return model
+	}
+	larger := *first.Dataset
+	larger.KeyCount++
+	restoreModel(&larger, false)
+
+	second := restoreModel(first.Dataset, true)
+	summary, violations := verifyModel(t, second, store)
+	expectViolation(t, violations, "")
+	if keyCount, logicalBytes := second.GetLiveTotals(); keyCount != summary.KeyCount || logicalBytes != summary.LogicalBytes {
+		t.Errorf("totals are %d keys and %d bytes; expected %+v", keyCount, logicalBytes, summary)
+	}
+	keyScript{second, index}.read(writeID{generation: firstTrafficGeneration})
+	expectViolation(t, second.TakeViolations(), "stale")
+
+	writeKey(second)
+	restoreModel(first.Dataset, false)
+}

@@ -16,6 +16,7 @@ import (
 type memoryStore struct {
 	mutex   sync.Mutex
 	records map[string][]byte
+	version uint64
 	// interceptPut, if set, decides whether and when to call apply, and what Put returns.
 	interceptPut func(apply func()) error
 }
@@ -41,6 +42,7 @@ func (s *memoryStore) Batch(_ context.Context, _ string, mutations []*bulkmoverp
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.version++
 	for _, mutation := range mutations {
 		if mutation.Delete {
 			delete(s.records, string(mutation.Key))
@@ -55,7 +57,7 @@ func (s *memoryStore) Scan(_ context.Context, request *bulkmoverpb.ScanRequest) 
 	const pageRecordCount = 3000
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	page := &bulkmoverpb.ScanResponse{}
+	page := &bulkmoverpb.ScanResponse{Version: s.version}
 	for _, key := range slices.Sorted(maps.Keys(s.records)) {
 		if key < string(request.StartKey) || len(request.EndKey) > 0 && key >= string(request.EndKey) {
 			continue

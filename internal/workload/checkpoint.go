@@ -1,0 +1,85 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"fmt"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+const checkpointFormatVersion = 1
+
+// checkpoint is the state of a Model.
+type checkpoint struct {
+	Identity                checkpointIdentity
+	LiveKeyCount, LiveBytes int64
+	Keys                    []checkpointKey
+	Writes                  []checkpointWrite
+}
+
+// checkpointIdentity must be equal when a checkpoint is encoded and restored.
+type checkpointIdentity struct {
+	FormatVersion  int
+	Shape          Shape
+	Seed, KeyCount uint64
+	// PartitionVersion rises with every write to the partition.
+	PartitionVersion uint64
+}
+
+type checkpointKey struct {
+	Index                            uint64
+	NextGeneration, HighestConfirmed uint32
+}
+
+type checkpointWrite struct {
+	Index                 uint64
+	Generation, Successor uint32
+}
+
+func (m *Model) readIdentity(ctx context.Context, store Store) (checkpointIdentity, error) {
+	page, err := scanPage(ctx, store, &bulkmoverpb.ScanRequest{Partition: m.Partition, Limit: 1})
+	return checkpointIdentity{checkpointFormatVersion, m.Shape, m.seed, m.KeyCount, page.GetVersion()}, err
+}
+
+// EncodeCheckpoint returns the state of a loaded model, for RestoreCheckpoint. No request may be in flight.
+func (m *Model) EncodeCheckpoint(ctx context.Context, store Store) ([]byte, error) {
+	identity, err := m.readIdentity(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	saved := checkpoint{Identity: identity, LiveKeyCount: m.liveKeyCount.Load(), LiveBytes: m.liveBytes.Load()}
+	for i := range m.shards {
+		for index, state := range m.shards[i].keys {
+			saved.Keys = append(saved.Keys, checkpointKey{index, state.nextGeneration, state.highestConfirmed})
+		}
+		for id, successor := range m.shards[i].successors {
+			saved.Writes = append(saved.Writes, checkpointWrite{id.index, id.generation, successor})
+		}
+	}
+	var encoded bytes.Buffer
+	err = gob.NewEncoder(&encoded).Encode(saved)
+	return encoded.Bytes(), err
+}
+
+// RestoreCheckpoint replaces Load or Resume on a new model, without a scan. It reports false and changes
+// nothing if encoded belongs to another dataset, or if the partition was written after EncodeCheckpoint.
+func (m *Model) RestoreCheckpoint(ctx context.Context, store Store, encoded []byte) (bool, error) {
+	var saved checkpoint
+	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&saved); err != nil {
+		return false, fmt.Errorf("decode the model checkpoint of partition %q: %w", m.Partition, err)
+	}
+	if identity, err := m.readIdentity(ctx, store); err != nil || identity != saved.Identity {
+		return false, err
+	}
+	m.liveKeyCount.Store(saved.LiveKeyCount)
+	m.liveBytes.Store(saved.LiveBytes)
+	for _, key := range saved.Keys {
+		m.getShard(key.Index).keys[key.Index] = keyState{key.NextGeneration, key.HighestConfirmed}
+	}
+	for _, write := range saved.Writes {
+		m.getShard(write.Index).successors[writeID{write.Index, write.Generation}] = write.Successor
+	}
+	return true, nil
+}
