@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 const movePollInterval = 100 * time.Millisecond
@@ -30,8 +31,8 @@ func (c *Client) WaitForMove(ctx context.Context, id uint64, onProgress func(*bu
 		if HasEnded(move) {
 			return move, nil
 		}
-		if !waitFor(ctx, nil, movePollInterval) {
-			return nil, ctx.Err()
+		if err := notify.Sleep(ctx, movePollInterval); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 const (
@@ -243,7 +244,7 @@ func (c *call) waitForNewRoute(ctx context.Context, owner *group, target *node) 
 	if c.disableRetries {
 		interval, timeout = 0, probeTimeout
 	}
-	waitFor(ctx, c.client.startLookup(c.entry, c.route, interval).done, timeout)
+	_ = notify.WaitForWakeup(ctx, c.client.startLookup(c.entry, c.route, interval).done, timeout)
 }
 
 // waitForNextRound sleeps for the backoff. It returns the reason if the call must end instead.
@@ -270,10 +271,7 @@ func (c *call) waitForNextRound(ctx context.Context) error {
 		c.backoff = max(c.backoff, min(elapsed, maxOverloadBackoff))
 	}
 	c.visited, c.next = c.visited[:0], nil
-	if !waitFor(ctx, nil, c.backoff-rand.N(c.backoff/4)) {
-		return ctx.Err()
-	}
-	return nil
+	return notify.Sleep(ctx, c.backoff-rand.N(c.backoff/4))
 }
 
 // computeBackoff returns the delay after previous, for a call that started elapsed ago.

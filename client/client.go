@@ -156,17 +156,3 @@ func (c *Client) getNodes(addresses []string) []*node {
 	}
 	return nodes
 }
-
-// waitFor waits until done is closed or timeout passes, and reports false if ctx ended first.
-// done may be nil.
-func waitFor(ctx context.Context, done <-chan struct{}, timeout time.Duration) bool {
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-done:
-	case <-timer.C:
-	}
-	return true
-}

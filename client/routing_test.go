@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 func putConcurrently(t *testing.T, c *Client) {
@@ -206,7 +207,7 @@ func TestSlowWriteAtLiveLeaderCompletes(t *testing.T) {
 	c := cluster.newWarmClient(t)
 	cluster.source.setLeader(0, func(ctx context.Context, request any) (proto.Message, error) {
 		if _, isPut := request.(*bulkmoverpb.PutRequest); isPut {
-			waitFor(ctx, nil, minAbandonedWriteAge+stallTimeout)
+			_ = notify.WaitForWakeup(ctx, nil, minAbandonedWriteAge+stallTimeout)
 		}
 		return nil, nil
 	})

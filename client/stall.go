@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 // A paused or disconnected leader gives no error, and a timeout cannot tell it from a slow call.
@@ -148,7 +149,7 @@ func (c *Client) probeGroup(g *group, entry *partitionEntry) {
 			go func() {
 				defer replica.isProbing.Store(false)
 				c.probeNode(g, entry, replica)
-				waitFor(c.ctx, nil, minProbeInterval/2)
+				_ = notify.Sleep(c.ctx, minProbeInterval/2)
 			}()
 		}
 	}

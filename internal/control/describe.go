@@ -11,6 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
@@ -74,7 +75,7 @@ func (s *session) callOwner(ctx context.Context, name string, call func(ctx cont
 			return nil
 		case s.ctx.Err() != nil:
 			return s.newEndedRefusal()
-		case isRejected(err) || !sleepFor(ctx, retryInterval/4, nil):
+		case isRejected(err) || notify.Sleep(ctx, retryInterval/4) != nil:
 			return convertReadError(owner.id, err)
 		}
 	}

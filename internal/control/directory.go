@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 // maxIntentCount bounds the unfinished creations and drops, each of which has a worker.
@@ -197,7 +198,7 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 	}
 	rejection := owner.proposeCommand(s.ctx, command)
 	for rejection != nil && !isRejected(rejection) {
-		if !sleepFor(s.ctx, retryInterval, nil) {
+		if notify.Sleep(s.ctx, retryInterval) != nil {
 			return
 		}
 		rejection = owner.proposeCommand(s.ctx, command)

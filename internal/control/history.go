@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 
 // recordHistory samples each data group from the polls that the session makes anyway.
 func (s *session) recordHistory() {
-	for sleepFor(s.ctx, historyInterval, nil) {
+	for notify.Sleep(s.ctx, historyInterval) == nil {
 		s.sampleGroups(time.Now())
 	}
 }

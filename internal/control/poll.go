@@ -108,7 +108,7 @@ func (s *session) runGroupPolls(target *group) {
 			}
 		}
 		// The jitter spreads the polls of groups that were loaded or refreshed together.
-		if !sleepFor(s.ctx, interval*9/10+rand.N(interval/5), target.wakeup) {
+		if notify.WaitForWakeup(s.ctx, target.wakeup, interval*9/10+rand.N(interval/5)) != nil {
 			return
 		}
 	}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/security"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
@@ -105,7 +106,7 @@ func (s *Service) Run(ctx context.Context) {
 		if term, isLeader := s.config.Store.GetLeaderTerm(); isLeader {
 			s.runSession(ctx, term)
 		}
-		sleepFor(ctx, leadershipPollInterval, nil)
+		_ = notify.Sleep(ctx, leadershipPollInterval)
 	}
 }
 
@@ -117,7 +118,7 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 		if ctx.Err() == nil {
 			s.config.Logger.Warn("cannot load the control records", "term", term, "error", err)
 		}
-		sleepFor(current.ctx, retryInterval, nil)
+		_ = notify.Sleep(current.ctx, retryInterval)
 		return
 	}
 	s.session.Store(current)
@@ -136,7 +137,7 @@ func (s *Service) getSession(ctx context.Context) (*session, error) {
 		if current := s.session.Load(); current != nil && current.term == term && current.ctx.Err() == nil {
 			return current, nil
 		}
-		if time.Now().After(deadline) || !sleepFor(ctx, leadershipPollInterval/4, nil) {
+		if time.Now().After(deadline) || notify.Sleep(ctx, leadershipPollInterval/4) != nil {
 			return nil, bulkmoverpb.NewUnavailable("the control leader of term %d has not loaded its records", term)
 		}
 	}
@@ -165,16 +166,4 @@ func (s *Service) beginAction(ctx context.Context, action string, request proto.
 	arguments := protojson.MarshalOptions{UseProtoNames: true}.Format(request)
 	s.config.Logger.Info("admin action", "action", action, "arguments", arguments, "caller", security.DescribeCaller(ctx))
 	return current, nil
-}
-
-// sleepFor waits for duration or for a value on wakeup, which may be nil. It returns false if ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration, wakeup <-chan struct{}) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-wakeup:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

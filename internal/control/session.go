@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 // session is the leader's memory from one load until the end of its term or its first failed write.
@@ -47,8 +48,8 @@ type session struct {
 	intents map[uint64]*partitionIntent
 	// joiningNodes maps the new node of each ReplaceNode call in progress to its group.
 	joiningNodes map[*bulkmoverpb.NodeAddress]uint64
-	// changed is closed and replaced after each change to a record or a tracker.
-	changed chan struct{}
+	// changed announces each change to a record or a tracker.
+	changed notify.Signal
 }
 
 func newSession(ctx context.Context, config Config, term uint64) *session {
@@ -63,7 +64,6 @@ func newSession(ctx context.Context, config Config, term uint64) *session {
 		trackers:              map[uint64]*moveTracker{},
 		intents:               map[uint64]*partitionIntent{},
 		joiningNodes:          map[*bulkmoverpb.NodeAddress]uint64{},
-		changed:               make(chan struct{}),
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
@@ -80,7 +80,7 @@ func (s *session) close() {
 }
 
 func (s *session) watchLeadership() {
-	for sleepFor(s.ctx, leadershipPollInterval, nil) {
+	for notify.Sleep(s.ctx, leadershipPollInterval) == nil {
 		if term, isLeader := s.Store.GetLeaderTerm(); !isLeader || term != s.term {
 			s.cancel()
 		}
@@ -175,7 +175,7 @@ func (s *session) applyChanges(changes *changeSet) {
 	for _, id := range slices.Sorted(maps.Keys(changes.moves)) {
 		s.applyMove(id, changes.moves[id])
 	}
-	s.notifyWaiters()
+	s.changed.Broadcast()
 }
 
 // applyMove requires mutex. A nil record evicts the move.
@@ -205,29 +205,16 @@ func (s *session) applyMove(id uint64, record *clusterpb.MoveRecord) {
 	s.updateTracker(id, record)
 }
 
-// notifyWaiters requires mutex.
-func (s *session) notifyWaiters() {
-	close(s.changed)
-	s.changed = make(chan struct{})
-}
-
 // waitUntil evaluates condition with the records read-locked until it holds. It returns false if ctx,
 // timeout or the session ends first.
 func (s *session) waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) bool {
 	ctx, cancel := s.newCallContext(ctx, timeout)
 	defer cancel()
-	for {
+	return s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.RLock()
-		isMet, changed := condition(), s.changed
-		s.mutex.RUnlock()
-		if isMet || ctx.Err() != nil {
-			return isMet
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
+		defer s.mutex.RUnlock()
+		return condition()
+	}) == nil
 }
 
 // newCallContext returns a context that ends with ctx, after timeout, or with the session.

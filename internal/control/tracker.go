@@ -76,7 +76,7 @@ func (s *session) runTracker(tracker *moveTracker) {
 			s.Logger.Warn("cannot reconcile a move with its source", "move", tracker.id, "source_group", tracker.source.id, "error", err)
 		}
 		previousError = err
-		if !sleepFor(s.ctx, s.getPollInterval(tracker, record), tracker.wakeup) {
+		if notify.WaitForWakeup(s.ctx, tracker.wakeup, s.getPollInterval(tracker, record)) != nil {
 			return
 		}
 	}
@@ -211,7 +211,7 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 	tracker.replicas = progress.Replicas
 	tracker.sourceRevision = max(tracker.sourceRevision, outgoing.GetSpec().GetRevision())
 	tracker.isCommitted = tracker.isCommitted || outgoing.Decision == clusterpb.OutgoingMove_DECISION_COMMITTED
-	s.notifyWaiters()
+	s.changed.Broadcast()
 	return outgoing, nil
 }
 

@@ -83,14 +83,19 @@ func Wake(channel chan<- struct{}) {
 
 // Sleep waits for duration, or returns ctx's error if that ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
+	return WaitForWakeup(ctx, nil, duration)
+}
+
+// WaitForWakeup waits until a receive on wakeup succeeds, timeout passes or ctx ends. It returns ctx's error.
+func WaitForWakeup(ctx context.Context, wakeup <-chan struct{}, timeout time.Duration) error {
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-timer.C:
-		return ctx.Err()
+	case <-wakeup:
 	case <-ctx.Done():
-		return ctx.Err()
 	}
+	return ctx.Err()
 }
 
 // RunPeriodically calls step now and then interval after each return, until it fails or ctx ends.
