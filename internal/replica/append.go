@@ -12,6 +12,14 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
+const (
+	// A follower drops the leader's entries and snapshots while maxQueuedAppendBytes wait for its disk.
+	// maxInflightBytes is no bound: the leader starts a new window after each snapshot.
+	maxQueuedAppendBytes = 4 * maxInflightBytes
+	// queuedItemOverheadBytes approximates the memory of an entry or a response without its data.
+	queuedItemOverheadBytes = 256
+)
+
 // appender writes raft's storage messages to the log, with one sync for all that are waiting.
 type appender struct {
 	replica *Replica
@@ -20,8 +28,9 @@ type appender struct {
 	completed chan []*raftpb.Message
 
 	mutex sync.Mutex
-	// queue is bounded by the leader's maxInflightBytes and by the proposal budget.
-	queue []*raftpb.Message
+	// queue is bounded by maxQueuedAppendBytes on a follower, and by the proposal budget on a leader.
+	queue       []*raftpb.Message
+	queuedBytes int
 	// isSyncRequested makes the next write store the metadata and sync.
 	isSyncRequested bool
 
@@ -34,10 +43,28 @@ func newAppender(r *Replica) *appender {
 }
 
 func (a *appender) enqueue(message *raftpb.Message) {
+	sizeBytes := len(message.GetSnapshot().GetData()) + len(message.GetResponses())*queuedItemOverheadBytes
+	for _, entry := range message.GetEntries() {
+		sizeBytes += len(entry.GetData()) + queuedItemOverheadBytes
+	}
 	a.mutex.Lock()
-	a.queue = append(a.queue, message)
+	a.queue, a.queuedBytes = append(a.queue, message), a.queuedBytes+sizeBytes
 	a.mutex.Unlock()
 	notify.Wake(a.wake)
+}
+
+func (a *appender) isFull() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.queuedBytes >= maxQueuedAppendBytes
+}
+
+func (a *appender) takeQueue() (messages []*raftpb.Message, isSyncRequested bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	messages, isSyncRequested = a.queue, a.isSyncRequested
+	a.queue, a.queuedBytes, a.isSyncRequested = nil, 0, false
+	return messages, isSyncRequested
 }
 
 // requestSync makes the membership durable, and the commit index in the messages enqueued so far.
@@ -57,10 +84,7 @@ func (a *appender) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		a.mutex.Lock()
-		messages, isSyncRequested := a.queue, a.isSyncRequested
-		a.queue, a.isSyncRequested = nil, false
-		a.mutex.Unlock()
+		messages, isSyncRequested := a.takeQueue()
 		if err := a.write(messages, isSyncRequested); err != nil {
 			return fmt.Errorf("write the Raft log: %w", err)
 		}
@@ -105,7 +129,7 @@ func (a *appender) write(messages []*raftpb.Message, isSyncRequested bool) error
 	if isSyncRequested {
 		return a.replica.saveMetadata()
 	}
-	// A new commit index alone needs no sync: the leader repeats it.
+	// A new commit index alone needs no sync: the next leader commits those entries again.
 	if !needsSync {
 		return nil
 	}

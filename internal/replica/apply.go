@@ -64,7 +64,7 @@ func (l *loop) applyEntryLocked(entry decodedEntry, now time.Time) (isAccepted b
 // announceCommand follows an accepted command other than a write.
 func (l *loop) announceCommand(command *clusterpb.Command, configurationChange *raftpb.ConfChangeV2) {
 	defer l.changed.Broadcast()
-	l.emptyAppends.flush(l.sendMessage)
+	l.sendEmptyAppends()
 	l.peers.observeMembers(l.catalog.GetMembers(), l.appliedIndex)
 	if configurationChange != nil {
 		l.raw.ApplyConfChange(configurationChange)

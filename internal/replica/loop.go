@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -46,47 +45,13 @@ type loop struct {
 	unproposed []*proposal
 	pending    map[uint64]*proposal
 	// readBatches holds the reads that wait for their index or for the catalog to reach it.
-	readBatches  []*readBatch
-	emptyAppends emptyAppends
-}
-
-// snapshotSource is the log, except that its snapshot is the current catalog. The stored one can
-// lack a new learner, which would then ignore it.
-type snapshotSource struct {
-	raft.Storage
-	replica *Replica
-}
-
-func (s snapshotSource) Snapshot() (*raftpb.Snapshot, error) {
-	checkpoint, err := s.replica.captureCheckpoint()
-	return checkpoint.snapshot, err
-}
-
-// logReadFailure is the panic with which Entries ends the Raft loop. raft itself panics on such an error.
-type logReadFailure struct{ cause error }
-
-func (s snapshotSource) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.Storage.Entries(low, high, maxBytes)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
-		panic(logReadFailure{err})
-	}
-	return entries, err
-}
-
-// recoverLogReadFailure, when deferred, turns a logReadFailure into errLostState.
-func recoverLogReadFailure(err *error) {
-	switch value := recover().(type) {
-	case nil:
-	case logReadFailure:
-		*err = fmt.Errorf("%w: %w", errLostState, value.cause)
-	default:
-		panic(value)
-	}
+	readBatches []*readBatch
+	flow        flowControl
 }
 
 func newLoop(r *Replica) (*loop, error) {
 	l := &loop{Replica: r, replicaID: r.peers.getReplicaID(), lastID: rand.Uint64(), pending: map[uint64]*proposal{}, lastLeaderAt: time.Now()}
-	l.appender, l.emptyAppends = newAppender(r), emptyAppends{}
+	l.appender, l.flow = newAppender(r), newFlowControl()
 	var err error
 	l.raw, err = raft.NewRawNode(&raft.Config{
 		ID: l.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
@@ -161,9 +126,9 @@ func (r *Replica) runInLoop(ctx context.Context, request func(*loop)) error {
 }
 
 func (l *loop) tick() {
-	l.emptyAppends.flush(l.sendMessage)
-	l.raw.Tick()
 	now := time.Now()
+	l.tickFlowControl(now)
+	l.raw.Tick()
 	if l.GetLeadership().NodeID != 0 {
 		l.lastLeaderAt = now
 	}
@@ -197,6 +162,13 @@ func (l *loop) receive(message *raftpb.Message) error {
 	case raftpb.MsgUnreachable:
 		l.raw.ReportUnreachable(message.GetFrom())
 		return nil
+	case raftpb.MsgSnapStatus:
+		l.raw.ReportSnapshot(message.GetFrom(), raft.SnapshotFailure)
+		return nil
+	case raftpb.MsgApp, raftpb.MsgSnap:
+		if l.appender.isFull() {
+			return nil
+		}
 	case raftpb.MsgHeartbeat:
 		// A heartbeat's commit index is one that this replica acknowledged; raft would panic.
 		if lastIndex, _ := l.log.LastIndex(); message.GetCommit() > lastIndex {
@@ -211,8 +183,7 @@ func (l *loop) receive(message *raftpb.Message) error {
 		l.peers.recordWitness(message.GetFrom(), witness)
 	}
 	if l.isVoteSafe(message) {
-		// Step fails only for a message that is out of date, such as one from a removed replica.
-		_ = l.raw.Step(message)
+		l.stepOrDefer(message)
 	}
 	return nil
 }
@@ -238,13 +209,8 @@ func (l *loop) handleReady(ready raft.Ready) error {
 				return err
 			}
 			l.stepResponses(message)
-		case l.emptyAppends.tryDefer(message):
 		case l.isVoteSafe(message):
-			l.sendMessage(message)
-			if message.GetType() == raftpb.MsgSnap {
-				// The snapshot is small. If it is lost, the next probe is rejected and raft sends another.
-				l.raw.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
-			}
+			l.sendOrDefer(message)
 		}
 	}
 	l.completeReadBatches(ready.ReadStates)
@@ -288,22 +254,5 @@ func (l *loop) stepResponses(message *raftpb.Message) {
 		if response.GetTo() == l.replicaID {
 			_ = l.raw.Step(response)
 		}
-	}
-}
-
-func (r *Replica) sendMessage(message *raftpb.Message) {
-	if address := r.peers.getAddress(getNodeID(message.GetTo())); address != "" {
-		r.sender.Send(address, message)
-	}
-}
-
-// reportSendFailure makes raft probe a follower instead of streaming entries to it.
-func (r *Replica) reportSendFailure(message *raftpb.Message) {
-	if message.GetType() != raftpb.MsgApp {
-		return
-	}
-	select {
-	case r.messages <- &raftpb.Message{Type: raftpb.MsgUnreachable.Enum(), From: message.To, To: message.From}:
-	default:
 	}
 }

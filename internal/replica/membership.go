@@ -49,7 +49,7 @@ func (r *Replica) runLeaderDuties(ctx context.Context) error {
 // Such a leader still sends heartbeats, so no election replaces it.
 func (r *Replica) findSuccessor() (nodeID uint64, cause string) {
 	var lacksFault func(*clusterpb.ReplicaStatus) bool
-	switch startedAt := r.appendStartedAt.Load(); {
+	switch startedAt, unflushed := r.appendStartedAt.Load(), r.unflushed.Load(); {
 	case startedAt != nil && time.Since(*startedAt) > stalledAppendFactor*r.config.ElectionTimeout:
 		cause = "a write to the log has stalled"
 		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetAppliedIndex() > r.getAppliedIndex() }
@@ -61,6 +61,9 @@ func (r *Replica) findSuccessor() (nodeID uint64, cause string) {
 	case r.IsCatalogCurrent() && r.hasLaggingPartition():
 		cause = "a partition is lagging"
 		lacksFault = func(*clusterpb.ReplicaStatus) bool { return true }
+	case unflushed != nil && time.Since(unflushed.capturedAt) > stalledFlushTimeout:
+		cause = "a flush of the stores has stalled"
+		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetDurableIndex() >= unflushed.index }
 	default:
 		return 0, ""
 	}

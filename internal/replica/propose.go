@@ -161,7 +161,8 @@ func (r *Replica) reserveWrite(sizeBytes int64) (release func(), err error) {
 	return release, nil
 }
 
-// submitProposals passes the proposals of this iteration to raft, the ordinary ones in one message.
+// submitProposals passes the proposals of this iteration to raft, the ordinary ones in as few messages as
+// maxMessageBytes allows: a follower forwards such a message as it is.
 func (l *loop) submitProposals() {
 	if len(l.unproposed) == 0 {
 		return
@@ -169,6 +170,13 @@ func (l *loop) submitProposals() {
 	term, now := l.raw.BasicStatus().GetTerm(), time.Now()
 	var entries []*raftpb.Entry
 	var entryIDs []uint64
+	entryBytes := 0
+	submitEntries := func() {
+		if len(entries) > 0 && l.raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.replicaID, Entries: entries}) != nil {
+			l.refuseProposals(entryIDs...)
+		}
+		entries, entryIDs, entryBytes = nil, nil, 0
+	}
 	for _, submitted := range l.unproposed {
 		if submitted.term != term {
 			submitted.complete(Result{}, l.NewNotLeaderError())
@@ -178,6 +186,10 @@ func (l *loop) submitProposals() {
 		setEntryHeader(submitted.data, entryHeader{term: term, proposalID: l.lastID})
 		l.pending[l.lastID], submitted.proposedAt = submitted, now
 		if submitted.configurationChange == nil {
+			if entryBytes+len(submitted.data) > maxMessageBytes {
+				submitEntries()
+			}
+			entryBytes += len(submitted.data)
 			entries, entryIDs = append(entries, &raftpb.Entry{Data: submitted.data}), append(entryIDs, l.lastID)
 			continue
 		}
@@ -188,9 +200,7 @@ func (l *loop) submitProposals() {
 	}
 	clear(l.unproposed)
 	l.unproposed = l.unproposed[:0]
-	if len(entries) > 0 && l.raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.replicaID, Entries: entries}) != nil {
-		l.refuseProposals(entryIDs...)
-	}
+	submitEntries()
 }
 
 // refuseProposals ends proposals that raft dropped without appending them.

@@ -157,13 +157,16 @@ func (l *loop) startReadBatch() {
 
 // completeReadBatches records confirmed rounds, and ends the batches that the catalog has reached.
 func (l *loop) completeReadBatches(states []raft.ReadState) {
+	// For a single voter, raft returns the commit index before the term's first entry has committed.
+	// After a crash that index can be behind acknowledged writes.
+	hasAppliedTerm := l.appliedTerm == l.GetLeadership().Term
 	l.readBatches = slices.DeleteFunc(l.readBatches, func(batch *readBatch) bool {
 		for _, state := range states {
 			if len(state.RequestCtx) == 8 && binary.BigEndian.Uint64(state.RequestCtx) == batch.id {
 				batch.index = state.Index
 			}
 		}
-		isReached := batch.index != 0 && batch.index <= l.appliedIndex
+		isReached := hasAppliedTerm && batch.index != 0 && batch.index <= l.appliedIndex
 		if isReached {
 			batch.complete(nil)
 		}

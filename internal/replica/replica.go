@@ -115,6 +115,8 @@ type Replica struct {
 	disk          atomic.Pointer[diskSpace]
 	// appendStartedAt is nil unless the append worker is writing.
 	appendStartedAt atomic.Pointer[time.Time]
+	// unflushed is a checkpoint that the stores are not durable through, or nil. It stays until they are.
+	unflushed atomic.Pointer[checkpoint]
 }
 
 // Open loads the replica's durable state and starts to open its stores.
@@ -135,10 +137,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	r.peers = newPeerSet(config, metadata)
 	r.sender = transport.NewRaftSender(config.Pool, r.reportSendFailure)
-	r.copies = storecopy.NewSet(storecopy.Config{
-		Address: config.Address, FS: config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging,
-		Pool: config.Pool, Budget: config.Budget, Logger: config.Logger, MaxChunkBytes: config.MaxChunkBytes,
-	}, r)
+	r.copies = r.newCopySet()
 	snapshot, err := r.log.Snapshot()
 	if err == nil && snapshot.GetMetadata().GetIndex() > 0 {
 		err = r.restoreSnapshot(snapshot)
@@ -150,6 +149,14 @@ func Open(config Config) (*Replica, error) {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+func (r *Replica) newCopySet() *storecopy.Set {
+	config := r.config
+	return storecopy.NewSet(storecopy.Config{
+		Address: config.Address, FS: config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging,
+		Pool: config.Pool, Budget: config.Budget, Logger: config.Logger, MaxChunkBytes: config.MaxChunkBytes,
+	}, r)
 }
 
 func (r *Replica) getStoresDirectory() string {

@@ -55,6 +55,8 @@ type truncator struct {
 	// checkpoints holds those not truncated to yet, oldest first; latest is the last one captured.
 	checkpoints []checkpoint
 	latest      checkpoint
+	// flushDone is closed when the latest flush has ended, and nil once flushStores has seen that.
+	flushDone chan struct{}
 	// blockingSince holds the stores that keep the log near its cap, and since when.
 	blockingSince map[uint64]time.Time
 }
@@ -78,6 +80,9 @@ func (t *truncator) step(ctx context.Context) error {
 	r := t.replica
 	own := r.GetStatus()
 	r.peerLogBytes.Store(min(r.peerLogBytes.Load(), getPeerLogBytes(own, r.newStatusGetter(own), own.TruncatedIndex)))
+	if unflushed := r.unflushed.Load(); unflushed != nil && unflushed.index <= own.DurableIndex {
+		r.unflushed.Store(nil)
+	}
 	if err := t.captureIfDue(); err != nil {
 		return err
 	}
@@ -91,9 +96,7 @@ func (t *truncator) step(ctx context.Context) error {
 		return err
 	}
 	if own = r.GetStatus(); own.DurableIndex < t.latest.index {
-		if err := r.copies.Flush(ctx, t.latest.index, t.latest.lastIndexes); err != nil {
-			return err
-		}
+		t.flushStores(ctx)
 		if err := t.truncateLog(); err != nil {
 			return err
 		}
@@ -117,7 +120,10 @@ func (t *truncator) truncateLog() error {
 		getStatus := r.newStatusGetter(own)
 		isOverRetention := r.log.GetSizeBytes() > r.config.LogRetentionBytes
 		isTruncatedByPeer := isOverRetention && canFollowPeerTruncation(own, getStatus, oldest.index)
-		if own.DurableIndex < oldest.index || !isTruncatedByPeer && !canTruncate(own.Members, getStatus, oldest.index, isOverRetention) {
+		// Past the cap, a peer's truncation replaces the local flush. As after a snapshot, a store that
+		// then loses its memtables is repaired.
+		needsFlush := own.DurableIndex < oldest.index && (!isTruncatedByPeer || r.log.GetSizeBytes() <= logCapFactor*r.config.LogRetentionBytes)
+		if needsFlush || !isTruncatedByPeer && !canTruncate(own.Members, getStatus, oldest.index, isOverRetention) {
 			break
 		}
 		r.peerLogBytes.Store(getPeerLogBytes(own, getStatus, oldest.index))
@@ -160,80 +166,6 @@ func (t *truncator) captureIfDue() error {
 		t.checkpoints = append(t.checkpoints[:min(len(t.checkpoints), maxCheckpoints-1)], captured)
 	}
 	return err
-}
-
-// statusGetter returns the status of a member's replica, or nil if it is not live.
-type statusGetter func(*clusterpb.Member) *clusterpb.ReplicaStatus
-
-func (r *Replica) newStatusGetter(own *clusterpb.ReplicaStatus) statusGetter {
-	return func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
-		if member.NodeId == r.config.NodeID {
-			return own
-		}
-		return r.peers.getStatus(member)
-	}
-}
-
-// canTruncate reports whether the log through index may go. Normally every replica must have made
-// it durable, so that none needs repair. Past the retention a majority suffices, counted for each
-// store: a replica that acknowledges entries while its copy is lagging holds no copy.
-func canTruncate(members []*clusterpb.Member, getStatus statusGetter, index uint64, isOverRetention bool) bool {
-	if !isOverRetention {
-		return !slices.ContainsFunc(members, func(member *clusterpb.Member) bool {
-			status := getStatus(member)
-			return member.ReplicaId != 0 && (status.GetDurableIndex() < index || len(status.LaggingStoreIds) > 0)
-		})
-	}
-	return catalog.HasMajority(members, func(member *clusterpb.Member) bool { return getStatus(member).GetDurableIndex() >= index }) &&
-		len(listUnderReplicatedStores(members, getStatus, index)) == 0
-}
-
-// canFollowPeerTruncation reports whether a peer has truncated through index. That peer has seen a
-// durable majority, which this replica may be cut off from, most of all while its own store lags.
-func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus statusGetter, index uint64) bool {
-	return slices.ContainsFunc(own.Members, func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index })
-}
-
-// getPeerLogBytes returns an upper bound on what a peer still holds of the log through index: the least
-// among the other voters that are durable through index, or 0 if there is none. A peer truncates later
-// than this replica, and its log would otherwise reach twice the cap. A slow minority does not count.
-func getPeerLogBytes(own *clusterpb.ReplicaStatus, getStatus statusGetter, index uint64) uint64 {
-	var sizes []uint64
-	for _, member := range own.Members {
-		status := getStatus(member)
-		if !member.Voter || status == nil || status == own || status.DurableIndex < index {
-			continue
-		}
-		if status.TruncatedIndex >= index {
-			return 0
-		}
-		sizeBytes := status.Node.GetLogBytes()
-		if own.TruncatedIndex == index && status.LastLogIndex >= own.LastLogIndex {
-			// The peer's log includes all of this replica's, which starts after index.
-			sizeBytes -= min(sizeBytes, own.Node.GetLogBytes())
-		}
-		sizes = append(sizes, sizeBytes)
-	}
-	if len(sizes) == 0 {
-		return 0
-	}
-	return slices.Min(sizes)
-}
-
-// listUnderReplicatedStores returns the stores that lag somewhere and that no majority holds through
-// index.
-func listUnderReplicatedStores(members []*clusterpb.Member, getStatus statusGetter, index uint64) []uint64 {
-	var ids []uint64
-	for _, member := range members {
-		ids = append(ids, getStatus(member).GetLaggingStoreIds()...)
-	}
-	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
-		return catalog.HasMajority(members, func(member *clusterpb.Member) bool {
-			status := getStatus(member)
-			return status != nil && status.DurableIndex >= index && !slices.Contains(status.LaggingStoreIds, id)
-		})
-	})
 }
 
 // abandonIncomingMoves gives up the unprepared incoming moves among these stores. Only the leader's

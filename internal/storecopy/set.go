@@ -247,11 +247,11 @@ func (s *Set) Flush(ctx context.Context, index uint64, lastIndexes map[uint64]ui
 	return flushes.Wait()
 }
 
-// SkipTruncatedCommands tells lagging copies that the log no longer holds their commands through
-// these indexes, so that their queues stay as bounded as the log.
+// SkipTruncatedCommands tells the copies that are behind these indexes that the log no longer holds
+// their commands, so that their queues stay as bounded as the log.
 func (s *Set) SkipTruncatedCommands(lastIndexes map[uint64]uint64) {
 	for id, lastIndex := range lastIndexes {
-		if existing := s.Get(id); existing != nil && existing.IsLagging() {
+		if existing := s.Get(id); existing != nil && !existing.hasApplied(lastIndex) {
 			existing.dropCommands(lastIndex)
 		}
 	}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// snapshotSource is the log, except that its snapshot is the current catalog. The stored one can
+// lack a new learner, which would then ignore it.
+type snapshotSource struct {
+	raft.Storage
+	replica *Replica
+}
+
+func (s snapshotSource) Snapshot() (*raftpb.Snapshot, error) {
+	checkpoint, err := s.replica.captureCheckpoint()
+	return checkpoint.snapshot, err
+}
+
+// logReadFailure is the panic with which Entries ends the Raft loop. raft itself panics on such an error.
+type logReadFailure struct{ cause error }
+
+func (s snapshotSource) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Storage.Entries(low, high, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		panic(logReadFailure{err})
+	}
+	return entries, err
+}
+
+// recoverLogReadFailure, when deferred, turns a logReadFailure into errLostState.
+func recoverLogReadFailure(err *error) {
+	switch value := recover().(type) {
+	case nil:
+	case logReadFailure:
+		*err = fmt.Errorf("%w: %w", errLostState, value.cause)
+	default:
+		panic(value)
+	}
+}
