@@ -39,6 +39,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_UpdateMove_FullMethodName:      kindIdempotentWrite,
 	bulkmoverpb.Admin_CancelMove_FullMethodName:      kindIdempotentWrite,
 	bulkmoverpb.Admin_AddGroup_FullMethodName:        kindIdempotentWrite,
+	bulkmoverpb.Admin_RemoveGroup_FullMethodName:     kindIdempotentWrite,
 	bulkmoverpb.Admin_ReplaceNode_FullMethodName:     kindIdempotentWrite,
 	bulkmoverpb.Admin_RemoveNode_FullMethodName:      kindIdempotentWrite,
 	bulkmoverpb.Admin_TransferLeader_FullMethodName:  kindIdempotentWrite,

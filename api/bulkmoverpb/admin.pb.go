@@ -1839,6 +1839,50 @@ func (x *AddGroupRequest) GetNodes() []*NodeAddress {
 	return nil
 }
 
+type RemoveGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveGroupRequest) Reset() {
+	*x = RemoveGroupRequest{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveGroupRequest) ProtoMessage() {}
+
+func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
+func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RemoveGroupRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type ReplaceNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 adds new_node to group and removes no node.
@@ -1854,7 +1898,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1910,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1923,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -1921,7 +1965,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1977,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +1990,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -1976,7 +2020,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2032,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2045,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -2039,7 +2083,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2095,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2153,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2165,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2374,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"R\n" +
 	"\x0fAddGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\x9f\x01\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"$\n" +
+	"\x12RemoveGroupRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x9f\x01\n" +
 	"\x12ReplaceNodeRequest\x12\x1e\n" +
 	"\vold_node_id\x18\x01 \x01(\x04R\toldNodeId\x124\n" +
 	"\bnew_node\x18\x02 \x01(\v2\x19.bulkmover.v1.NodeAddressR\anewNode\x12\x14\n" +
@@ -2357,7 +2403,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x14MOVE_STATE_COMPLETED\x10\a\x12\x16\n" +
 	"\x12MOVE_STATE_ABORTED\x10\b2G\n" +
 	"\tDirectory\x12:\n" +
-	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route2\xd5\b\n" +
+	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route2\x9b\t\n" +
 	"\x05Admin\x12H\n" +
 	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12P\n" +
 	"\x0fCreatePartition\x12$.bulkmover.v1.CreatePartitionRequest\x1a\x17.bulkmover.v1.Partition\x12G\n" +
@@ -2372,7 +2418,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"UpdateMove\x12\x1f.bulkmover.v1.UpdateMoveRequest\x1a\x12.bulkmover.v1.Move\x12;\n" +
 	"\n" +
 	"CancelMove\x12\x19.bulkmover.v1.MoveRequest\x1a\x12.bulkmover.v1.Move\x12D\n" +
-	"\bAddGroup\x12\x1d.bulkmover.v1.AddGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12J\n" +
+	"\bAddGroup\x12\x1d.bulkmover.v1.AddGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12D\n" +
+	"\vRemoveGroup\x12 .bulkmover.v1.RemoveGroupRequest\x1a\x13.bulkmover.v1.Empty\x12J\n" +
 	"\vReplaceNode\x12 .bulkmover.v1.ReplaceNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12H\n" +
 	"\n" +
 	"RemoveNode\x12\x1f.bulkmover.v1.RemoveNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12P\n" +
@@ -2391,7 +2438,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                 // 0: bulkmover.v1.MoveState
 	(*Empty)(nil),                  // 1: bulkmover.v1.Empty
@@ -2418,12 +2465,13 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*UpdateMoveRequest)(nil),      // 22: bulkmover.v1.UpdateMoveRequest
 	(*NodeAddress)(nil),            // 23: bulkmover.v1.NodeAddress
 	(*AddGroupRequest)(nil),        // 24: bulkmover.v1.AddGroupRequest
-	(*ReplaceNodeRequest)(nil),     // 25: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),      // 26: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),  // 27: bulkmover.v1.TransferLeaderRequest
-	(*Verification_Replica)(nil),   // 28: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),   // 29: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                  // 30: bulkmover.v1.Route
+	(*RemoveGroupRequest)(nil),     // 25: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),     // 26: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),      // 27: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),  // 28: bulkmover.v1.TransferLeaderRequest
+	(*Verification_Replica)(nil),   // 29: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),   // 30: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                  // 31: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	6,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -2434,9 +2482,9 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	9,  // 5: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
 	8,  // 6: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
 	9,  // 7: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	28, // 8: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	29, // 8: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
 	0,  // 9: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	29, // 10: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	30, // 10: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
 	15, // 11: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
 	16, // 12: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
 	15, // 13: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
@@ -2456,27 +2504,29 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	22, // 27: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
 	19, // 28: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
 	24, // 29: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	25, // 30: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	26, // 31: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	27, // 32: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	30, // 33: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	4,  // 34: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	9,  // 35: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	9,  // 36: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	13, // 37: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 38: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	14, // 39: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	17, // 40: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	17, // 41: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	21, // 42: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	17, // 43: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	17, // 44: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	6,  // 45: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	6,  // 46: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 47: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 48: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	33, // [33:49] is the sub-list for method output_type
-	17, // [17:33] is the sub-list for method input_type
+	25, // 30: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	26, // 31: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	27, // 32: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	28, // 33: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	31, // 34: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	4,  // 35: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	9,  // 36: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	9,  // 37: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	13, // 38: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 39: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	14, // 40: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	17, // 41: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	17, // 42: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	21, // 43: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	17, // 44: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	17, // 45: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	6,  // 46: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	1,  // 47: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	6,  // 48: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 49: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 50: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	34, // [34:51] is the sub-list for method output_type
+	17, // [17:34] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2495,7 +2545,7 @@ func file_bulkmoverpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

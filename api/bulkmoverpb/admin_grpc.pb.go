@@ -139,6 +139,7 @@ const (
 	Admin_UpdateMove_FullMethodName      = "/bulkmover.v1.Admin/UpdateMove"
 	Admin_CancelMove_FullMethodName      = "/bulkmover.v1.Admin/CancelMove"
 	Admin_AddGroup_FullMethodName        = "/bulkmover.v1.Admin/AddGroup"
+	Admin_RemoveGroup_FullMethodName     = "/bulkmover.v1.Admin/RemoveGroup"
 	Admin_ReplaceNode_FullMethodName     = "/bulkmover.v1.Admin/ReplaceNode"
 	Admin_RemoveNode_FullMethodName      = "/bulkmover.v1.Admin/RemoveNode"
 	Admin_TransferLeader_FullMethodName  = "/bulkmover.v1.Admin/TransferLeader"
@@ -163,6 +164,8 @@ type AdminClient interface {
 	UpdateMove(ctx context.Context, in *UpdateMoveRequest, opts ...grpc.CallOption) (*Move, error)
 	CancelMove(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*Move, error)
 	AddGroup(ctx context.Context, in *AddGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error)
+	// RemoveGroup unregisters a data group that holds no data. Its ID cannot be used again.
+	RemoveGroup(ctx context.Context, in *RemoveGroupRequest, opts ...grpc.CallOption) (*Empty, error)
 	ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*GroupStatus, error)
@@ -296,6 +299,16 @@ func (c *adminClient) AddGroup(ctx context.Context, in *AddGroupRequest, opts ..
 	return out, nil
 }
 
+func (c *adminClient) RemoveGroup(ctx context.Context, in *RemoveGroupRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_RemoveGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GroupStatus)
@@ -345,6 +358,8 @@ type AdminServer interface {
 	UpdateMove(context.Context, *UpdateMoveRequest) (*Move, error)
 	CancelMove(context.Context, *MoveRequest) (*Move, error)
 	AddGroup(context.Context, *AddGroupRequest) (*GroupStatus, error)
+	// RemoveGroup unregisters a data group that holds no data. Its ID cannot be used again.
+	RemoveGroup(context.Context, *RemoveGroupRequest) (*Empty, error)
 	ReplaceNode(context.Context, *ReplaceNodeRequest) (*GroupStatus, error)
 	RemoveNode(context.Context, *RemoveNodeRequest) (*GroupStatus, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*GroupStatus, error)
@@ -393,6 +408,9 @@ func (UnimplementedAdminServer) CancelMove(context.Context, *MoveRequest) (*Move
 }
 func (UnimplementedAdminServer) AddGroup(context.Context, *AddGroupRequest) (*GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddGroup not implemented")
+}
+func (UnimplementedAdminServer) RemoveGroup(context.Context, *RemoveGroupRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveGroup not implemented")
 }
 func (UnimplementedAdminServer) ReplaceNode(context.Context, *ReplaceNodeRequest) (*GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplaceNode not implemented")
@@ -640,6 +658,24 @@ func _Admin_AddGroup_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RemoveGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveGroupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RemoveGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RemoveGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RemoveGroup(ctx, req.(*RemoveGroupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ReplaceNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReplaceNodeRequest)
 	if err := dec(in); err != nil {
@@ -748,6 +784,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AddGroup",
 			Handler:    _Admin_AddGroup_Handler,
+		},
+		{
+			MethodName: "RemoveGroup",
+			Handler:    _Admin_RemoveGroup_Handler,
 		},
 		{
 			MethodName: "ReplaceNode",

@@ -345,8 +345,10 @@ type GroupRecord struct {
 	Nodes []*bulkmoverpb.NodeAddress `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The membership that AddGroup registered, in order of ID.
 	RegisteredNodes []*bulkmoverpb.NodeAddress `protobuf:"bytes,3,rep,name=registered_nodes,json=registeredNodes,proto3" json:"registered_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by RemoveGroup. The record remains, so that a restarted node cannot register the group again.
+	Removed       bool `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -398,6 +400,13 @@ func (x *GroupRecord) GetRegisteredNodes() []*bulkmoverpb.NodeAddress {
 		return x.RegisteredNodes
 	}
 	return nil
+}
+
+func (x *GroupRecord) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 // DirectoryEntry names the group that owns a partition.
@@ -580,11 +589,12 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\x94\x01\n" +
+	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\xae\x01\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\x12D\n" +
-	"\x10registered_nodes\x18\x03 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x0fregisteredNodes\"\xa4\x02\n" +
+	"\x10registered_nodes\x18\x03 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x0fregisteredNodes\x12\x18\n" +
+	"\aremoved\x18\x04 \x01(\bR\aremoved\"\xa4\x02\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +

@@ -17,7 +17,7 @@ func newGroupDrainCommand() *cobra.Command {
 		Short: "Move every partition out of a group",
 		Long: `Spread a group's partitions over the other groups by load, and wait until it has none.
 Ctrl-C only detaches, and repeating the command waits for the same moves.
-The group stays registered: name it in --exclude to keep later plans from using it.`,
+The group can receive partitions again until 'group remove' unregisters it.`,
 		Example: "  bulkmover group drain 3 --dry-run\n  bulkmover group drain 3 --max-rate 80MB/s",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation) error {

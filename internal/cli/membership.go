@@ -106,8 +106,30 @@ func newGroupCommand() *cobra.Command {
 	add.Flags().StringSliceVar(&peers, "peers", nil, "the group's nodes, as `ID=HOST:PORT,...`")
 	requireFlags(add, "peers")
 	cmd := &cobra.Command{Use: "group", Short: "Manage Raft groups"}
-	cmd.AddCommand(add, newGroupDrainCommand())
+	cmd.AddCommand(add, newGroupDrainCommand(), newGroupRemoveCommand())
 	return cmd
+}
+
+func newGroupRemoveCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:   "remove GROUP",
+		Short: "Unregister a drained group",
+		Long: `Unregister a group that owns no partition, takes part in no move and retains no source copy.
+Its nodes can then be stopped and deleted. The group's ID cannot be used again.`,
+		Example: "  bulkmover group drain 3 && bulkmover group remove 3",
+		Args:    requireArguments("GROUP"),
+	}, func(in *invocation) error {
+		id, err := parseID("group", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		if _, err := in.client.Admin().RemoveGroup(in.ctx, &bulkmoverpb.RemoveGroupRequest{Id: id}); err != nil {
+			return err
+		}
+		return in.printResult(map[string]any{"id": id, "removed": true}, func(table *textTable) {
+			table.addLine("Removed group %d. Stop its nodes, and delete their data directories.", id)
+		})
+	})
 }
 
 func newLeaderCommand() *cobra.Command {

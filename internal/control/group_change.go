@@ -31,7 +31,9 @@ func (s *session) resolveGroupChange(requestID string, expectedNodeID uint64, re
 			if expectedNodeID != 0 && stored.NodeId != expectedNodeID {
 				return bulkmoverpb.NewInvalid("request_id %q was used for node %d, not node %d", requestID, stored.NodeId, expectedNodeID)
 			}
-			target, nodeID = s.groups[stored.Group], stored.NodeId
+			if target, nodeID = s.groups[stored.Group], stored.NodeId; target == nil {
+				return newNotFound("group %d was removed", stored.Group)
+			}
 			return nil
 		}
 		if resolveError == nil {

@@ -1,91 +1,12 @@
 package control
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"net"
-	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
-
-// AddGroup registers a running data group. It succeeds without a change if the group is registered
-// with the same nodes, or was first registered with them.
-func (s *Service) AddGroup(ctx context.Context, request *bulkmoverpb.AddGroupRequest) (*bulkmoverpb.GroupStatus, error) {
-	current, err := s.beginAction(ctx, "AddGroup", request)
-	if err != nil {
-		return nil, err
-	}
-	if request.Id == controlGroupID {
-		return nil, bulkmoverpb.NewInvalid("group 0 is the control group; data groups are numbered from 1")
-	}
-	if err := validateNodes(request.Nodes); err != nil {
-		return nil, err
-	}
-	nodes := sortNodes(request.Nodes)
-	current.mutex.RLock()
-	isRegistered, err := current.checkNewGroup(request.Id, nodes)
-	current.mutex.RUnlock()
-	if err != nil {
-		return nil, err
-	}
-	if !isRegistered {
-		if err := current.registerGroup(ctx, request.Id, nodes); err != nil {
-			return nil, err
-		}
-	}
-	target, err := current.getGroup(request.Id)
-	if err != nil {
-		return nil, err
-	}
-	return current.getFreshStatus(ctx, target), nil
-}
-
-func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmoverpb.NodeAddress) error {
-	ctx, cancel := s.newCallContext(ctx, callTimeout)
-	defer cancel()
-	// The request omits the control group's membership, since the nodes may yet be refused.
-	leader := clusterpb.NewPeerClient(s.Pool.NewGroupCaller(listAddresses(nodes)))
-	status, err := leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{})
-	switch {
-	case err != nil && ctx.Err() == nil && bulkmoverpb.GetRefusal(err) == nil:
-		return bulkmoverpb.NewInvalid("nodes %s do not answer as group %d: %s", formatNodes(nodes), id, getMessage(err))
-	case err != nil:
-		return convertReadError(id, err)
-	case status.Id != id:
-		return bulkmoverpb.NewInvalid("nodes %s answer as group %d, not group %d", formatNodes(nodes), status.Id, id)
-	case !hasSameNodes(listMembers(status), nodes):
-		return bulkmoverpb.NewInvalid("group %d reports the nodes %s, not %s", id, formatNodes(listMembers(status)), formatNodes(nodes))
-	}
-	return s.runTransaction(func(changes *changeSet) error {
-		isRegistered, err := s.checkNewGroup(id, nodes)
-		if err == nil && !isRegistered {
-			changes.groups[id] = &clusterpb.GroupRecord{Id: id, Nodes: nodes, RegisteredNodes: nodes}
-		}
-		return err
-	})
-}
-
-// checkNewGroup requires mutex. nodes is in order of ID.
-func (s *session) checkNewGroup(id uint64, nodes []*bulkmoverpb.NodeAddress) (isRegistered bool, err error) {
-	if known := s.groups[id]; known != nil {
-		if hasSameNodes(nodes, known.record.Nodes) || hasSameNodes(nodes, known.record.RegisteredNodes) {
-			return true, nil
-		}
-		return false, bulkmoverpb.NewInvalid("group %d is already registered with the nodes %s", id, formatNodes(known.record.Nodes))
-	}
-	for _, node := range nodes {
-		if err := s.checkNewNode(id, node); err != nil {
-			return false, err
-		}
-	}
-	return false, nil
-}
 
 // checkNewNode refuses a node that shares its ID or address with any node but itself in groupID. It
 // requires mutex.
@@ -278,26 +199,6 @@ func (s *session) getFreshStatus(ctx context.Context, target *group) *bulkmoverp
 	return s.buildGroupStatus(target, poll)
 }
 
-func (s *session) getGroup(id uint64) (*group, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if target := s.groups[id]; target != nil {
-		return target, nil
-	}
-	return nil, newNotFound("group %d does not exist", id)
-}
-
-// checkDataGroup refuses a group that cannot hold user partitions. It requires mutex.
-func (s *session) checkDataGroup(id uint64) error {
-	if id == controlGroupID {
-		return bulkmoverpb.NewInvalid("group 0 is the control group and holds no partitions; data groups are numbered from 1")
-	}
-	if s.groups[id] == nil {
-		return newNotFound("group %d does not exist", id)
-	}
-	return nil
-}
-
 func (s *session) findGroupOfNode(nodeID uint64) (*group, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -307,69 +208,4 @@ func (s *session) findGroupOfNode(nodeID uint64) (*group, error) {
 		}
 	}
 	return nil, newNotFound("node %d is not a member of any group", nodeID)
-}
-
-func validateNodes(nodes []*bulkmoverpb.NodeAddress) error {
-	if len(nodes) == 0 {
-		return bulkmoverpb.NewInvalid("a group needs at least 1 node")
-	}
-	seenIDs, seenAddresses := map[uint64]bool{}, map[string]bool{}
-	for _, node := range nodes {
-		if node.GetId() == 0 {
-			return bulkmoverpb.NewInvalid("the node at address %q has ID 0; node IDs start at 1", node.GetAddress())
-		}
-		host, port, splitError := net.SplitHostPort(node.Address)
-		portNumber, parseError := strconv.ParseUint(port, 10, 16)
-		switch {
-		case splitError != nil || parseError != nil || host == "" || portNumber == 0:
-			return bulkmoverpb.NewInvalid("node %d has address %q; it must be HOST:PORT", node.Id, node.Address)
-		case seenIDs[node.Id]:
-			return bulkmoverpb.NewInvalid("node ID %d is listed twice", node.Id)
-		case seenAddresses[node.Address]:
-			return bulkmoverpb.NewInvalid("address %s is listed twice", node.Address)
-		}
-		seenIDs[node.Id], seenAddresses[node.Address] = true, true
-	}
-	return nil
-}
-
-func sortNodes(nodes []*bulkmoverpb.NodeAddress) []*bulkmoverpb.NodeAddress {
-	return slices.SortedFunc(slices.Values(nodes), func(a, b *bulkmoverpb.NodeAddress) int { return cmp.Compare(a.Id, b.Id) })
-}
-
-// listMembers returns the nodes of status in order of ID.
-func listMembers(status *bulkmoverpb.GroupStatus) []*bulkmoverpb.NodeAddress {
-	var nodes []*bulkmoverpb.NodeAddress
-	for _, node := range status.Nodes {
-		nodes = append(nodes, &bulkmoverpb.NodeAddress{Id: node.Id, Address: node.Address})
-	}
-	return sortNodes(nodes)
-}
-
-func listAddresses(nodes []*bulkmoverpb.NodeAddress) []string {
-	addresses := make([]string, len(nodes))
-	for index, node := range nodes {
-		addresses[index] = node.Address
-	}
-	return addresses
-}
-
-func formatNodes(nodes []*bulkmoverpb.NodeAddress) string {
-	parts := make([]string, len(nodes))
-	for index, node := range nodes {
-		parts[index] = fmt.Sprintf("%d=%s", node.Id, node.Address)
-	}
-	return strings.Join(parts, ",")
-}
-
-func containsNode(nodes []*bulkmoverpb.NodeAddress, id uint64) bool {
-	return slices.ContainsFunc(nodes, func(node *bulkmoverpb.NodeAddress) bool { return node.Id == id })
-}
-
-func isSameNode(a, b *bulkmoverpb.NodeAddress) bool {
-	return a.Id == b.Id && a.Address == b.Address
-}
-
-func hasSameNodes(a, b []*bulkmoverpb.NodeAddress) bool {
-	return slices.EqualFunc(a, b, isSameNode)
 }

@@ -59,6 +59,11 @@ type groupPoll struct {
 
 // applyGroup requires mutex.
 func (s *session) applyGroup(record *clusterpb.GroupRecord) {
+	if record.Removed {
+		delete(s.groups, record.Id)
+		s.removedGroupIDs[record.Id] = true
+		return
+	}
 	if known := s.groups[record.Id]; known != nil {
 		known.record = record
 		known.caller.SetAddresses(listAddresses(record.Nodes))
@@ -81,8 +86,12 @@ func (s *session) getControlRecord() *clusterpb.GroupRecord {
 	return &clusterpb.GroupRecord{Id: controlGroupID, Nodes: sortNodes(s.Store.GetMembers().GetNodes())}
 }
 
+// runGroupPolls returns when the session ends or the group is removed.
 func (s *session) runGroupPolls(target *group) {
 	for {
+		if _, err := s.getGroup(target.id); err != nil {
+			return
+		}
 		startTime := time.Now()
 		status, err := s.pollGroup(target)
 		if s.ctx.Err() != nil {
@@ -166,9 +175,10 @@ func (g *group) proposeCommand(ctx context.Context, command *clusterpb.Command) 
 func (s *session) saveMembership(target *group, nodes []*bulkmoverpb.NodeAddress) error {
 	s.Logger.Info("group membership changed", "polled_group", target.id, "nodes", formatNodes(nodes))
 	return s.runTransaction(func(changes *changeSet) error {
-		record := proto.CloneOf(target.record)
-		record.Nodes = nodes
-		changes.groups[target.id] = record
+		if s.removedGroupIDs[target.id] {
+			return nil
+		}
+		changes.editGroup(target.record).Nodes = nodes
 		for id := range s.trackers {
 			if move := s.moves[id]; move.Move.DestinationGroup == target.id {
 				changes.editMove(move).Revision++

@@ -54,6 +54,12 @@ func (c *changeSet) isEmpty() bool {
 	return len(c.groups)+len(c.entries)+len(c.moves)+len(c.groupChanges) == 0
 }
 
+// editGroup adds a copy of record to the change set and returns the copy.
+func (c *changeSet) editGroup(record *clusterpb.GroupRecord) *clusterpb.GroupRecord {
+	c.groups[record.Id] = proto.CloneOf(record)
+	return c.groups[record.Id]
+}
+
 // editEntry adds a copy of entry to the change set and returns the copy.
 func (c *changeSet) editEntry(entry *clusterpb.DirectoryEntry) *clusterpb.DirectoryEntry {
 	c.entries[entry.Name] = proto.CloneOf(entry)

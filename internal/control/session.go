@@ -30,10 +30,12 @@ type session struct {
 	// The records are immutable: a transaction replaces them with edited copies.
 	mutex  sync.RWMutex
 	lastID uint64
-	// groups includes the control group. A group is never removed.
-	groups  map[uint64]*group
-	entries map[string]*clusterpb.DirectoryEntry
-	moves   map[uint64]*clusterpb.MoveRecord
+	// groups includes the control group. It has every group that an entry, an open move or a tracker names.
+	groups map[uint64]*group
+	// removedGroupIDs is disjoint from groups.
+	removedGroupIDs map[uint64]bool
+	entries         map[string]*clusterpb.DirectoryEntry
+	moves           map[uint64]*clusterpb.MoveRecord
 	// openMoveIDs lists the queued and running moves, and endedMoveIDs the others, in ascending order.
 	openMoveIDs  []uint64
 	endedMoveIDs []uint64
@@ -57,6 +59,7 @@ func newSession(ctx context.Context, config Config, term uint64) *session {
 		Config:                config,
 		term:                  term,
 		groups:                map[uint64]*group{},
+		removedGroupIDs:       map[uint64]bool{},
 		entries:               map[string]*clusterpb.DirectoryEntry{},
 		moves:                 map[uint64]*clusterpb.MoveRecord{},
 		openMoveIDByPartition: map[string]uint64{},

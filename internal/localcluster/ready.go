@@ -2,8 +2,10 @@ package localcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,8 +43,8 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	nodes := c.GetNodes()
-	if err = registerGroups(ctx, cluster.Admin(), nodes); err == nil {
+	nodes, err := registerGroups(ctx, cluster.Admin(), c.GetNodes())
+	if err == nil {
 		err = retryUntilSuccess(ctx, func(ctx context.Context) error { return checkGroups(ctx, cluster.Admin(), nodes) })
 	}
 	if cause := context.Cause(ctx); cause != ctx.Err() { //nolint:errorlint // identity: only a node's exit sets another cause
@@ -57,8 +59,9 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	return c.writeDescriptionLocked()
 }
 
-// registerGroups requires nodes in order of ID.
-func registerGroups(ctx context.Context, admin bulkmoverpb.AdminClient, nodes []Node) error {
+// registerGroups requires nodes in order of ID. It returns those whose group has not been removed.
+func registerGroups(ctx context.Context, admin bulkmoverpb.AdminClient, nodes []Node) ([]Node, error) {
+	var mutex sync.Mutex // guards nodes
 	founders := slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.Group == 0 || !isFounder(node.ID) })
 	registrations, ctx := errgroup.WithContext(ctx)
 	registrations.SetLimit(maxConcurrentRegistrations)
@@ -69,14 +72,19 @@ func registerGroups(ctx context.Context, admin bulkmoverpb.AdminClient, nodes []
 		}
 		registrations.Go(func() error {
 			return retryUntilSuccess(ctx, func(ctx context.Context) error {
-				if _, err := admin.AddGroup(ctx, request); err != nil {
+				if _, err := admin.AddGroup(ctx, request); errors.Is(err, client.ErrNotFound) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					nodes = slices.DeleteFunc(nodes, func(node Node) bool { return node.Group == request.Id })
+				} else if err != nil {
 					return fmt.Errorf("register group %d: %w", request.Id, err)
 				}
 				return nil
 			})
 		})
 	}
-	return registrations.Wait()
+	err := registrations.Wait()
+	return nodes, err
 }
 
 // checkGroups returns an error unless the group of each node has a leader, which has heard from the

@@ -30,6 +30,10 @@ func (n *node) registerGroup(ctx context.Context) {
 		if err == nil || ctx.Err() != nil {
 			return
 		}
+		if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+			n.logger.Warn("this node's group was removed; stop the node and delete its data directory")
+			return
+		}
 		if err.Error() != previousFailure {
 			previousFailure = err.Error()
 			n.logger.Warn("cannot register the group with the control group", "error", err)

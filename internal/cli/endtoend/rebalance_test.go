@@ -70,3 +70,20 @@ func TestHotGroupIsFoundRebalancedAndDrained(t *testing.T) {
 		u.requireExport(name, expected)
 	}
 }
+
+func TestDrainedGroupStaysRemovedAfterRestart(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	u := startOwnCluster(t, directory, 2)
+	expected := u.createPartition("p", 1, 100)
+	u.requireFailure("group drain 1", "group", "remove", 1)
+	u.runCommand("group", "drain", 1, "--window", 0)
+	u.requireFields(u.fetchObject("group", "remove", 1), object{"id": 1, "removed": true})
+	requireNoError(t, u.stop())
+
+	// The restart includes the removed group's nodes, which try to register their empty group.
+	u = startOwnCluster(t, directory, 2)
+	u.requireExport("p", expected)
+	u.requireFailure("group 1 does not exist", "move", "start", "p", "--to", 1)
+	requireEqual(t, "the group count", len(u.fetchObject("status").getList("groups")), 2)
+}

@@ -1,0 +1,77 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+func validateNodes(nodes []*bulkmoverpb.NodeAddress) error {
+	if len(nodes) == 0 {
+		return bulkmoverpb.NewInvalid("a group needs at least 1 node")
+	}
+	seenIDs, seenAddresses := map[uint64]bool{}, map[string]bool{}
+	for _, node := range nodes {
+		if node.GetId() == 0 {
+			return bulkmoverpb.NewInvalid("the node at address %q has ID 0; node IDs start at 1", node.GetAddress())
+		}
+		host, port, splitError := net.SplitHostPort(node.Address)
+		portNumber, parseError := strconv.ParseUint(port, 10, 16)
+		switch {
+		case splitError != nil || parseError != nil || host == "" || portNumber == 0:
+			return bulkmoverpb.NewInvalid("node %d has address %q; it must be HOST:PORT", node.Id, node.Address)
+		case seenIDs[node.Id]:
+			return bulkmoverpb.NewInvalid("node ID %d is listed twice", node.Id)
+		case seenAddresses[node.Address]:
+			return bulkmoverpb.NewInvalid("address %s is listed twice", node.Address)
+		}
+		seenIDs[node.Id], seenAddresses[node.Address] = true, true
+	}
+	return nil
+}
+
+func sortNodes(nodes []*bulkmoverpb.NodeAddress) []*bulkmoverpb.NodeAddress {
+	return slices.SortedFunc(slices.Values(nodes), func(a, b *bulkmoverpb.NodeAddress) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+// listMembers returns the nodes of status in order of ID.
+func listMembers(status *bulkmoverpb.GroupStatus) []*bulkmoverpb.NodeAddress {
+	var nodes []*bulkmoverpb.NodeAddress
+	for _, node := range status.Nodes {
+		nodes = append(nodes, &bulkmoverpb.NodeAddress{Id: node.Id, Address: node.Address})
+	}
+	return sortNodes(nodes)
+}
+
+func listAddresses(nodes []*bulkmoverpb.NodeAddress) []string {
+	addresses := make([]string, len(nodes))
+	for index, node := range nodes {
+		addresses[index] = node.Address
+	}
+	return addresses
+}
+
+func formatNodes(nodes []*bulkmoverpb.NodeAddress) string {
+	parts := make([]string, len(nodes))
+	for index, node := range nodes {
+		parts[index] = fmt.Sprintf("%d=%s", node.Id, node.Address)
+	}
+	return strings.Join(parts, ",")
+}
+
+func containsNode(nodes []*bulkmoverpb.NodeAddress, id uint64) bool {
+	return slices.ContainsFunc(nodes, func(node *bulkmoverpb.NodeAddress) bool { return node.Id == id })
+}
+
+func isSameNode(a, b *bulkmoverpb.NodeAddress) bool {
+	return a.Id == b.Id && a.Address == b.Address
+}
+
+func hasSameNodes(a, b []*bulkmoverpb.NodeAddress) bool {
+	return slices.EqualFunc(a, b, isSameNode)
+}
