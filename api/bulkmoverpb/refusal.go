@@ -2,9 +2,16 @@
 package bulkmoverpb
 
 import (
+	"fmt"
+	"strings"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
+
+// maxRefusalMessageBytes leaves space for a route in the 8 KiB of headers that a gRPC client may be
+// limited to. A message is sent twice: percent-encoded and in base64.
+const maxRefusalMessageBytes = 1 << 10
 
 // NewRefusal returns the status error for a request that did not and will not take effect.
 // route may be nil.
@@ -18,7 +25,13 @@ func NewRefusal(reason Refusal_Reason, route *Route, format string, arguments ..
 	case Refusal_REASON_OVERLOADED:
 		code = codes.ResourceExhausted
 	}
-	detailed, err := status.Newf(code, format, arguments...).WithDetails(&Refusal{Reason: reason, Route: route})
+	// gRPC omits the details of a status whose message is not UTF-8.
+	message := strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "?")
+	if len(message) > maxRefusalMessageBytes {
+		const keptBytes = maxRefusalMessageBytes/2 - 2
+		message = strings.ToValidUTF8(message[:keptBytes]+"..."+message[len(message)-keptBytes:], "")
+	}
+	detailed, err := status.New(code, message).WithDetails(&Refusal{Reason: reason, Route: route})
 	if err != nil {
 		return err
 	}
