@@ -31,6 +31,14 @@ func isDamagedDirectory(err error) bool {
 	return errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), sizeMismatchMessage)
 }
 
+// isDamagedFile adds two cases to Pebble's corruption errors: a table that is truncated while it is open
+// gives io.EOF, and a bad sector gives EIO. A failed write damages no stored data.
+func isDamagedFile(err error) bool {
+	pathError, _ := errors.AsType[*os.PathError](err)
+	return pebble.IsCorruptionError(err) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		pathError != nil && pathError.Op == "read" && errors.Is(pathError, syscall.EIO)
+}
+
 // IsDamaged reports whether a read or a compaction has found corrupt or missing data.
 func (s *Store) IsDamaged() bool { return s.isDamaged.Load() }
 
@@ -47,8 +55,7 @@ func (s *Store) classifyError(err error) error {
 		return err
 	}
 	if !errors.Is(err, ErrDamaged) {
-		// A table that is truncated while it is open gives io.EOF.
-		if !pebble.IsCorruptionError(err) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		if !isDamagedFile(err) {
 			return err
 		}
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)

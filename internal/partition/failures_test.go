@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -235,4 +236,39 @@ func TestFlushOfEmptyMemtableSucceeds(t *testing.T) {
 	store := newSource(t)
 	requireNoError(t, store.database.Flush())
 	requireNoError(t, store.Flush())
+}
+
+// Pebble returns the error of a failed read as it is, and does not mark it as corruption.
+func TestOnlyUnreadableTableIsDamage(t *testing.T) {
+	for _, test := range []struct {
+		kind      errorfs.OpKind
+		err       *os.PathError
+		isDamaged bool
+	}{
+		{errorfs.OpFileReadAt, &os.PathError{Op: "read", Err: syscall.EIO}, true},
+		{errorfs.OpFileWrite, &os.PathError{Op: "write", Err: syscall.EIO}, false},
+		{errorfs.OpFileReadAt, &os.PathError{Op: "read", Err: syscall.ENOMEM}, false},
+	} {
+		var isFailing atomic.Bool
+		store := openTestStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == test.kind && strings.HasSuffix(operation.Path, ".sst") {
+				return test.err
+			}
+			return nil
+		})))
+		requireNoError(t, store.Create(1))
+		store.write(newPut("flushed", nil))
+		requireNoError(t, store.Flush())
+		store.write(newPut("unflushed", nil))
+		isFailing.Store(true)
+		_, _, err := store.Get([]byte("flushed"))
+		if err == nil {
+			err = store.Flush()
+		}
+		isFailing.Store(false)
+		waitUntil(t, "the flush succeeds", func() bool { return store.Flush() == nil })
+		if !errors.Is(err, test.err.Err) || errors.Is(err, ErrDamaged) != test.isDamaged || store.IsDamaged() != test.isDamaged {
+			t.Errorf("after %q the error is %v and IsDamaged is %t; expected %t", test.err, err, store.IsDamaged(), test.isDamaged)
+		}
+	}
 }

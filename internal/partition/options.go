@@ -34,7 +34,7 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 		MemTableSize:                uint64(min(max(e.memtableLimitBytes/8, 1<<20), maxMemtableBytes)),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
-		// A write stall blocks the Raft loop, and with it every partition of the group.
+		// A write stall blocks the store's queue, whose writes then exhaust the group's proposal budget.
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              256 << 20,
 		MaxManifestFileSize:        16 << 20,
