@@ -83,14 +83,21 @@ func (r *Replica) checkSpaceForWrites() error {
 	return nil
 }
 
-// runDiskMaintenance measures the disk, and removes the files that the catalog does not account for.
+// runDiskMeasurement is separate from runDiskMaintenance, which waits for flushes and paced deletions.
+func (r *Replica) runDiskMeasurement(ctx context.Context) error {
+	return notify.RunPeriodically(ctx, diskInterval, func() error {
+		if err := r.measureDisk(); err != nil {
+			r.logger.Error("measuring the disk failed", "error", err)
+		}
+		return nil
+	})
+}
+
+// runDiskMaintenance removes the files that the catalog does not account for.
 func (r *Replica) runDiskMaintenance(ctx context.Context) error {
 	return notify.RunPeriodically(ctx, diskInterval, func() error {
 		isCatalogCurrent := r.IsCatalogCurrent()
-		err := r.measureDisk()
-		if err == nil {
-			err = r.copies.Maintain(ctx, isCatalogCurrent)
-		}
+		err := r.copies.Maintain(ctx, isCatalogCurrent)
 		if err == nil && isCatalogCurrent {
 			err = r.removeOrphans(ctx)
 		}
