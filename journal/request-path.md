@@ -44,7 +44,7 @@ The parts of steps 2 and 3 were not measured separately, except for those below.
 | The stream (step 1) | 11,500 | Leader 254 to 262 µs, generator 205 to 214 | 203 to 209, 146 to 150 | TCP segments/s from 50,000-54,000 to 45,000-46,000; read p99 from 2.8-3.6 ms to 2.5-2.7 |
 | Messages 0.25 ms apart from 32 unanswered calls | 120,000 | Leader 48, 52 µs, generator 47, 44 | 40 to 42, 37 to 39 | Segments/s from 48,000 and 61,000 to 31,000-44,000 |
 | Four or more reads share a ReadIndex wait and a worker | 120,000 | Leader 53, 50 µs | 40 to 42 | |
-| Deferred empty appends (`replica/coalesce.go`) | 11,500 | Leader 237, 224 µs, follower 110, 105 | 225, 207 and 98, 94 | Segments/s from 52,000 and 54,000 to 46,000 and 45,000 |
+| Deferred empty appends (`replica/flow.go`) | 11,500 | Leader 237, 224 µs, follower 110, 105 | 225, 207 and 98, 94 | Segments/s from 52,000 and 54,000 to 46,000 and 45,000 |
 | Heap tuning (`node/heap.go`), against `GOGC=100` | 120,000 | Leader 50 µs | 40 to 42 | Read p99 59 ms without, 20 to 61 with |
 | Rejected: one ReadIndex round in flight instead of three | 11,500 | Leader 203 to 209 µs | 191 to 194 | Not taken: on a real network a read would wait up to a round trip longer |
 

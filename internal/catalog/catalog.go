@@ -79,7 +79,7 @@ func (c *Catalog) Encode() ([]byte, error) {
 
 // Apply applies the command at index. An error is a refusal, and the catalog is then unchanged.
 func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error) {
-	effect, err := c.decide(index, command)
+	effect, err := c.dispatchCommand(index, command)
 	if err != nil {
 		return Effect{}, err
 	}
@@ -96,7 +96,7 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 	return effect, nil
 }
 
-func (c *Catalog) decide(index uint64, command *clusterpb.Command) (Effect, error) {
+func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Effect, error) {
 	switch kind := command.GetKind().(type) {
 	case *clusterpb.Command_Write:
 		owned, err := c.ResolveWrite(kind.Write.GetPartition())

@@ -10,87 +10,22 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
-	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/notify"
-	"github.com/porchester-graph/bulkmover/internal/raftlog"
 )
 
 const (
-	metadataFormatVersion = 1
-	admissionInterval     = 20 * time.Millisecond
-	joinInterval          = 200 * time.Millisecond
-	joinTimeout           = 5 * time.Second
-	witnessSaveInterval   = time.Second
-	waitLogInterval       = 10 * time.Second
+	admissionInterval = 20 * time.Millisecond
+	joinInterval      = 200 * time.Millisecond
+	joinTimeout       = 5 * time.Second
+	waitLogInterval   = 10 * time.Second
 )
-
-// errLostState means that the replica ID has promised more than this log holds, or has been retired.
-var errLostState = errors.New("the replica's log is older than its group knows it to be")
 
 // newReplicaID returns a Raft ID that the node has not had before.
 func newReplicaID(nodeID uint64) uint64 { return nodeID<<32 | uint64(rand.Uint32()) }
-
-func (r *Replica) getLogDirectory() string { return r.config.FS.PathJoin(r.config.Directory, "log") }
-
-// openLog opens the log and returns its metadata. An empty or corrupt log gets a new replica ID.
-func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
-	var err error
-	if r.log, err = raftlog.Open(r.config.FS, r.getLogDirectory()); errors.Is(err, raftlog.ErrCorrupt) {
-		r.logger.Error("the Raft log is corrupt; the node will join its group as a new replica", "error", err)
-		err = r.replaceLog()
-	}
-	if err != nil {
-		return nil, err
-	}
-	metadata := &clusterpb.ReplicaMetadata{FormatVersion: metadataFormatVersion, ReplicaId: newReplicaID(r.config.NodeID)}
-	if data := r.log.GetMetadata(); data == nil {
-		err = writeMetadata(r.log, metadata)
-	} else if err = proto.Unmarshal(data, metadata); err == nil && metadata.FormatVersion != metadataFormatVersion {
-		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d", metadata.FormatVersion, metadataFormatVersion)
-	}
-	if err != nil {
-		return nil, errors.Join(err, r.log.Close())
-	}
-	return metadata, nil
-}
-
-// replaceLog renames the closed log to log.discarded, for inspection, and opens an empty one.
-func (r *Replica) replaceLog() (err error) {
-	fs, discarded := r.config.FS, r.getLogDirectory()+".discarded"
-	if err = fs.RemoveAll(discarded); err == nil {
-		err = fs.Rename(r.getLogDirectory(), discarded)
-	}
-	if err == nil {
-		err = durablefs.SyncDirectory(fs, r.config.Directory)
-	}
-	if err == nil {
-		r.log, err = raftlog.Open(fs, r.getLogDirectory())
-	}
-	return err
-}
-
-// saveMetadata makes the current metadata durable, and with it every earlier append.
-func (r *Replica) saveMetadata() error {
-	r.metadataMutex.Lock()
-	defer r.metadataMutex.Unlock()
-	return writeMetadata(r.log, r.peers.getMetadata())
-}
-
-func writeMetadata(log *raftlog.Log, metadata *clusterpb.ReplicaMetadata) error {
-	data, err := proto.Marshal(metadata)
-	if err == nil {
-		err = log.SetMetadata(data)
-	}
-	if err == nil {
-		err = log.Sync()
-	}
-	return err
-}
 
 // waitForAdmission returns once the replica may take part in Raft: its peers have no evidence of an
 // old disk, and it has a log, has formed a new group, or has been added as a learner.
@@ -198,49 +133,6 @@ func (r *Replica) requestJoin(ctx context.Context) error {
 	return err
 }
 
-// checkWitness returns errLostState if the group has seen this replica ID make more durable than
-// its log holds, or has retired the ID.
-func (r *Replica) checkWitness() error {
-	// The witness is read first: the log can only have advanced since it was recorded.
-	metadata := r.peers.getMetadata()
-	witness := metadata.Witnesses[metadata.ReplicaId]
-	hardState, _, err := r.log.InitialState()
-	if err != nil {
-		return err
-	}
-	lastIndex, err := r.log.LastIndex()
-	if err != nil {
-		return err
-	}
-	hasLostVote := hardState.GetTerm() == witness.GetTerm() && witness.GetVote() != 0 && hardState.GetVote() != witness.GetVote()
-	if hardState.GetTerm() < witness.GetTerm() || lastIndex < witness.GetMatchIndex() || hasLostVote {
-		return fmt.Errorf("%w: it has term %d and index %d, and was seen at term %d and index %d",
-			errLostState, hardState.GetTerm(), lastIndex, witness.GetTerm(), witness.GetMatchIndex())
-	}
-	// A replica's first catalog lists it, so a later membership without it is a removal.
-	hasCatalog := r.getAppliedIndex() > 0
-	if hasCatalog && catalog.FindMember(r.peers.getMembers(), r.config.NodeID).GetReplicaId() != metadata.ReplicaId {
-		return fmt.Errorf("%w: replica %x is no longer a member", errLostState, metadata.ReplicaId)
-	}
-	return nil
-}
-
-// runWitnessChecks keeps checking, since a witness can be down at admission, and stores the
-// witnesses of the other replicas.
-func (r *Replica) runWitnessChecks(ctx context.Context) error {
-	var saved *clusterpb.ReplicaMetadata
-	var savedAt time.Time
-	return notify.RunPeriodically(ctx, exchangeInterval, func() error {
-		if metadata := r.peers.getMetadata(); time.Since(savedAt) >= witnessSaveInterval && !proto.Equal(metadata, saved) {
-			if err := r.saveMetadata(); err != nil {
-				return fmt.Errorf("write the Raft log: %w", err)
-			}
-			saved, savedAt = metadata, time.Now()
-		}
-		return r.checkWitness()
-	})
-}
-
 // rejoin asks for a new replica ID, and discards the log only once the group has granted it, which
 // proves that a quorum exists without this log. The stores stay: each is exact at its applied
 // index, so their repair is incremental.
@@ -260,12 +152,4 @@ func (r *Replica) rejoin(ctx context.Context) error {
 	}
 	r.isLogObsolete = true
 	return ErrRejoined
-}
-
-// discardObsoleteLog replaces the closed log with an empty one for the new replica ID.
-func (r *Replica) discardObsoleteLog() error {
-	if err := r.replaceLog(); err != nil {
-		return err
-	}
-	return errors.Join(r.saveMetadata(), r.log.Close())
 }

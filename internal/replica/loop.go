@@ -55,7 +55,7 @@ func newLoop(r *Replica) (*loop, error) {
 	var err error
 	l.raw, err = raft.NewRawNode(&raft.Config{
 		ID: l.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
-		Storage: snapshotSource{r.log, r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
+		Storage: raftStorage{r.log, r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxCommittedBytes,
 		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
 		CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
@@ -89,7 +89,7 @@ func (l *loop) run(ctx context.Context) (err error) {
 		case <-ticker.C:
 			l.tick()
 		case message := <-l.messages:
-			err = l.receive(message)
+			err = l.receiveMessage(message)
 		case appended := <-l.appender.completed:
 			err = l.completeAppends(appended)
 		case received := <-l.proposals:
@@ -100,7 +100,7 @@ func (l *loop) run(ctx context.Context) (err error) {
 		}
 		// Whatever else has arrived shares this iteration's append and messages.
 		for count, startedAt := len(l.messages), time.Now(); count > 0 && err == nil && time.Since(startedAt) < tickInterval; count-- {
-			err = l.receive(<-l.messages)
+			err = l.receiveMessage(<-l.messages)
 		}
 		if err != nil {
 			return err
@@ -154,7 +154,7 @@ func (r *Replica) Deliver(ctx context.Context, message *raftpb.Message) error {
 	return ctx.Err()
 }
 
-func (l *loop) receive(message *raftpb.Message) error {
+func (l *loop) receiveMessage(message *raftpb.Message) error {
 	if message.GetTo() != l.replicaID {
 		return nil
 	}

@@ -53,7 +53,7 @@ func (s *steppedLoop) runUntilIdle() {
 // receiveFrom delivers a message of term 2.
 func (s *steppedLoop) receiveFrom(nodeID uint64, kind raftpb.MessageType, message *raftpb.Message) {
 	message.Type, message.From, message.To, message.Term = kind.Enum(), new(getTestReplicaID(nodeID)), &s.replicaID, new(uint64(2))
-	requireNoError(s.t, s.receive(message))
+	requireNoError(s.t, s.receiveMessage(message))
 	s.runWithoutDisk()
 }
 

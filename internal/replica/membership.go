@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,91 +10,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
-	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
-const (
-	dutyInterval        = 100 * time.Millisecond
-	memberChangeTimeout = 3 * time.Second
-	// stalledAppendFactor, in election timeouts, is how long a leader waits for its own disk.
-	stalledAppendFactor = 2
-)
-
-// runLeaderDuties promotes learners, completes replacements, and hands the leadership over while this
-// replica cannot serve.
-func (r *Replica) runLeaderDuties(ctx context.Context) error {
-	return notify.RunPeriodically(ctx, dutyInterval, func() error {
-		if !r.GetLeadership().IsLeader {
-			return nil
-		}
-		// Every step below is tried again at the next interval if it is refused.
-		if nodeID, cause := r.findSuccessor(); nodeID != 0 {
-			r.logger.Warn("handing over the leadership", "to", nodeID, "cause", cause)
-			_ = r.TransferLeader(ctx, nodeID)
-		}
-		for _, member := range r.GetMembers() {
-			switch {
-			case !member.Voter && member.ReplicaId != 0 && r.isCurrent(member):
-				_ = r.changeMember(ctx, clusterpb.ChangeMember_ACTION_PROMOTE, member)
-			case member.Voter && member.ReplacesNodeId != 0:
-				_ = r.RemoveMember(ctx, member.ReplacesNodeId)
-			}
-		}
-		return nil
-	})
-}
-
-// findSuccessor returns a current voter that lacks the fault that keeps this leader from serving, or 0.
-// Such a leader still sends heartbeats, so no election replaces it.
-func (r *Replica) findSuccessor() (nodeID uint64, cause string) {
-	var lacksFault func(*clusterpb.ReplicaStatus) bool
-	switch startedAt, unflushed := r.appendStartedAt.Load(), r.unflushed.Load(); {
-	case startedAt != nil && time.Since(*startedAt) > stalledAppendFactor*r.config.ElectionTimeout:
-		cause = "a write to the log has stalled"
-		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetAppliedIndex() > r.getAppliedIndex() }
-	case r.disk.Load().freeBytes < minFreeBytesForWrites:
-		cause = "the disk is full"
-		lacksFault = func(status *clusterpb.ReplicaStatus) bool {
-			return status.GetNode().GetFreeDiskBytes() >= minFreeBytesForWrites
-		}
-	case r.IsCatalogCurrent() && r.hasLaggingPartition():
-		cause = "a partition is lagging"
-		lacksFault = func(*clusterpb.ReplicaStatus) bool { return true }
-	case unflushed != nil && time.Since(unflushed.capturedAt) > stalledFlushTimeout:
-		cause = "a flush of the stores has stalled"
-		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetDurableIndex() >= unflushed.index }
-	default:
-		return 0, ""
-	}
-	for _, member := range r.GetMembers() {
-		if member.Voter && member.NodeId != r.config.NodeID && r.isCurrent(member) && lacksFault(r.peers.getStatus(member)) {
-			return member.NodeId, cause
-		}
-	}
-	return 0, ""
-}
-
-// hasLaggingPartition reports whether the copy of a partition that the group owns is lagging.
-func (r *Replica) hasLaggingPartition() bool {
-	return r.containsOwnedStore(r.copies.GetStatus(0).LaggingIDs)
-}
-
-// canLead reports whether member is live, has applied the recent log to its catalog, and holds every
-// partition that the group owns. It may lack an incoming one: a move proceeds at the speed of a majority,
-// so the slowest replica can lag until the cutover.
-func (r *Replica) canLead(member *clusterpb.Member) bool {
-	status := r.peers.getStatus(member)
-	return status != nil && r.peers.getPeer(member.NodeId).isCatalogCurrent && !r.containsOwnedStore(status.LaggingStoreIds)
-}
-
-func (r *Replica) containsOwnedStore(storeIDs []uint64) bool {
-	r.catalogMutex.RLock()
-	defer r.catalogMutex.RUnlock()
-	return slices.ContainsFunc(storeIDs, func(id uint64) bool {
-		owned, err := r.catalog.ResolveRead(r.catalog.GetStore(id).GetPartition())
-		return err == nil && owned.StoreID == id
-	})
-}
+const memberChangeTimeout = 3 * time.Second
 
 // findMemberAsLeader returns member nodeID from a linearizable read of the catalog, or nil.
 func (r *Replica) findMemberAsLeader(ctx context.Context, nodeID uint64) (*clusterpb.Member, error) {
@@ -176,38 +93,4 @@ func (r *Replica) changeMember(ctx context.Context, action clusterpb.ChangeMembe
 	defer cancel()
 	_, err := r.propose(ctx, command, leader.Term, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: &member.ReplicaId})
 	return err
-}
-
-// TransferLeader hands the leadership to nodeID, or if that is 0 to any voter, a current one if possible.
-func (r *Replica) TransferLeader(ctx context.Context, nodeID uint64) error {
-	if !r.GetLeadership().IsLeader {
-		return r.NewNotLeaderError()
-	}
-	if nodeID == r.config.NodeID {
-		return nil
-	}
-	members := r.GetMembers()
-	candidates := slices.DeleteFunc(slices.Clone(members), func(member *clusterpb.Member) bool {
-		return !member.Voter || member.NodeId == r.config.NodeID || nodeID != 0 && member.NodeId != nodeID
-	})
-	if len(candidates) == 0 {
-		return bulkmoverpb.NewInvalid("group %d has no other voter that matches node ID %d", r.config.Group, nodeID)
-	}
-	index := slices.IndexFunc(candidates, r.isCurrent)
-	if index < 0 {
-		index = slices.IndexFunc(candidates, r.canLead)
-	}
-	if index < 0 {
-		return bulkmoverpb.NewUnavailable("no voter of group %d that could lead is live and current", r.config.Group)
-	}
-	target := candidates[index]
-	if err := r.runInLoop(ctx, func(l *loop) { l.raw.TransferLeader(target.ReplicaId) }); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*r.config.ElectionTimeout)
-	defer cancel()
-	if r.changed.WaitUntil(ctx, func() bool { return r.GetLeadership().NodeID == target.NodeId }) != nil {
-		return bulkmoverpb.NewUnavailable("node %d did not become the leader of group %d", target.NodeId, r.config.Group)
-	}
-	return nil
 }

@@ -145,14 +145,14 @@ func (p *peerSet) isLagging(nodeID, storeID uint64) bool {
 	return known.isLive && slices.Contains(known.status.LaggingStoreIds, storeID)
 }
 
-// hasReached reports whether nodeID is live and had applied at most index one exchange ago.
-func (p *peerSet) hasReached(nodeID, index uint64) bool {
+// hasCaughtUpWith reports whether nodeID is live and had applied at most index one exchange ago.
+func (p *peerSet) hasCaughtUpWith(nodeID, index uint64) bool {
 	known := p.getPeer(nodeID)
 	return known.isLive && index >= known.earlierIndex
 }
 
-// findHolder returns a live member whose copy of a store is not lagging, or 0.
-func (p *peerSet) findHolder(storeID uint64) uint64 {
+// findCurrentCopy returns a live member whose copy of a store is not lagging, or 0.
+func (p *peerSet) findCurrentCopy(storeID uint64) uint64 {
 	members := p.getMembers()
 	for _, member := range members {
 		if status := p.getStatus(member); status.GetLeaderNodeId() != 0 && member.Voter && !slices.Contains(status.LaggingStoreIds, storeID) {
@@ -205,7 +205,7 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 		err = bulkmoverpb.NewInvalid("%s is node %d, not node %d", node.Address, answer.NodeId, node.Id)
 	}
 	if err == nil {
-		err = p.absorbStatus(answer)
+		err = p.mergeStatus(answer)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -222,8 +222,8 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 	}
 }
 
-// absorbStatus learns the membership and witnesses in another member's status.
-func (p *peerSet) absorbStatus(other *clusterpb.ReplicaStatus) error {
+// mergeStatus learns the membership and witnesses in another member's status.
+func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 	if other.Group != p.group {
 		return bulkmoverpb.NewInvalid("node %d is in group %d and node %d is in group %d", other.NodeId, other.Group, p.nodeID, p.group)
 	}
@@ -280,7 +280,7 @@ func (p *peerSet) updateMetadata(update func(*clusterpb.ReplicaMetadata)) {
 
 // ExchangeStatus answers another member's status with this replica's.
 func (r *Replica) ExchangeStatus(other *clusterpb.ReplicaStatus) (*clusterpb.ReplicaStatus, error) {
-	if err := r.peers.absorbStatus(other); err != nil {
+	if err := r.peers.mergeStatus(other); err != nil {
 		return nil, err
 	}
 	return r.GetStatus(), nil

@@ -70,7 +70,7 @@ func (r *Replica) Write(ctx context.Context, write *clusterpb.Write, term uint64
 	if term != 0 && term != leader.Term {
 		return partition.WriteResult{}, r.NewNotLeaderError()
 	}
-	if _, err := r.admit(leader, write.Partition, (*catalog.Catalog).ResolveWrite); err != nil {
+	if _, err := r.admitRequest(leader, write.Partition, (*catalog.Catalog).ResolveWrite); err != nil {
 		return partition.WriteResult{}, err
 	}
 	if err := r.checkSpaceForWrites(); err != nil {
@@ -92,17 +92,17 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (Resu
 	return r.propose(ctx, command, leader.Term, nil)
 }
 
-// admit returns the ownership of partition name if this replica should serve a request for it: as
+// admitRequest returns the ownership of partition name if this replica should serve a request for it: as
 // the leader, or in place of a leader whose copy is lagging. The check only saves work and routes
 // the client; correctness rests on the checks at apply and after ReadIndex.
-func (r *Replica) admit(leader Leadership, name string, resolve func(*catalog.Catalog, string) (catalog.Ownership, error)) (catalog.Ownership, error) {
+func (r *Replica) admitRequest(leader Leadership, name string, resolve func(*catalog.Catalog, string) (catalog.Ownership, error)) (catalog.Ownership, error) {
 	r.catalogMutex.RLock()
 	owned, err := resolve(r.catalog, name)
 	local := r.copies.Get(owned.StoreID)
 	r.catalogMutex.RUnlock()
 	switch {
 	case leader.IsLeader && err == nil && local.IsLagging():
-		return owned, r.newRedirect(r.peers.findHolder(owned.StoreID))
+		return owned, r.newRedirect(r.peers.findCurrentCopy(owned.StoreID))
 	case leader.IsLeader:
 		return owned, err
 	case err == nil && !local.IsLagging() && r.peers.isLagging(leader.NodeID, owned.StoreID):

@@ -101,7 +101,7 @@ func (r *Replica) ShareReadIndex(ctx context.Context) context.Context {
 // Read is a linearizable read of partition name. read must take all that it returns from one call
 // to the store or one view, and the caller must discard that unless Read returns nil.
 func (r *Replica) Read(ctx context.Context, name string, read func(*partition.Store) error) error {
-	if _, err := r.admit(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead); err != nil {
+	if _, err := r.admitRequest(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead); err != nil {
 		return err
 	}
 	if ctx.Value(sharedReadIndexKey{}) != r {

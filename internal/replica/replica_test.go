@@ -188,7 +188,7 @@ func TestUnreadableLogIsLostState(t *testing.T) {
 	requireNoError(t, err)
 	raftLoop.raw, err = raft.NewRawNode(&raft.Config{
 		ID: raftLoop.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1, MaxSizePerMsg: maxMessageBytes,
-		AsyncStorageWrites: true, Applied: 1, Storage: snapshotSource{unreadableStorage{r.log}, r},
+		AsyncStorageWrites: true, Applied: 1, Storage: raftStorage{unreadableStorage{r.log}, r},
 	})
 	requireNoError(t, err)
 	if err := <-startLoop(t, raftLoop); !errors.Is(err, errLostState) || !errors.Is(err, raftlog.ErrCorrupt) {

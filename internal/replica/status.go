@@ -62,7 +62,7 @@ func (r *Replica) IsCatalogCurrent() bool {
 	if leader.IsLeader {
 		return r.appliedTerm == leader.Term
 	}
-	return r.appliedTerm == leader.Term && r.peers.hasReached(leader.NodeID, r.appliedIndex)
+	return r.appliedTerm == leader.Term && r.peers.hasCaughtUpWith(leader.NodeID, r.appliedIndex)
 }
 
 // CheckCurrent returns why the group could not rely on this replica if another failed, or nil.
@@ -75,7 +75,7 @@ func (r *Replica) CheckCurrent() error {
 		return errors.New("the node is not a voter yet")
 	case len(own.LaggingStoreIds) > 0:
 		return fmt.Errorf("%d partitions are under repair or waiting for a file", len(own.LaggingStoreIds))
-	case !leader.IsLeader && !r.peers.hasReached(leader.NodeID, own.Node.AppliedIndex):
+	case !leader.IsLeader && !r.peers.hasCaughtUpWith(leader.NodeID, own.Node.AppliedIndex):
 		return errors.New("the node has not applied the leader's recent entries")
 	}
 	return nil

@@ -8,14 +8,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// snapshotSource is the log, except that its snapshot is the current catalog. The stored one can
+// raftStorage is the log, except that its snapshot is the current catalog. The stored one can
 // lack a new learner, which would then ignore it.
-type snapshotSource struct {
+type raftStorage struct {
 	raft.Storage
 	replica *Replica
 }
 
-func (s snapshotSource) Snapshot() (*raftpb.Snapshot, error) {
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	checkpoint, err := s.replica.captureCheckpoint()
 	return checkpoint.snapshot, err
 }
@@ -23,7 +23,7 @@ func (s snapshotSource) Snapshot() (*raftpb.Snapshot, error) {
 // logReadFailure is the panic with which Entries ends the Raft loop. raft itself panics on such an error.
 type logReadFailure struct{ cause error }
 
-func (s snapshotSource) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.Storage.Entries(low, high, maxBytes)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
 		panic(logReadFailure{err})

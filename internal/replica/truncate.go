@@ -22,7 +22,7 @@ const (
 	// replica's cannot truncate until this one has flushed through it.
 	overRetentionCheckpointInterval = time.Second
 	maxCheckpoints                  = 8
-	// At abandonFactor times the log retention, incoming moves that prevent truncation are given up.
+	// At abandonFactor times the log retention, incoming moves that prevent truncation are aborted.
 	// At logCapFactor times, writes are refused.
 	abandonFactor = 3
 	logCapFactor  = 4
@@ -108,7 +108,7 @@ func (t *truncator) step(ctx context.Context) error {
 		own = r.GetStatus()
 		blockingIDs = listUnderReplicatedStores(own.Members, r.newStatusGetter(own), 0)
 	}
-	r.abandonIncomingMoves(ctx, t.selectPersistent(blockingIDs, time.Now()))
+	r.abortIncomingMoves(ctx, t.selectPersistent(blockingIDs, time.Now()))
 	return nil
 }
 
@@ -168,9 +168,9 @@ func (t *truncator) captureIfDue() error {
 	return err
 }
 
-// abandonIncomingMoves gives up the unprepared incoming moves among these stores. Only the leader's
+// abortIncomingMoves aborts the unprepared incoming moves among these stores. Only the leader's
 // proposals succeed.
-func (r *Replica) abandonIncomingMoves(ctx context.Context, storeIDs []uint64) {
+func (r *Replica) abortIncomingMoves(ctx context.Context, storeIDs []uint64) {
 	for _, id := range storeIDs {
 		r.catalogMutex.RLock()
 		name := r.catalog.GetStore(id).GetPartition()

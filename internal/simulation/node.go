@@ -163,7 +163,7 @@ func (n *node) startProcess() {
 	n.runPeriodically(maintenanceInterval, func() {
 		n.truncateLog()
 		n.collectFiles()
-		n.runLeaderDuties()
+		n.runLeaderTasks()
 	})
 }
 

@@ -192,7 +192,7 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 	isDurableOnMajority := isTruncatedByPeer || n.hasQuorum(isDurable) && len(underReplicatedIDs) == 0
 	if !isDurableEverywhere && (len(n.log) <= n.logRetention || !isDurable(n) || !isDurableOnMajority) {
 		if len(n.log) > abandonFactor*n.logRetention {
-			n.abandonIncomingMoves(underReplicatedIDs)
+			n.abortIncomingMoves(underReplicatedIDs)
 		}
 		return false
 	}
@@ -206,7 +206,7 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 	return true
 }
 
-func (n *node) abandonIncomingMoves(storeIDs []uint64) {
+func (n *node) abortIncomingMoves(storeIDs []uint64) {
 	for _, id := range storeIDs {
 		name := n.catalog.GetStore(id).GetPartition()
 		if record := n.catalog.GetPartition(name); record.GetState() == catalog.Incoming && record.StoreId == id && record.Incoming.PreparedAttempt == 0 {
@@ -216,9 +216,9 @@ func (n *node) abandonIncomingMoves(storeIDs []uint64) {
 	}
 }
 
-// runLeaderDuties hands the leadership over while an owned partition lags, and takes one step towards
+// runLeaderTasks hands the leadership over while an owned partition lags, and takes one step towards
 // making each wiped node a voter again.
-func (n *node) runLeaderDuties() {
+func (n *node) runLeaderTasks() {
 	if !n.isLeader() || !n.isCatalogCurrent() {
 		return
 	}
