@@ -67,7 +67,10 @@ func TestDamagedTransferFileChangesNothing(t *testing.T) {
 				requireNoError(t, destination.BeginMove(1, 1))
 				state, file := destination.GetState(), destination.stageFiles(part)[fileIndex]
 				damageFile(t, destination.fs, getStagedPath(file), damage)
-				err := VerifyFile(destination.fs, getStagedPath(file), file)
+				err := copyVerifiedFile(io.Discard, destination.fs, getStagedPath(file), file)
+				if err != nil {
+					err = &FileError{File: file, Err: err}
+				}
 				// Only staging's checksum covers the inner blocks of a chunk.
 				if name != "middle-byte" || file == part.transfer.Changes.File {
 					err = destination.ApplyTransfer(2, part.transfer, getStagedPath)

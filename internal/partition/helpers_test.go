@@ -35,7 +35,7 @@ func requireNoError(t testing.TB, err error) {
 func requireEqualMessages(t testing.TB, actual, expected proto.Message) {
 	t.Helper()
 	if !proto.Equal(actual, expected) {
-		t.Fatalf("got %v, expected %v", actual, expected)
+		t.Fatalf("the message is %v, expected %v", actual, expected)
 	}
 }
 

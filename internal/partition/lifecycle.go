@@ -35,6 +35,25 @@ func (s *Store) applyStateChange(index uint64, change func(state *clusterpb.Stor
 	})
 }
 
+// ApplyCommand applies the store command at index. It waits for no file and discards a write's result.
+func (s *Store) ApplyCommand(index uint64, command *clusterpb.Command, path PathFunc) error {
+	switch kind := command.GetKind().(type) {
+	case *clusterpb.Command_Write:
+		_, err := s.ApplyWrites([]IndexedWrite{{Index: index, Write: kind.Write}})
+		return err
+	case *clusterpb.Command_CreatePartition:
+		return s.Create(index)
+	case *clusterpb.Command_BeginIncoming:
+		return s.BeginMove(index, kind.BeginIncoming.StartIndex)
+	case *clusterpb.Command_Ingest:
+		return s.ApplyTransfer(index, kind.Ingest.Transfer, path)
+	case *clusterpb.Command_VerifyPartition:
+		return s.Advance(index)
+	default:
+		return fmt.Errorf("the command at index %d is a %T, which no store applies", index, kind)
+	}
+}
+
 // Create makes a store without coverage an empty partition with full coverage.
 func (s *Store) Create(index uint64) error {
 	return s.applyStateChange(index, func(state *clusterpb.StoreState) error {

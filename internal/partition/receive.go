@@ -36,7 +36,7 @@ func (s *Store) ListNeededFiles(transfer *clusterpb.Transfer) []*clusterpb.File 
 //
 // A missing or damaged file gives a *FileError and changes nothing. A change batch is verified in
 // full. Of a chunk only the size, the table structure and the key bounds are checked, because
-// staging has just computed its checksum; call VerifyFile first for a file that is not fresh.
+// staging has verified its checksum.
 func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
 	return s.runMutation(func(state *clusterpb.StoreState) error {
 		if err := checkNextIndex(state, index); err != nil {

@@ -3,6 +3,7 @@ package partition
 import (
 	"errors"
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -13,7 +14,7 @@ import (
 func requireError(t testing.TB, err, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {
-		t.Fatalf("got error %v, expected %v", err, expected)
+		t.Fatalf("the error is %v, expected %v", err, expected)
 	}
 }
 
@@ -81,7 +82,7 @@ func TestIngestKeepsStagedFile(t *testing.T) {
 	file := destination.stageFiles(part)[0]
 	requireNoError(t, destination.ApplyTransfer(2, part.transfer, getStagedPath))
 	destination.compactAll()
-	requireNoError(t, VerifyFile(destination.fs, getStagedPath(file), file))
+	requireNoError(t, copyVerifiedFile(io.Discard, destination.fs, getStagedPath(file), file))
 }
 
 func TestDuplicateChunkOpensNoFileAndRestoresNothing(t *testing.T) {

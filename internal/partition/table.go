@@ -137,15 +137,6 @@ func (e *Engine) scanTable(source io.ReaderAt, size int64, visit func(key, value
 	})
 }
 
-// VerifyFile reads the whole file at path. It returns a *FileError unless the size and checksum
-// match file.
-func VerifyFile(fs vfs.FS, path string, file *clusterpb.File) error {
-	if err := copyVerifiedFile(io.Discard, fs, path, file); err != nil {
-		return &FileError{File: file, Err: err}
-	}
-	return nil
-}
-
 // openSizedFile opens path and checks that it has the size of file.
 func openSizedFile(fs vfs.FS, path string, file *clusterpb.File) (vfs.File, error) {
 	input, err := fs.Open(path)

@@ -167,7 +167,7 @@ func TestFullDiskUsesRecycledSegments(t *testing.T) {
 		for range 2000 {
 			index := appendSyncedEntry(t, l, make([]byte, 1000))
 			synctest.Wait()
-			if l.IsLowOnSpace() {
+			if l.segments.needsSpareSegment(l.writer.writtenOffset.Load()) {
 				requireNoError(t, l.Truncate(newSnapshot(index-1, 1)))
 			}
 		}

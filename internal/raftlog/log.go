@@ -159,13 +159,6 @@ func (l *Log) GetSizeBytes() uint64 {
 	return l.index.sizeBytes
 }
 
-// IsLowOnSpace reports that the log has less spare space than it should and cannot allocate more.
-// The caller should then Truncate as far as it can, because that recycles segments. If the spare
-// space runs out on a full disk, the log fails permanently.
-func (l *Log) IsLowOnSpace() bool {
-	return l.writer.isZeroFillFailing.Load() && l.segments.needsSpareSegment(l.writer.writtenOffset.Load())
-}
-
 // Close syncs the log and closes its files. It returns the log's permanent failure, if there is one.
 func (l *Log) Close() error {
 	l.manifestMutex.Lock()

@@ -47,8 +47,6 @@ type writer struct {
 	zeroFillRequests chan struct{}
 	stopRequested    chan struct{}
 	zeroFiller       sync.WaitGroup
-	// isZeroFillFailing is whether the last attempt to prepare a segment failed.
-	isZeroFillFailing atomic.Bool
 }
 
 // startWriter returns a writer that appends at offset, before which the stream must be durable.
@@ -177,7 +175,7 @@ func (w *writer) syncAll() error {
 // runZeroFiller prepares segments until stop. Its failure, usually a full disk, does not fail the
 // log, which continues in its spare and recycled segments.
 func (w *writer) runZeroFiller() {
-	for {
+	for wasFailing := false; ; {
 		select {
 		case <-w.stopRequested:
 			return
@@ -187,10 +185,10 @@ func (w *writer) runZeroFiller() {
 		for err == nil && w.segments.needsSpareSegment(w.writtenOffset.Load()) {
 			err = w.segments.addZeroFilledSegment(w.writtenOffset.Load())
 		}
-		if wasFailing := w.isZeroFillFailing.Swap(err != nil); err != nil && !wasFailing && w.segments.getFailure() == nil {
+		if err != nil && !wasFailing && w.segments.getFailure() == nil {
 			slog.Warn("cannot prepare a raft log segment", "directory", w.segments.directory, "error", err)
 		}
-		if err != nil {
+		if wasFailing = err != nil; wasFailing {
 			select {
 			case <-w.stopRequested:
 			case <-time.After(zeroFillRetryInterval):

@@ -176,18 +176,8 @@ func (d *Directory) replayStore(ctx context.Context, storeID uint64, store *part
 			continue
 		}
 		command, err := replica.ReadLogCommand(d.log, index)
-		switch kind := command.GetKind().(type) {
-		case *clusterpb.Command_Write:
-			_, err = store.ApplyWrites([]partition.IndexedWrite{{Index: index, Write: kind.Write}})
-		case *clusterpb.Command_CreatePartition:
-			err = store.Create(index)
-		case *clusterpb.Command_BeginIncoming:
-			err = store.BeginMove(index, kind.BeginIncoming.StartIndex)
-		case *clusterpb.Command_Ingest:
-			err = store.ApplyTransfer(index, kind.Ingest.Transfer, func(file *clusterpb.File) string { return area.GetPath(storeID, file) })
-		case *clusterpb.Command_VerifyPartition, nil:
-		default:
-			err = fmt.Errorf("a %T is not a known store command", kind)
+		if err == nil {
+			err = store.ApplyCommand(index, command, func(file *clusterpb.File) string { return area.GetPath(storeID, file) })
 		}
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return fmt.Errorf("apply index %d: %w", index, err)

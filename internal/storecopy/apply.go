@@ -2,7 +2,6 @@ package storecopy
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -55,16 +54,12 @@ func (c *Copy) applyEntries(store *partition.Store, entries []Entry) error {
 func (c *Copy) applyCommand(store *partition.Store, index uint64, command *clusterpb.Command) error {
 	defer c.changed.Broadcast()
 	switch kind := command.Kind.(type) {
-	case *clusterpb.Command_CreatePartition:
-		return store.Create(index)
-	case *clusterpb.Command_BeginIncoming:
-		return store.BeginMove(index, kind.BeginIncoming.StartIndex)
 	case *clusterpb.Command_Ingest:
 		return c.applyIngest(store, index, kind.Ingest)
 	case *clusterpb.Command_VerifyPartition:
 		return c.takeSnapshot(store, index)
 	default:
-		return fmt.Errorf("the command at index %d is a %T, which no store applies", index, kind)
+		return store.ApplyCommand(index, command, c.getStagedPath)
 	}
 }
 
