@@ -1,9 +1,7 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -96,19 +94,13 @@ func (c stateCollector) collectPartitions(w sampleWriter) {
 	if c.config.Group == controlGroupID {
 		return
 	}
-	owned, logicalBytes := c.listOwnedPartitions(), uint64(0)
-	for _, each := range owned {
-		if store := c.replica.GetCopies().Get(each.StoreID).GetStore(); store != nil {
-			logicalBytes += store.GetState().Summary.GetLogicalBytes()
-		}
-	}
+	owned := c.listOwnedPartitions()
 	w.add("partitions", "The partitions that the group owns.", float64(len(owned)))
-	w.add("logical_bytes", "The size of their keys and values.", float64(logicalBytes))
+	w.add("logical_bytes", "The size of their keys and values.", float64(c.sumLogicalBytes(owned)))
 	_, loads := c.load.getLoads()
-	getRate := func(name string) float64 { return loads[name].ReadsPerSecond + loads[name].WritesPerSecond }
-	names := slices.SortedFunc(maps.Keys(loads), func(a, b string) int { return cmp.Compare(getRate(b), getRate(a)) })
+	names := sortByRequestRate(loads)
 	for _, name := range names[:min(len(names), maxPartitionSeries)] {
-		w.add("hot_partition_requests_per_second", "The request rate of the node's most requested partitions.", getRate(name), "partition", name)
+		w.add("hot_partition_requests_per_second", "The request rate of the node's most requested partitions.", getRequestRate(loads[name]), "partition", name)
 	}
 }
 

@@ -1,0 +1,135 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/transport"
+)
+
+const (
+	// handoverTimeout bounds the transfer of leadership at shutdown, and drainTimeout the wait for the
+	// calls in progress after it.
+	handoverTimeout = 3 * time.Second
+	drainTimeout    = 300 * time.Millisecond
+	healthInterval  = 200 * time.Millisecond
+)
+
+func (n *node) newServer(config transport.Config, healthServer *health.Server) *grpc.Server {
+	server := transport.NewServer(config, grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.router.intercept, n.requests.intercept))
+	bulkmoverpb.RegisterKVServer(server, kvServer{node: n})
+	if n.control != nil {
+		bulkmoverpb.RegisterAdminServer(server, n.control)
+		bulkmoverpb.RegisterDirectoryServer(server, n.control)
+	} else {
+		// The router answers for these before their handlers are reached.
+		bulkmoverpb.RegisterAdminServer(server, bulkmoverpb.UnimplementedAdminServer{})
+		bulkmoverpb.RegisterDirectoryServer(server, bulkmoverpb.UnimplementedDirectoryServer{})
+	}
+	clusterpb.RegisterPeerServer(server, peerServer{node: n})
+	transport.RegisterRaftReceiver(server, n.replica.Deliver)
+	transport.RegisterFileSource(server, n.sendFile)
+	grpc_health_v1.RegisterHealthServer(server, healthServer)
+	reflection.Register(server)
+	return server
+}
+
+// serve runs the node until shutdown ends or a part of it fails.
+func (n *node) serve(shutdown context.Context, transportConfig transport.Config, listener, httpListener net.Listener) error {
+	healthServer := health.NewServer()
+	server := n.newServer(transportConfig, healthServer)
+	httpServer := &http.Server{Handler: n.newHTTPHandler(), ReadHeaderTimeout: 10 * time.Second}
+	running, stop := context.WithCancel(context.WithoutCancel(shutdown))
+	defer stop()
+	workers, ctx := errgroup.WithContext(running)
+	workers.Go(func() error { return n.replica.Run(ctx) })
+	workers.Go(func() error { return server.Serve(listener) })
+	if httpListener != nil {
+		httpListener, httpServer.Handler = n.credentials.SecureHTTP(httpListener, httpServer.Handler)
+		workers.Go(func() error { return httpServer.Serve(httpListener) })
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { n.budget.Run(ctx) })
+	background.Go(func() { n.movers.Run(ctx) })
+	background.Go(func() { n.load.run(ctx) })
+	background.Go(func() { tuneHeap(ctx) })
+	background.Go(func() { n.publishHealth(ctx, healthServer) })
+	if n.control != nil {
+		background.Go(func() { n.control.Run(ctx) })
+	} else {
+		background.Go(func() { n.registerGroup(ctx) })
+	}
+	if n.credentials != nil {
+		background.Go(func() { n.credentials.Watch(ctx, n.logger) })
+	}
+	n.logger.Info("node started", "address", n.config.getAddress(), "data_directory", n.config.DataDirectory, "tls", n.credentials != nil)
+
+	isShutdown := false
+	select {
+	case <-ctx.Done():
+	case <-shutdown.Done():
+		isShutdown = true
+		healthServer.Shutdown()
+		n.handOverLeadership(ctx)
+	}
+	stop()
+	_ = httpServer.Close()
+	server.Stop()
+	if err := workers.Wait(); !isShutdown {
+		return err
+	}
+	n.logger.Info("node stopped")
+	return nil
+}
+
+// handOverLeadership lets the group continue without an election, and the calls in progress finish.
+func (n *node) handOverLeadership(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	if !n.replica.GetLeadership().IsLeader {
+		return
+	}
+	for n.replica.GetLeadership().IsLeader && ctx.Err() == nil {
+		err := n.replica.TransferLeader(ctx, 0)
+		if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_INVALID {
+			return
+		}
+		if err != nil {
+			_ = notify.Sleep(ctx, healthInterval)
+		}
+	}
+	_ = notify.Sleep(ctx, drainTimeout)
+}
+
+// checkReadiness returns why the node cannot take over from another member, or nil.
+func (n *node) checkReadiness() error {
+	if !n.replica.IsRunning() {
+		return errors.New("the replica has not been admitted by its group")
+	}
+	return n.replica.CheckCurrent()
+}
+
+func (n *node) publishHealth(ctx context.Context, server *health.Server) {
+	_ = notify.RunPeriodically(ctx, healthInterval, func() error {
+		status := grpc_health_v1.HealthCheckResponse_SERVING
+		if n.checkReadiness() != nil {
+			status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+		}
+		server.SetServingStatus("", status)
+		return nil
+	})
+}
