@@ -110,7 +110,7 @@ func (s peerServer) Export(ctx context.Context, request *clusterpb.ExportRequest
 		defer cancel()
 		return local.OpenView(ctx, request.MinIndex)
 	}
-	return s.exports.Export(ctx, request, openView, s.budget.NewPacer(request.StoreId, request.Priority))
+	return s.exports.Export(ctx, request, openView, s.budget.NewReadPacer(request.StoreId, request.Priority))
 }
 
 // shouldLeaveChunkToFollowers spares a leader the cost of an export while its requests are the limit.
@@ -147,7 +147,7 @@ func (n *node) sendFile(ctx context.Context, request *clusterpb.ReadFileRequest,
 		}
 	}
 	defer file.Close()
-	pacer, block := n.budget.NewPacer(request.StoreId, request.Priority), make([]byte, sendBlockBytes)
+	pacer, block := n.budget.NewSendPacer(request.StoreId, request.Priority), make([]byte, sendBlockBytes)
 	for {
 		byteCount, readErr := io.ReadFull(file, block)
 		if err := pacer.Wait(ctx, byteCount); err != nil {

@@ -35,8 +35,8 @@ type bucket struct {
 	admitted usage
 }
 
-// usage is the bytes of one interval. Compactions are part of totalBytes.
-type usage struct{ totalBytes, compactionBytes int }
+// usage is the bytes of one interval. jobBytes is totalBytes without compactions.
+type usage struct{ totalBytes, jobBytes int }
 
 // compactionJobID is no store's ID.
 const compactionJobID = 0
@@ -64,6 +64,17 @@ func newBucket(bytesPerSecond float64) *bucket {
 	})
 	b.timer.Stop()
 	return b
+}
+
+func (b *bucket) newPacer(jobID uint64, priority clusterpb.Priority) Pacer {
+	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
+		return Unlimited{}
+	}
+	if priority == clusterpb.Priority_PRIORITY_MOVE_CHANGES {
+		// As a job of their own, change batches alternate with the move's chunks.
+		jobID, priority = ^jobID, clusterpb.Priority_PRIORITY_MOVE
+	}
+	return b.newStream(jobID, priority)
 }
 
 func (b *bucket) newStream(jobID uint64, priority clusterpb.Priority) *stream {
@@ -113,8 +124,8 @@ func (b *bucket) admitWaitersLocked() {
 		b.nextAt = b.nextAt.Add(time.Duration(float64(next.byteCount) / b.bytesPerSecond * float64(time.Second)))
 		b.lastSequence++
 		b.turns[next.jobID] = b.lastSequence
-		if b.admitted.totalBytes += next.byteCount; next.jobID == compactionJobID {
-			b.admitted.compactionBytes += next.byteCount
+		if b.admitted.totalBytes += next.byteCount; next.jobID != compactionJobID {
+			b.admitted.jobBytes += next.byteCount
 		}
 		b.removeWaiterLocked(next)
 		close(next.admitted)
@@ -124,7 +135,12 @@ func (b *bucket) admitWaitersLocked() {
 func (b *bucket) setRate(bytesPerSecond float64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	// Bytes that were admitted ahead of the old rate are repaid at the new one.
+	if remaining := time.Until(b.nextAt); remaining > 0 {
+		b.nextAt = b.nextAt.Add(time.Duration(float64(remaining) * (b.bytesPerSecond/bytesPerSecond - 1)))
+	}
 	b.bytesPerSecond = bytesPerSecond
+	b.admitWaitersLocked()
 }
 
 // takeUsage returns the bytes admitted since the previous call.

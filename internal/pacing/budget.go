@@ -22,6 +22,8 @@ const (
 	settleDuration     = 250 * time.Millisecond
 	// deletionBytesPerSecond paces the removal of files, which moves no data.
 	deletionBytesPerSecond = 1 << 30
+	// Reads get readShare of the rate. A move sends each file three times, so its exports need a third.
+	readShare = 0.5
 )
 
 // Signal is a kind of foreground request.
@@ -50,8 +52,9 @@ type Config struct {
 // A group's leader counts its slow requests and sets the rate of every member: a request waits for the
 // followers too, and a move waits for its slowest receiver.
 type Budget struct {
-	config              Config
-	transfers, deletion *bucket
+	config Config
+	// Disk writes, network sends and disk reads are separate resources, so the rate applies to each.
+	writes, sends, reads, deletion *bucket
 
 	latencyMutex sync.Mutex
 	// latencies holds the current interval.
@@ -63,8 +66,8 @@ type Budget struct {
 	// report is replaced, never modified.
 	report *clusterpb.PacingReport
 	peers  map[uint64]peerReport
-	// signal was the latest source of pressure.
-	signal Signal
+	// idleDuration is the time since the group last used the rate, probes excepted.
+	idleDuration time.Duration
 	// groupBusyAt is when any member was last busy, and limitedAt when pressure last limited the rate.
 	groupBusyAt, limitedAt time.Time
 }
@@ -79,27 +82,30 @@ type peerReport struct {
 func NewBudget(config Config) *Budget {
 	rate := cmp.Or(float64(config.FixedBytesPerSecond), initialBytesPerSecond)
 	return &Budget{
-		config: config, transfers: newBucket(rate), deletion: newBucket(deletionBytesPerSecond),
+		config: config, writes: newBucket(rate), sends: newBucket(rate), reads: newBucket(readShare * rate), deletion: newBucket(deletionBytesPerSecond),
 		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(),
 		report: &clusterpb.PacingReport{BytesPerSecond: rate}, peers: map[uint64]peerReport{},
 	}
 }
 
-// NewPacer returns the pacer for one file, export or scan of the job with jobID.
-func (b *Budget) NewPacer(jobID uint64, priority clusterpb.Priority) Pacer {
-	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
-		return Unlimited{}
-	}
-	if priority == clusterpb.Priority_PRIORITY_MOVE_CHANGES {
-		// As a job of their own, change batches alternate with the move's chunks.
-		jobID, priority = ^jobID, clusterpb.Priority_PRIORITY_MOVE
-	}
-	return b.transfers.newStream(jobID, priority)
+// NewWritePacer returns the pacer for one file that the job with jobID stages.
+func (b *Budget) NewWritePacer(jobID uint64, priority clusterpb.Priority) Pacer {
+	return b.writes.newPacer(jobID, priority)
+}
+
+// NewSendPacer returns the pacer for one file that the job with jobID sends.
+func (b *Budget) NewSendPacer(jobID uint64, priority clusterpb.Priority) Pacer {
+	return b.sends.newPacer(jobID, priority)
+}
+
+// NewReadPacer returns the pacer for one export or scan of the job with jobID.
+func (b *Budget) NewReadPacer(jobID uint64, priority clusterpb.Priority) Pacer {
+	return b.reads.newPacer(jobID, priority)
 }
 
 // NewCompactionPacer returns the pacer for the compactions of every store.
 func (b *Budget) NewCompactionPacer() Pacer {
-	return b.transfers.newStream(compactionJobID, clusterpb.Priority_PRIORITY_MOVE)
+	return b.writes.newStream(compactionJobID, clusterpb.Priority_PRIORITY_MOVE)
 }
 
 // NewDeletionPacer returns the pacer for the removal of files.
@@ -147,7 +153,9 @@ func (b *Budget) Run(ctx context.Context) {
 		return
 	}
 	_ = notify.RunPeriodically(ctx, controlInterval, func() error {
-		b.step(time.Now(), b.transfers.takeUsage())
+		used := b.writes.takeUsage()
+		otherBytes := max(b.sends.takeUsage().totalBytes, int(float64(b.reads.takeUsage().totalBytes)/readShare))
+		b.step(time.Now(), usage{totalBytes: max(used.totalBytes, otherBytes), jobBytes: max(used.jobBytes, otherBytes)})
 		return nil
 	})
 }
@@ -163,7 +171,7 @@ func (b *Budget) step(now time.Time, used usage) {
 	// Compactions belong to the baseline: the foreground causes them with or without a move.
 	report := &clusterpb.PacingReport{
 		UsedBytesPerSecond: float64(used.totalBytes) / controlInterval.Seconds(),
-		Busy:               float64(used.totalBytes-used.compactionBytes)/controlInterval.Seconds() > busyBytesPerSecond,
+		Busy:               float64(used.jobBytes)/controlInterval.Seconds() > busyBytesPerSecond,
 	}
 	highestUsage, isGroupBusy := report.UsedBytesPerSecond, report.Busy
 	var leader *clusterpb.PacingReport
@@ -177,43 +185,50 @@ func (b *Budget) step(now time.Time, used usage) {
 	if isGroupBusy {
 		b.groupBusyAt = now
 	}
-	measured := b.sensor.step(intervals, now.Sub(b.groupBusyAt) > settleDuration)
+	measured := b.sensor.step(intervals, now.Sub(b.groupBusyAt) > settleDuration, b.controller.isRateCut())
 	if leader.GetBytesPerSecond() > 0 {
-		b.controller.bytesPerSecond, report.Limit, report.Probing = leader.BytesPerSecond, leader.Limit, leader.Probing
+		b.controller.adoptRate(leader.BytesPerSecond)
+		report.Limit, report.Probing = leader.Limit, leader.Probing
 	} else {
 		report.Limit, report.Probing = b.control(measured, highestUsage), b.sensor.isProbing()
 	}
 	if report.Limit != "" && !report.Probing {
 		b.limitedAt = now
 	}
-	report.BytesPerSecond, b.report = b.controller.bytesPerSecond, report
+	report.BytesPerSecond, b.report = b.controller.getRate(), report
+	rate := report.BytesPerSecond
 	if report.Probing {
-		b.transfers.setRate(minBytesPerSecond)
-	} else {
-		b.transfers.setRate(report.BytesPerSecond)
+		rate = minBytesPerSecond
 	}
+	b.writes.setRate(rate)
+	b.sends.setRate(rate)
+	b.reads.setRate(readShare * rate)
 }
 
 // control advances the controller by one interval, and returns the limit.
 func (b *Budget) control(measured reading, usedBytesPerSecond float64) (limit string) {
-	if b.sensor.isProbing() {
+	switch {
+	case b.sensor.isProbing():
 		b.config.Logger.Debug("pacing probe")
 		return "measuring baseline latency"
+	case measured.hasProbeEnded:
+		b.controller.resumeAfterProbe(measured.hasNewBaseline)
+		b.idleDuration = 0
 	}
-	if measured.hasNewBaseline {
-		b.controller.forgetPressure()
+	// A short pause, such as a probe of the move's other group, leaves the rate as it is.
+	if b.idleDuration += controlInterval; usedBytesPerSecond > min(busyBytesPerSecond, b.controller.getRate()/2) {
+		b.idleDuration = 0
 	}
-	if measured.pressureSeconds > 0 {
-		b.signal = measured.signal
+	if b.idleDuration == 0 || b.idleDuration > probeTimeout {
+		b.controller.step(usedBytesPerSecond, measured.excess)
 	}
-	b.controller.step(usedBytesPerSecond, measured.pressureSeconds)
 	if usedBytesPerSecond > busyBytesPerSecond {
-		b.config.Logger.Debug("pacing", "rate_mb", int(b.controller.bytesPerSecond/1e6), "used_mb", int(usedBytesPerSecond/1e6),
-			"debt_seconds", int(b.controller.debtSeconds), "signal", b.signal.String(),
-			"slow_read_ms", float32(b.sensor.monitors[ReadLatency].slowMs), "slow_write_ms", float32(b.sensor.monitors[WriteLatency].slowMs))
+		b.config.Logger.Debug("pacing", "rate_mb", int(b.controller.getRate()/1e6), "used_mb", int(usedBytesPerSecond/1e6),
+			"excess_percent", int(100*measured.excess), "signal", measured.signal.String(), "ceiling_period", b.controller.ceiling.period,
+			"baseline_read_ms", float32(b.sensor.monitors[ReadLatency].baselineMs), "baseline_write_ms", float32(b.sensor.monitors[WriteLatency].baselineMs))
 	}
 	if b.controller.isLimiting() {
-		return b.signal.String()
+		return measured.signal.String()
 	}
 	return ""
 }

@@ -53,7 +53,7 @@ func (m *leaderModel) runFor(duration time.Duration, hasBulkWork bool) (p99, byt
 	for range intervalCount {
 		requested := 0.0
 		if hasBulkWork {
-			requested = m.budget.transfers.bytesPerSecond
+			requested = m.budget.writes.bytesPerSecond
 		}
 		for range int(m.writesPerSecond * controlInterval.Seconds()) {
 			latency := time.Duration((m.device(m.random, requested/m.capacity) + m.extraLatencyMs) * float64(time.Millisecond))
@@ -61,7 +61,8 @@ func (m *leaderModel) runFor(duration time.Duration, hasBulkWork bool) (p99, byt
 			m.budget.RecordLatency(WriteLatency, latency)
 		}
 		m.now = m.now.Add(controlInterval)
-		m.budget.step(m.now, usage{totalBytes: int(min(requested, m.capacity) * controlInterval.Seconds())})
+		usedBytes := int(min(requested, m.capacity) * controlInterval.Seconds())
+		m.budget.step(m.now, usage{totalBytes: usedBytes, jobBytes: usedBytes})
 		bytesPerSecond += min(requested, m.capacity) / float64(intervalCount)
 	}
 	return latencies.GetQuantile(0.99), bytesPerSecond
@@ -135,11 +136,11 @@ func TestFollowerAdoptsOnlyRecentReportOfLeader(t *testing.T) {
 	budget.ObservePeer(3, true, &clusterpb.PacingReport{BytesPerSecond: 9 * megabyte, Limit: "leader", Probing: true})
 	receivedAt := budget.peers[2].receivedAt
 	budget.step(receivedAt, usage{})
-	if budget.GetRate() != 9*megabyte || budget.GetLimit() != "leader" || budget.transfers.bytesPerSecond != minBytesPerSecond {
-		t.Errorf("report %v at rate %.0f; expected the leader's, held for its probe", budget.GetReport(), budget.transfers.bytesPerSecond)
+	if budget.GetRate() != 9*megabyte || budget.GetLimit() != "leader" || budget.writes.bytesPerSecond != minBytesPerSecond {
+		t.Errorf("report %v at rate %.0f; expected the leader's, held for its probe", budget.GetReport(), budget.writes.bytesPerSecond)
 	}
 	budget.step(receivedAt.Add(time.Hour), usage{})
-	if budget.GetReport().Probing || budget.transfers.bytesPerSecond < 9*megabyte {
+	if budget.GetReport().Probing || budget.writes.bytesPerSecond < 9*megabyte {
 		t.Errorf("report %v; expected the probe of a silent leader to end", budget.GetReport())
 	}
 }

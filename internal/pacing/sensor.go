@@ -7,103 +7,98 @@ import (
 )
 
 const (
-	// A probe holds the group's bulk work until probeIntervals of baseline are measured.
-	probeIntervals = 12
-	probeTimeout   = 3 * time.Second
-	// Probes are minProbeSpacing apart if the traffic has changed, and otherwise more: they follow
-	// when the excess pressure reaches probeExcessSeconds, since its cause may not be bulk work, and
-	// after maxProbeSpacing, so that the baseline follows a slow drift.
-	minProbeSpacing    = 2 * time.Second
-	excessProbeSpacing = 15 * time.Second
-	maxProbeSpacing    = time.Minute
-	probeExcessSeconds = 20
+	// A probe holds the group's bulk work until it has been quiet for probeDuration.
+	probeDuration = time.Second
+	probeTimeout  = 3 * time.Second
+	// Probes are minProbeSpacing apart if the traffic has changed, and cutProbeSpacing if the rate has
+	// fallen far, since the cause may not be bulk work. After maxProbeSpacing one follows a slow drift.
+	minProbeSpacing = 2 * time.Second
+	cutProbeSpacing = 5 * time.Second
+	maxProbeSpacing = 40 * time.Second
+	// After a probe, the baseline is as long as baselineProbeCount probes.
+	baselineProbeCount = 3
 	baselineRiseFactor = 1.2
 )
 
-// sensor measures the pressure on the requests that a node serves, and decides when to probe. It reads
+// sensor measures the latency of the requests that a node serves, and decides when to probe. It reads
 // no clock: each step is one controlInterval.
 type sensor struct {
 	monitors [signalCount]monitor
-	// excessSeconds is the pressure beyond the allowance, and busyDuration the time with bulk work,
-	// since the last probe.
-	excessSeconds float64
-	busyDuration  time.Duration
+	// busyDuration is the time with bulk work since the baseline was last measured.
+	busyDuration, quietDuration time.Duration
 	// probe is nil unless one is in progress.
 	probe *probe
 }
 
 type probe struct {
-	duration           time.Duration
-	quietIntervalCount int
-	// isObsolete and slowMs describe each baseline before the probe.
-	isObsolete [signalCount]bool
-	slowMs     [signalCount]float64
+	duration time.Duration
+	// These describe each baseline before the probe.
+	isObsolete       [signalCount]bool
+	baselineMs       [signalCount]float64
+	quietSampleCount [signalCount]int
 }
 
 func (s *sensor) isProbing() bool { return s.probe != nil }
 
 // reading is the result of one interval.
 type reading struct {
-	// pressureSeconds is the slow requests of signal, in seconds of the allowance for them.
-	pressureSeconds float64
-	signal          Signal
-	// hasNewBaseline is true if a probe has shown that the earlier pressure was not due to bulk work.
-	hasNewBaseline bool
+	// excess is that of signal, which has recently been the highest against its target.
+	excess float64
+	signal Signal
+	// hasProbeEnded is true in a probe's last interval, and hasNewBaseline if that probe has shown that
+	// the earlier excess was not due to bulk work.
+	hasProbeEnded, hasNewBaseline bool
 }
 
-// step adds an interval to the baselines if the group did no bulk work in it. Otherwise it returns the
-// interval's pressure on the signal that has had the most recently.
-func (s *sensor) step(intervals [signalCount]*histogram.Histogram, isQuiet bool) (result reading) {
+// step takes one interval. isQuiet is true if the group did no bulk work in it, and isRateCut if the
+// rate has fallen far since the last probe.
+func (s *sensor) step(intervals [signalCount]*histogram.Histogram, isQuiet, isRateCut bool) (result reading) {
 	for signal, interval := range intervals {
 		monitor := &s.monitors[signal]
-		monitor.observeTraffic(interval)
-		if isQuiet {
-			monitor.addBaseline(interval)
-		} else if seconds := monitor.measurePressure(interval); monitor.pressure >= s.monitors[result.signal].pressure {
-			result.pressureSeconds, result.signal = seconds, Signal(signal)
+		if monitor.addInterval(interval, isQuiet); monitor.meanExcess >= s.monitors[result.signal].meanExcess {
+			result.excess, result.signal = monitor.excess, Signal(signal)
 		}
 	}
-	s.excessSeconds = max(0, s.excessSeconds+min(result.pressureSeconds, maxIntervalPressure)-controlInterval.Seconds())
-	if s.probe != nil {
-		result.hasNewBaseline = s.advanceProbe(isQuiet)
-	} else if !isQuiet {
-		s.busyDuration += controlInterval
-		s.startProbeIfDue()
+	if s.quietDuration += controlInterval; !isQuiet {
+		s.busyDuration, s.quietDuration = s.busyDuration+controlInterval, 0
+	} else if s.quietDuration >= probeDuration {
+		s.busyDuration = 0
+	}
+	if s.probe == nil {
+		s.startProbeIfDue(isRateCut)
+	} else if s.probe.duration += controlInterval; s.quietDuration >= probeDuration || s.probe.duration >= probeTimeout {
+		result.hasProbeEnded, result.hasNewBaseline = true, s.endProbe()
 	}
 	return result
 }
 
-func (s *sensor) startProbeIfDue() {
-	next, isDue := &probe{}, s.excessSeconds > probeExcessSeconds && s.busyDuration > excessProbeSpacing
+func (s *sensor) startProbeIfDue(isRateCut bool) {
+	next, isDue := &probe{}, isRateCut && s.busyDuration > cutProbeSpacing
 	for signal := range s.monitors {
 		monitor := &s.monitors[signal]
 		next.isObsolete[signal] = monitor.isBaselineObsolete()
-		next.slowMs[signal] = monitor.slowMs
-		isDue = isDue || next.isObsolete[signal] && s.busyDuration > minProbeSpacing ||
-			monitor.requestRate >= minRequestsPerSecond && s.busyDuration > maxProbeSpacing
+		next.baselineMs[signal], next.quietSampleCount[signal] = monitor.baselineMs, monitor.quietSampleCount
+		isDue = isDue || next.isObsolete[signal] && s.busyDuration > minProbeSpacing || monitor.hasTraffic() && s.busyDuration > maxProbeSpacing
 	}
 	if isDue {
 		s.probe = next
 	}
 }
 
-// advanceProbe ends a complete probe. Its intervals replace only an obsolete baseline, and otherwise
-// join it: stalls come in bursts, so the p99 of a short sample is far off in either direction.
-func (s *sensor) advanceProbe(isQuiet bool) (hasNewBaseline bool) {
-	if s.probe.duration += controlInterval; isQuiet {
-		s.probe.quietIntervalCount++
-	}
-	if s.probe.quietIntervalCount < probeIntervals && s.probe.duration < probeTimeout {
-		return false
-	}
+// endProbe lets the probe's samples replace a baseline that is obsolete or far from them. Otherwise they join it.
+func (s *sensor) endProbe() (hasNewBaseline bool) {
 	for signal := range s.monitors {
-		monitor := &s.monitors[signal]
-		if s.probe.isObsolete[signal] {
-			monitor.keepLatest(s.probe.quietIntervalCount)
+		monitor, previousMs := &s.monitors[signal], s.probe.baselineMs[signal]
+		keptCount := monitor.quietSampleCount - s.probe.quietSampleCount[signal]
+		if keptCount == 0 {
+			continue
 		}
-		monitor.summarizeBaseline()
-		hasNewBaseline = hasNewBaseline || s.probe.isObsolete[signal] || monitor.slowMs > baselineRiseFactor*s.probe.slowMs[signal]
+		if !s.probe.isObsolete[signal] && isWithinFactor(computeTypical(monitor.getLatest(keptCount)), previousMs, targetFactor) {
+			keptCount *= baselineProbeCount
+		}
+		monitor.keepLatest(keptCount)
+		hasNewBaseline = hasNewBaseline || s.probe.isObsolete[signal] || monitor.baselineMs > baselineRiseFactor*previousMs
 	}
-	s.probe, s.excessSeconds, s.busyDuration = nil, 0, 0
+	s.probe, s.busyDuration = nil, 0
 	return hasNewBaseline
 }

@@ -7,20 +7,27 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
 
-// maxPacingDelay bounds one wait for the pacer, so that a compaction notices a new backlog.
-const maxPacingDelay = time.Second
+const (
+	// maxPacingDelay bounds one wait for the pacer, so that a compaction notices a new backlog.
+	maxPacingDelay = time.Second
+	// routineBytesPerSecond limits compactions while no store needs a second one. One of them can rewrite
+	// hundreds of megabytes, which at the pacer's rate would take half of it from a move for seconds.
+	routineBytesPerSecond = 16 << 20
+)
 
 // compactionLimiter bounds the concurrent compactions of all stores, and grants free slots to the
 // waiting stores in round-robin order. Its mutex is ordered after the mutex of a database.
 type compactionLimiter struct {
-	limit  int
-	pacer  pacing.Pacer
-	wakeup chan struct{}
+	limit          int
+	pacer          pacing.Pacer
+	routineLimiter *rate.Limiter
+	wakeup         chan struct{}
 
 	mutex        sync.Mutex
 	runningCount int
@@ -29,7 +36,7 @@ type compactionLimiter struct {
 }
 
 func newCompactionLimiter(limit int, pacer pacing.Pacer) *compactionLimiter {
-	return &compactionLimiter{limit: limit, pacer: pacer, wakeup: make(chan struct{}, 1)}
+	return &compactionLimiter{limit: limit, pacer: pacer, routineLimiter: rate.NewLimiter(routineBytesPerSecond, bufferBlockBytes), wakeup: make(chan struct{}, 1)}
 }
 
 func (l *compactionLimiter) wakeDispatcher() { notify.Wake(l.wakeup) }
@@ -87,13 +94,23 @@ func (l *compactionLimiter) newScheduler() *compactionScheduler {
 func (s *compactionScheduler) paceWrite(byteCount int) {
 	s.limiter.mutex.Lock()
 	isUrgent := s.checkBacklogLocked() || slices.ContainsFunc(s.limiter.waiting, (*compactionScheduler).checkBacklogLocked)
+	isRoutine := !s.isBehindLocked() && !slices.ContainsFunc(s.limiter.waiting, (*compactionScheduler).isBehindLocked)
 	s.limiter.mutex.Unlock()
 	if isUrgent {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, maxPacingDelay)
 	defer cancel()
-	_ = s.limiter.pacer.Wait(ctx, byteCount) // The write proceeds after a timeout too.
+	// The write proceeds after a timeout too.
+	if isRoutine {
+		_ = s.limiter.routineLimiter.WaitN(ctx, byteCount)
+	}
+	_ = s.limiter.pacer.Wait(ctx, byteCount)
+}
+
+// isBehindLocked reports whether Pebble asks for a second compaction, at 4 sublevels of L0 or 1 GiB of compaction debt.
+func (s *compactionScheduler) isBehindLocked() bool {
+	return s.database.GetAllowedWithoutPermission() > 1
 }
 
 // checkBacklogLocked updates and returns hasBacklog. A backlog begins when Pebble asks for its

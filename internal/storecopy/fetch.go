@@ -34,7 +34,7 @@ func (s *Set) StageFile(ctx context.Context, request *clusterpb.StageFileRequest
 			&clusterpb.ReadFileRequest{StoreId: request.StoreId, File: request.File, Priority: request.Priority})
 		return reader, err
 	}
-	return s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewPacer(request.StoreId, request.Priority))
+	return s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request.StoreId, request.Priority))
 }
 
 // download counts the bytes read, and runs idleTimer during each Read.
