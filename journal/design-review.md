@@ -1,0 +1,34 @@
+# Design review
+
+A model that had not written the code read `replica`, `raftlog`, `catalog`, `storecopy`, `partition`, `staging`, `transport`, `multiplex`,
+`node`, `salvage` and `durablefs` in full, and parts of `security`, `cli` and `client`. The other packages were only searched for duplicates,
+dead code and names. [upstream-assumptions.md](upstream-assumptions.md) has the faults found.
+
+## Paths
+
+- **A write:** `client`, `multiplex`, `node` (`applyWrite`), `replica` (`Write`, the loop), `raftlog`, `catalog` (`Apply`), `storecopy`
+  (`Enqueue`), `partition` (`ApplyWrites`). The result returns through one callback.
+- **A chunk's bytes:** `partition` (`ExportChunk`), `transfer` (`Exports`), `node` (`sendFile`), `transport`, `storecopy` (`StageFile`),
+  `staging`, `partition` (`ApplyTransfer`). Its `Ingest` command takes the path of a write from `replica` on. A repair uses the same path
+  without the command.
+
+The only call against the direction of the imports, besides results and handlers, is `storecopy.Group`, with two methods.
+
+## Changed
+
+| Finding | Change |
+| --- | --- |
+| `storecopy` and `salvage` each mapped commands to store calls. | `Store.ApplyCommand` |
+| The status and the metrics each summed and ranked partitions. | `node/partitions.go` |
+| `replica/loop.go`, `admission.go`, `membership.go` and `truncate.go` had several jobs. | `flow.go`, `storage.go`, `metadata.go`, `witness.go`, `leadership.go`, `truncate_rules.go` |
+| So had `partition/store.go` and `node/node.go`. | `flush.go`, `serve.go` |
+| Only tests called `Log.IsLowOnSpace` and `partition.VerifyFile`. | Deleted |
+| Vague or figurative names, such as `admit`, `decide`, `absorbStatus`, `findHolder` and `runLeaderDuties` | Renamed |
+
+## Left
+
+- `simulation` restates the rules of `storecopy`, truncation and staging instead of running them. It does not model a truncation
+  without the local flush; a process test covers that.
+- `staging` and `partition` each checksum a file. The first guards a download or a restart, the second the read of a change batch.
+- `partition.AddRecord`, `RemoveRecord` and `multiplex.Client.IsOpen` are exported only for other packages' tests.
+- The repeated lines in `cli` are command declarations, with no shared logic.
