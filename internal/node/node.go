@@ -9,9 +9,9 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/internal/control"
+	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
 	"github.com/porchester-graph/bulkmover/internal/mover"
 	"github.com/porchester-graph/bulkmover/internal/multiplex"
@@ -87,7 +87,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 		}
 		defer httpListener.Close()
 	}
-	fs := injector.WrapFS(vfs.Default)
+	fs := injector.WrapFS(durablefs.NewSystemFS())
 	lock, err := lockDataDirectory(fs, config)
 	if err != nil {
 		return err
