@@ -83,8 +83,9 @@ func (c *Copy) applyIngest(store *partition.Store, index uint64, ingest *cluster
 	}
 	c.mutex.Unlock()
 	if ingest.PrepareAttempt != 0 {
-		// The loss of a staged file only aborts a move, but the source may commit from now on.
-		return c.flushAppliedFiles(store, 0)
+		// The loss of a staged file only aborts a move, but the source may commit from now on. The
+		// partition's first writes follow in this queue, and do not wait for the flush.
+		c.set.running.Go(func() { c.flushAppliedFiles(store, 0) })
 	}
 	c.releaseDurableFiles(store)
 	return nil
@@ -127,14 +128,16 @@ func (c *Copy) releaseDurableFiles(store *partition.Store) {
 }
 
 // flushAppliedFiles flushes the store if a staged file has waited timeout for that.
-func (c *Copy) flushAppliedFiles(store *partition.Store, timeout time.Duration) error {
+func (c *Copy) flushAppliedFiles(store *partition.Store, timeout time.Duration) {
 	c.releaseDurableFiles(store)
 	c.mutex.Lock()
 	isDue := len(c.unflushedFiles) > 0 && time.Since(c.unflushedFiles[0].appliedAt) >= timeout
 	c.mutex.Unlock()
 	if !isDue {
-		return nil
+		return
 	}
-	defer c.releaseDurableFiles(store)
-	return store.Flush()
+	if err := store.Flush(); err != nil && !errors.Is(err, partition.ErrClosed) {
+		c.logger.Error("flushing the applied change batches failed", "error", err)
+	}
+	c.releaseDurableFiles(store)
 }

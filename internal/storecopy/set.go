@@ -7,7 +7,6 @@ package storecopy
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -193,9 +192,7 @@ func (s *Set) Maintain(ctx context.Context, isCatalogCurrent bool) error {
 		if store := existing.GetStore(); store != nil && store.IsDamaged() {
 			notify.Wake(existing.wake)
 		} else if store != nil {
-			if err := existing.flushAppliedFiles(store, unflushedFileTimeout); err != nil && !errors.Is(err, partition.ErrClosed) {
-				existing.logger.Error("flushing the applied change batches failed", "error", err)
-			}
+			existing.flushAppliedFiles(store, unflushedFileTimeout)
 		}
 	}
 	isIdle := func(id uint64) bool {
