@@ -11,11 +11,14 @@ import (
 )
 
 const (
-	// The latest change batch predicts the final one. It must have taken at most the initial limit,
-	// which rises by one increment with each consecutive batch, up to half of the freeze timeout: a
-	// slow link never meets the initial limit.
-	initialBatchLimit   = 40 * time.Millisecond
-	batchLimitIncrement = 10 * time.Millisecond
+	// The latest change batch predicts the final one, and must have taken at most the batch limit. A slow
+	// link or disk never meets the initial limit, so each complete batch raises it by an eighth, and by
+	// at least minBatchLimitIncrement, up to three quarters of the longest freeze timeout.
+	initialBatchLimit      = 40 * time.Millisecond
+	minBatchLimitIncrement = 10 * time.Millisecond
+	// extendedFreezeTimeout is for an attempt that Config.FreezeTimeout is too short for. It leaves time
+	// for an election within a write gap of 2 s.
+	extendedFreezeTimeout = time.Second
 	// A prediction is stale after this long without a batch.
 	predictionLifetime = 100 * time.Millisecond
 	minRetryBackoff    = 250 * time.Millisecond
@@ -32,8 +35,8 @@ type cutoverState struct {
 	isBatchComplete bool
 	// previousBatchIndex is what each live replica must have applied to count as current.
 	previousBatchIndex uint64
-	// batchCount counts the batches since the coverage became full.
-	batchCount int
+	// batchLimitIncrease is what the batches so far have added to initialBatchLimit.
+	batchLimitIncrease time.Duration
 	// lagging holds, by node ID, the latest progress of each replica that has delayed the cutover.
 	lagging map[uint64]replicaProgress
 
@@ -51,7 +54,7 @@ type replicaProgress struct {
 
 // attempt is one try at the cutover.
 type attempt struct {
-	startedAt time.Time
+	deadline time.Time
 	// index is the Freeze entry's log index, and lastWriteIndex the source store's last index at
 	// that entry. Both are 0 until the Freeze is known to be applied.
 	index, lastWriteIndex uint64
@@ -70,9 +73,8 @@ func (c *cutoverState) recordChanges(item *transfer.Item, now time.Time) {
 	c.batchDuration, c.batchEndedAt = now.Sub(item.StartedAt), now
 	c.isBatchComplete = changes.Through == changes.SnapshotIndex
 	if c.isBatchComplete {
-		c.batchCount++
-	} else {
-		c.batchCount = 0
+		increment := (initialBatchLimit + c.batchLimitIncrease) / 8
+		c.batchLimitIncrease += min(max(increment, minBatchLimitIncrement), extendedFreezeTimeout/8)
 	}
 }
 
@@ -121,7 +123,7 @@ func (m *Mover) stepCatchUp() {
 		m.startChanges(0)
 		return
 	}
-	started := &attempt{startedAt: m.calls.Now}
+	started := &attempt{deadline: m.calls.Now.Add(m.selectFreezeTimeout())}
 	freeze := &clusterpb.Freeze{MoveId: m.move.Spec.Id, UnixMs: m.calls.Now.UnixMilli()}
 	isSent := m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_Freeze{Freeze: freeze}}, func(response *clusterpb.ProposeResponse, err error) {
 		switch {
@@ -137,10 +139,24 @@ func (m *Mover) stepCatchUp() {
 	}
 }
 
+func (m *Mover) getMaxFreezeTimeout() time.Duration {
+	return max(m.config.FreezeTimeout, extendedFreezeTimeout)
+}
+
+func (m *Mover) getMaxBatchLimit() time.Duration { return m.getMaxFreezeTimeout() * 3 / 4 }
+
+// selectFreezeTimeout exceeds the configured timeout only after a slow batch or a failed attempt.
+func (m *Mover) selectFreezeTimeout() time.Duration {
+	if m.cutover.retryBackoff > 0 {
+		return m.getMaxFreezeTimeout()
+	}
+	return min(max(m.config.FreezeTimeout, 3*m.cutover.batchDuration), m.getMaxFreezeTimeout())
+}
+
 // isFinalBatchShort predicts the final batch from the latest one, and from those that it must follow.
 func (m *Mover) isFinalBatchShort() bool {
 	c := &m.cutover
-	batchLimit := min(initialBatchLimit+time.Duration(c.batchCount)*batchLimitIncrement, m.config.FreezeTimeout/2)
+	batchLimit := min(initialBatchLimit+c.batchLimitIncrease, m.getMaxBatchLimit())
 	if batches := m.session.ListChanges(); len(batches) > 0 && m.calls.Now.Sub(batches[0].StartedAt) > batchLimit {
 		return false
 	}
@@ -155,7 +171,7 @@ func (m *Mover) findCutoverObstacle() string {
 	case options.GetMaxRate() > 0 && m.calls.Now.Before(m.copy.rateLimitedUntil):
 		return rateLimitReason
 	case options.GetHoldCutover():
-		m.cutover.batchCount = 0
+		m.cutover.batchLimitIncrease = 0
 		return manualCutoverReason
 	case m.calls.Now.Before(m.cutover.retryAt):
 		return "backoff after a failed cutover attempt"
@@ -176,9 +192,13 @@ func (m *Mover) findCutoverObstacle() string {
 	return ""
 }
 
-// hasStalled reports whether the copy of a replica that is behind has not changed for stallTimeout.
+// hasStalled reports whether the copy of a replica that is behind has not changed for stallTimeout. Once
+// it has every chunk, changes are no progress: it can apply them and stay behind for as long as writes arrive.
 func (c *cutoverState) hasStalled(replica *transfer.WatchedReplica, now time.Time) bool {
 	latest := replicaProgress{replica.GetState().GetAppliedIndex(), replica.Report.CopiedBytes, now}
+	if keyrange.IsFull(replica.GetState().GetCoverage()) {
+		latest = replicaProgress{observedAt: now}
+	}
 	previous, isKnown := c.lagging[replica.NodeID]
 	if isKnown && previous.appliedIndex == latest.appliedIndex && previous.copiedBytes == latest.copiedBytes {
 		return now.Sub(previous.observedAt) > stallTimeout
@@ -194,7 +214,7 @@ func (c *cutoverState) hasStalled(replica *transfer.WatchedReplica, now time.Tim
 // can commit. It returns false if the partition is not frozen.
 func (m *Mover) stepFrozen() bool {
 	current := m.cutover.attempt
-	if current != nil && m.calls.Now.Sub(current.startedAt) >= m.config.FreezeTimeout {
+	if current != nil && !m.calls.Now.Before(current.deadline) {
 		m.cutover.giveUp(m.calls.Now)
 		current = nil
 	}

@@ -28,7 +28,8 @@ type Config struct {
 	// NodeID and Address identify the node that runs the mover.
 	NodeID  uint64
 	Address string
-	// FreezeTimeout is how long a cutover attempt may refuse writes before it is given up.
+	// FreezeTimeout is how long a cutover attempt may refuse writes before it is given up, unless
+	// selectFreezeTimeout extends it.
 	FreezeTimeout time.Duration
 	// MaxChunkBytes lowers the size limit of a chunk's file; 0 leaves it.
 	MaxChunkBytes uint64

@@ -124,6 +124,9 @@ func (m *Mover) findLimit() string {
 	if keyrange.IsFull(m.destination.state.GetCoverage()) && m.session.HasChangeBacklog() {
 		return "writes to the partition"
 	}
+	if duration := m.cutover.batchDuration; m.isCaughtUp() && duration > m.getMaxBatchLimit() {
+		return fmt.Sprintf("change batches take %s, and a cutover needs at most %s", duration.Round(time.Millisecond), m.getMaxBatchLimit())
+	}
 	return ""
 }
 

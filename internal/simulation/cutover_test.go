@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,10 +74,8 @@ func TestOneNodeFailsAtEachCutoverStep(t *testing.T) {
 							victim.resumeProcess()
 							s.runFor(500 * time.Millisecond)
 						})
-						gap := s.models[0].longestWriteGap
-						if longestGap = max(longestGap, gap); gap >= maxWriteGap {
-							t.Errorf("seed %d: no write was acknowledged for %s; the limit is %s", seed, gap, maxWriteGap)
-						}
+						longestGap = max(longestGap, s.models[0].longestWriteGap)
+						checkWriteGap(t, s)
 					})
 				}
 			}
@@ -113,4 +112,61 @@ func TestPreparedDestinationCannotGiveUp(t *testing.T) {
 		deliverCalls(*held)
 		s.waitForCommit(move, time.Minute)
 	})
+}
+
+// Each Ingest is delayed as on a slow disk. The longer delay exceeds the configured freeze timeout.
+func TestCutoverCompletesWithSlowChangeBatches(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
+		s := runScenario(t, newConfig(1, 2), requestInterval, func(s *simulation) {
+			s.delayIngests(delay)
+			s.waitForCommit(s.startFirstMove(&bulkmoverpb.MoveOptions{}), 30*time.Second)
+			s.runFor(time.Second)
+		})
+		checkWriteGap(t, s)
+	}
+}
+
+func TestNoFreezeWhileChangeBatchesExceedTheFreezeTimeout(t *testing.T) {
+	runScenario(t, newConfig(1, 2), requestInterval, func(s *simulation) {
+		s.delayIngests(1500 * time.Millisecond)
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.runFor(2 * time.Minute)
+		progress := move.source.getLeader().movers[move.spec.Id].getProgress().String()
+		if move.frozenAt != 0 || !strings.Contains(progress, "a cutover needs at most 750ms") {
+			s.failf("the move froze at %s, or {%s} does not name the limit", move.frozenAt, progress)
+		}
+	})
+}
+
+func (s *simulation) delayIngests(delay time.Duration) {
+	s.interceptCall = func(_ *node, request proto.Message, deliver func()) bool {
+		isIngest := asCommand(request).GetIngest() != nil
+		if isIngest {
+			s.schedule(delay, deliver)
+		}
+		return isIngest
+	}
+}
+
+// The follower has every chunk, and applies change batches more slowly than they arrive.
+func TestCutoverCompletesAheadOfAFollowerThatStaysBehind(t *testing.T) {
+	config := newConfig(1, 2)
+	config.logRetention = 1_000_000
+	runScenario(t, config, requestInterval, func(s *simulation) {
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{HoldCutover: true})
+		s.runFor(3 * time.Second)
+		follower := move.destination.listFollowers()[0]
+		follower.applyDelay = 2 * time.Second
+		s.runFor(3 * time.Second)
+		move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = false })
+		s.waitForCommit(move, 30*time.Second)
+		follower.applyDelay = 0
+	})
+}
+
+func checkWriteGap(t *testing.T, s *simulation) {
+	t.Helper()
+	if gap := s.models[0].longestWriteGap; gap >= maxWriteGap {
+		t.Errorf("seed %d: no write was acknowledged for %s; the limit is %s", s.seed, gap, maxWriteGap)
+	}
 }

@@ -42,9 +42,7 @@ func TestMoveCompletesAroundOneFaultyNode(t *testing.T) {
 					s.waitForCommit(move, time.Minute)
 					undo()
 				})
-				if gap := s.models[0].longestWriteGap; gap >= maxWriteGap {
-					t.Errorf("no write was acknowledged for %s; the limit is %s", gap, maxWriteGap)
-				}
+				checkWriteGap(t, s)
 			})
 		}
 	}

@@ -74,9 +74,7 @@ func TestMoveConvergesUnderOverwrites(t *testing.T) {
 					n.applyDelay = 0
 				}
 			})
-			if gap := s.models[0].longestWriteGap; gap >= maxWriteGap {
-				t.Errorf("no write was acknowledged for %s; the limit is %s", gap, maxWriteGap)
-			}
+			checkWriteGap(t, s)
 		})
 	}
 }
