@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 
-
 	"github.com/porchester-graph/bulkmover/internal/control"
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
