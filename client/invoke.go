@@ -56,6 +56,12 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	if err != nil {
 		return newCallError(err, false, nil)
 	}
+	// gRPC encodes a request after it has opened the stream, so a failure there would be an unknown outcome.
+	if message, ok := request.(proto.Message); ok && partition == "" {
+		if _, err := proto.Marshal(message); err != nil {
+			return newCallError(bulkmoverpb.NewInvalid("encode the request: %v", err), false, nil)
+		}
+	}
 	if kind == kindIdempotentWrite {
 		request = addRequestID(request)
 	}

@@ -130,7 +130,7 @@ above, and one the abort without a fault.
 
 Peak log of `TestStalledFollowerBlocksNoMoveAndPinsNoLog` on four shared cores and a RAM disk: 10.6 to 13.7 MB before (8 runs), 9.2 to 14.5 MB with
 the writes in progress and the longer step (5 runs), and 7.4 to 8.5 MB with the follower's log as well (10 runs). Only the fastest follower counts, so that a
-slow minority blocks no write. A replica that appends but cannot flush its stores is therefore not bounded by the cap.
+slow minority blocks no write. A replica that appends but cannot flush its stores needs its own rule (upstream-assumptions.md).
 
 ## The tests can fail
 

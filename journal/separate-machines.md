@@ -25,6 +25,6 @@ present, both replicas passed a rescan, and the group accepted a new write.
 - One follower fell more than the log retention behind during the load, with no fault. Its repair then stopped, because its disk
   was inside the margin that bulk work leaves free. A repair now needs only 512 MiB free.
 - It received 98 catalog snapshots, in bursts of about ten within 150 ms. The likely cause is that responses to appends already in
-  flight arrive after a snapshot is reported as sent. Each is small, but resets the follower's log. This is not fixed.
+  flight arrive after a snapshot is reported as sent. Each is small, but resets the follower's log. upstream-assumptions.md has the fix.
 - The move was refused: the source's files held 13% of overwritten records, which a rewriting export does not send. The reservation
   is now bounded by the live records.

@@ -5,7 +5,7 @@ Repeat this when one of them is upgraded.
 
 ## Wrong, and fixed
 
-Each row's first test failed before its fix.
+Except in the last row, each row's first test was seen to fail before its fix.
 
 | Assumption | Upstream | Effect | Fix and tests |
 | --- | --- | --- | --- |
@@ -18,6 +18,7 @@ Each row's first test failed before its fix.
 | The same | The same | Free space was not measured while a flush or a paced deletion blocked. | A separate worker. `replica.TestFullDiskIsDetectedWhileMaintenanceBlocks` |
 | An unreadable table is a corruption error. | `block.Reader.doRead` returns EIO unmarked. | Reads of a bad sector failed forever, with no repair. | EIO from a read is damage. `partition.TestOnlyUnreadableTableIsDamage` |
 | A status keeps its details. | gRPC's `writeStatus` omits them if the message is not UTF-8, and resets the stream above the client's header limit. | A refusal that quoted a long key was an unknown outcome for a client limited to 8 KiB. | Messages are valid UTF-8 of at most 1 KiB. `transport.TestRefusalWithAnyMessageReachesTheClient` |
+| A request that cannot be encoded opens no stream. | `invoke` opens the stream before `SendMsg`. | A request ID that is not UTF-8 gave an unknown outcome. Black-box testing found this one. | The client encodes an admin request first. `cli.TestUnencodableRequestHasKnownOutcome` |
 
 ### The log of a replica that cannot flush
 

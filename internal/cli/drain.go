@@ -29,7 +29,16 @@ The group can receive partitions again until 'group remove' unregisters it.`,
 		if err != nil {
 			return err
 		}
-		cluster, err := planning.measureCluster(in)
+		// A wrong group ID is reported before the load is measured.
+		immediate := planning
+		immediate.window = 0
+		cluster, err := immediate.measureCluster(in)
+		if err == nil {
+			err = cluster.CheckGroup(id)
+		}
+		if err == nil {
+			cluster, err = planning.measureCluster(in)
+		}
 		if err != nil {
 			return err
 		}

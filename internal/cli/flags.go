@@ -104,6 +104,9 @@ func parseSize(text string) (uint64, error) {
 	if err != nil || strings.Contains(text, ",") {
 		return 0, fmt.Errorf("%q is not a size or rate such as 4096, 20GB, 256MiB or 80MB/s", text)
 	}
+	if regexp.MustCompile(`[KMGTPE]i?b`).MatchString(text) {
+		return 0, fmt.Errorf("%q has a unit of bits; use bytes, as in 20GB or 80MB/s", text)
+	}
 	if bytes == 0 && strings.ContainsAny(text, "123456789") {
 		return 0, fmt.Errorf("%q is less than one byte", text)
 	}

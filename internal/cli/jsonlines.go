@@ -103,6 +103,9 @@ func (d *lineDecoder) decodeMember(key, value *recordField) error {
 	default:
 		return fmt.Errorf(`unknown field %.64q; a record has "key" or "key_base64", and "value" or "value_base64"`, name)
 	}
+	if field.name == name {
+		return fmt.Errorf("the record has %q twice", name)
+	}
 	if field.name != "" {
 		return fmt.Errorf("the record has both %q and %q", field.name, name)
 	}

@@ -38,7 +38,7 @@ var invalidRecordLines = []struct{ line, cause string }{
 	{`{"key":7,"value":"b"}`, `"key" is a number`},
 	{`{"key":"a","value":null}`, `"value" is null`},
 	{`{"key":"a","value":{"x":1}}`, `"value" is an object`},
-	{`{"key":"a","key":"b","value":"c"}`, `both "key" and "key"`},
+	{`{"key":"a","key":"b","value":"c"}`, `"key" twice`},
 	{`{"key":"a","value":"b","value_base64":"Yg=="}`, `both "value" and "value_base64"`},
 	{`{"Key":"a","value":"b"}`, `unknown field "Key"`},
 	{`{"key":"a","value_base64":"Yg"}`, "base64"},

@@ -87,13 +87,20 @@ func TestUnreachableClusterFailsWithEndpoints(t *testing.T) {
 	}
 }
 
+func TestUnencodableRequestHasKnownOutcome(t *testing.T) {
+	result := executeCommand(t.Context(), "", "move", "start", "users", "--to", "2", "--request-id", "\xff", "--endpoints", reserveSilentAddress(t))
+	if result.exitCode != exitFailure || !strings.Contains(result.stderr, "UTF-8") || strings.Contains(result.stderr, "unknown") {
+		t.Errorf("move start gave %+v, expected a refusal that names UTF-8", result)
+	}
+}
+
 func TestParseSize(t *testing.T) {
 	for text, expected := range map[string]uint64{"0": 0, "4096": 4096, "20GB": 20e9, "80MB/s": 80e6, "1.5 gib": 3 << 29, "256MiB": 256 << 20} {
 		if actual, err := parseSize(text); err != nil || actual != expected {
 			t.Errorf("parseSize(%q) is %d, %v; expected %d", text, actual, err, expected)
 		}
 	}
-	for _, text := range []string{"", "-1", "1,5GB", "0.5", "80MB/h", "80Mbps", "100EB"} {
+	for _, text := range []string{"", "-1", "1,5GB", "0.5", "80MB/h", "80Mbps", "80Mb/s", "1Gib", "100EB"} {
 		if actual, err := parseSize(text); err == nil {
 			t.Errorf("parseSize(%q) is %d, expected an error", text, actual)
 		}

@@ -39,3 +39,9 @@ func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 	}
 	return c.buildPlan(nil), nil
 }
+
+// CheckGroup returns an error unless id is a data group.
+func (c *Cluster) CheckGroup(id uint64) error {
+	_, err := c.findGroup(id)
+	return err
+}

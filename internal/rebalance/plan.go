@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -62,7 +63,7 @@ func ReadPlan(input io.Reader) (*Plan, error) {
 		return nil, fmt.Errorf("the plan exceeds the limit of %d bytes", maxPlanBytes)
 	}
 	plan := &Plan{}
-	switch err := json.Unmarshal(data, plan); {
+	switch err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), plan); {
 	case err != nil:
 		return nil, fmt.Errorf("expected the JSON of 'rebalance plan --output' or '--json': %w", err)
 	case plan.FormatVersion != planFormatVersion:

@@ -205,3 +205,9 @@ func BenchmarkPlanQuality(b *testing.B) {
 		})
 	}
 }
+
+func TestPlanMayHaveByteOrderMark(t *testing.T) {
+	if _, err := ReadPlan(strings.NewReader("\uFEFF" + `{"format_version": 1, "id": "a"}`)); err != nil {
+		t.Error(err)
+	}
+}

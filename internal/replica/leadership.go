@@ -104,8 +104,11 @@ func (r *Replica) TransferLeader(ctx context.Context, nodeID uint64) error {
 	candidates := slices.DeleteFunc(slices.Clone(members), func(member *clusterpb.Member) bool {
 		return !member.Voter || member.NodeId == r.config.NodeID || nodeID != 0 && member.NodeId != nodeID
 	})
+	if len(candidates) == 0 && nodeID == 0 {
+		return bulkmoverpb.NewInvalid("node %d is the only voter", r.config.NodeID)
+	}
 	if len(candidates) == 0 {
-		return bulkmoverpb.NewInvalid("group %d has no other voter that matches node ID %d", r.config.Group, nodeID)
+		return bulkmoverpb.NewInvalid("node %d is not a voter", nodeID)
 	}
 	index := slices.IndexFunc(candidates, r.isCurrent)
 	if index < 0 {
