@@ -83,7 +83,7 @@ func NewBudget(config Config) *Budget {
 	rate := cmp.Or(float64(config.FixedBytesPerSecond), initialBytesPerSecond)
 	return &Budget{
 		config: config, writes: newBucket(rate), sends: newBucket(rate), reads: newBucket(readShare * rate), deletion: newBucket(deletionBytesPerSecond),
-		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(),
+		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(initialBytesPerSecond),
 		report: &clusterpb.PacingReport{BytesPerSecond: rate}, peers: map[uint64]peerReport{},
 	}
 }
@@ -187,7 +187,7 @@ func (b *Budget) step(now time.Time, used usage) {
 	}
 	measured := b.sensor.step(intervals, now.Sub(b.groupBusyAt) > settleDuration, b.controller.isRateCut())
 	if leader.GetBytesPerSecond() > 0 {
-		b.controller.adoptRate(leader.BytesPerSecond)
+		b.controller = newController(leader.BytesPerSecond)
 		report.Limit, report.Probing = leader.Limit, leader.Probing
 	} else {
 		report.Limit, report.Probing = b.control(measured, highestUsage), b.sensor.isProbing()

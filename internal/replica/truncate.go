@@ -18,7 +18,7 @@ const (
 	truncationInterval = 100 * time.Millisecond
 	// A checkpoint is taken after half of the log retention, or after this long if there was a write.
 	// Each flushes every written store, and two flushes start a compaction of a store's whole base level.
-	checkpointInterval = 5 * time.Minute
+	checkpointInterval = 2 * time.Minute
 	// Past the retention the interval is shorter: a peer whose checkpoint is slightly later than this
 	// replica's cannot truncate until this one has flushed through it.
 	overRetentionCheckpointInterval = time.Second
