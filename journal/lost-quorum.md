@@ -19,5 +19,4 @@ files, so that nothing done to the copy can reach the last replica.
 
 ## Known limits
 
-- A destination keeps its partial copy of a move whose source group was rebuilt, until the partition is created in or moved to it.
 - The control group's records cannot be restored in place. The partitions are intact, and are copied to a new cluster.

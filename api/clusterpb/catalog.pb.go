@@ -1665,8 +1665,13 @@ type BeginIncoming struct {
 	ReservedBytes uint64                 `protobuf:"varint,6,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// When set, the store that this group kept from that move is the base of the transfer.
 	ReversesMoveId uint64 `protobuf:"varint,7,opt,name=reverses_move_id,json=reversesMoveId,proto3" json:"reverses_move_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When this is the move's store, an empty one replaces it and the copy restarts at start_index.
+	ReplacesStoreId uint64 `protobuf:"varint,8,opt,name=replaces_store_id,json=replacesStoreId,proto3" json:"replaces_store_id,omitempty"`
+	// For a restart: an index of the source's log at which the move was undecided and not frozen. A store
+	// that a later attempt has prepared is not replaced, because the source may have committed.
+	UnfrozenIndex uint64 `protobuf:"varint,9,opt,name=unfrozen_index,json=unfrozenIndex,proto3" json:"unfrozen_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginIncoming) Reset() {
@@ -1748,6 +1753,20 @@ func (x *BeginIncoming) GetReversesMoveId() uint64 {
 	return 0
 }
 
+func (x *BeginIncoming) GetReplacesStoreId() uint64 {
+	if x != nil {
+		return x.ReplacesStoreId
+	}
+	return 0
+}
+
+func (x *BeginIncoming) GetUnfrozenIndex() uint64 {
+	if x != nil {
+		return x.UnfrozenIndex
+	}
+	return 0
+}
+
 type Ingest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MoveId    uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
@@ -1755,8 +1774,10 @@ type Ingest struct {
 	Transfer  *Transfer              `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	// When set, this is the last change batch of that cutover attempt: the Prepare step.
 	PrepareAttempt uint64 `protobuf:"varint,4,opt,name=prepare_attempt,json=prepareAttempt,proto3" json:"prepare_attempt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When set, the command is refused unless this is the move's store.
+	StoreId       uint64 `protobuf:"varint,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ingest) Reset() {
@@ -1813,6 +1834,13 @@ func (x *Ingest) GetTransfer() *Transfer {
 func (x *Ingest) GetPrepareAttempt() uint64 {
 	if x != nil {
 		return x.PrepareAttempt
+	}
+	return 0
+}
+
+func (x *Ingest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
 	}
 	return 0
 }
@@ -2188,7 +2216,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cutover_ms\x18\x02 \x01(\x01R\tcutoverMs\"(\n" +
 	"\rReleaseSource\x12\x17\n" +
-	"\amove_id\x18\x01 \x01(\x04R\x06moveId\"\x8a\x02\n" +
+	"\amove_id\x18\x01 \x01(\x04R\x06moveId\"\xdd\x02\n" +
 	"\rBeginIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -2197,12 +2225,15 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vstart_index\x18\x05 \x01(\x04R\n" +
 	"startIndex\x12%\n" +
 	"\x0ereserved_bytes\x18\x06 \x01(\x04R\rreservedBytes\x12(\n" +
-	"\x10reverses_move_id\x18\a \x01(\x04R\x0ereversesMoveId\"\xa4\x01\n" +
+	"\x10reverses_move_id\x18\a \x01(\x04R\x0ereversesMoveId\x12*\n" +
+	"\x11replaces_store_id\x18\b \x01(\x04R\x0freplacesStoreId\x12%\n" +
+	"\x0eunfrozen_index\x18\t \x01(\x04R\runfrozenIndex\"\xbf\x01\n" +
 	"\x06Ingest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
 	"\btransfer\x18\x03 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x12'\n" +
-	"\x0fprepare_attempt\x18\x04 \x01(\x04R\x0eprepareAttempt\"\x81\x01\n" +
+	"\x0fprepare_attempt\x18\x04 \x01(\x04R\x0eprepareAttempt\x12\x19\n" +
+	"\bstore_id\x18\x05 \x01(\x04R\astoreId\"\x81\x01\n" +
 	"\bActivate\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12>\n" +

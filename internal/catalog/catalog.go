@@ -123,7 +123,7 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 	case *clusterpb.Command_ReleaseSource:
 		return c.releaseSource(kind.ReleaseSource)
 	case *clusterpb.Command_BeginIncoming:
-		return c.beginIncoming(kind.BeginIncoming)
+		return c.beginIncoming(index, kind.BeginIncoming)
 	case *clusterpb.Command_Ingest:
 		return c.ingest(kind.Ingest)
 	case *clusterpb.Command_Activate:

@@ -7,6 +7,10 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
+// The store of a restarted copy has the ID restartedStoreIDBase plus the restart's log index. Every other
+// store has the ID of a creation or a move, and those never get this high.
+const restartedStoreIDBase = 1e18
+
 // getIncoming returns the record of name if move id is bringing it here, and otherwise nil.
 func (c *Catalog) getIncoming(name string, id uint64) *clusterpb.PartitionRecord {
 	if record := c.state.Partitions[name]; record.GetState() == Incoming && record.Incoming.Id == id {
@@ -23,9 +27,12 @@ func (c *Catalog) newIncomingEndedRefusal(name string, id uint64) error {
 	return newEndedRefusal(id)
 }
 
-func (c *Catalog) beginIncoming(command *clusterpb.BeginIncoming) (Effect, error) {
+func (c *Catalog) beginIncoming(index uint64, command *clusterpb.BeginIncoming) (Effect, error) {
 	name, id := command.GetPartition(), command.GetMoveId()
 	if record := c.getIncoming(name, id); record != nil {
+		if command.ReplacesStoreId == record.StoreId && record.Incoming.PreparedAttempt <= command.UnfrozenIndex {
+			return c.installIncomingStore(restartedStoreIDBase+index, command), nil
+		}
 		record.Incoming.Source = proto.CloneOf(command.Source)
 		return Effect{StoreID: record.StoreId}, nil
 	}
@@ -43,19 +50,27 @@ func (c *Catalog) beginIncoming(command *clusterpb.BeginIncoming) (Effect, error
 		}
 		storeID, reversed.Finished = reversed.StoreId, true
 	}
-	return c.installStore(name, &clusterpb.PartitionRecord{
+	return c.installIncomingStore(storeID, command), nil
+}
+
+func (c *Catalog) installIncomingStore(storeID uint64, command *clusterpb.BeginIncoming) Effect {
+	id := command.MoveId
+	return c.installStore(command.Partition, &clusterpb.PartitionRecord{
 		State:     Incoming,
 		StoreId:   storeID,
 		Epoch:     command.Epoch,
 		HighestId: id,
 		Incoming:  &clusterpb.IncomingMove{Id: id, Source: proto.CloneOf(command.Source), ReservedBytes: command.ReservedBytes},
-	}), nil
+	})
 }
 
 func (c *Catalog) ingest(command *clusterpb.Ingest) (Effect, error) {
 	record := c.getIncoming(command.GetPartition(), command.GetMoveId())
 	if record == nil {
 		return Effect{}, c.newIncomingEndedRefusal(command.GetPartition(), command.GetMoveId())
+	}
+	if command.StoreId != 0 && command.StoreId != record.StoreId {
+		return Effect{}, bulkmoverpb.NewUnavailable("store %d has replaced store %d of move %d", record.StoreId, command.StoreId, command.MoveId)
 	}
 	record.Incoming.PreparedAttempt = max(record.Incoming.PreparedAttempt, command.PrepareAttempt)
 	return Effect{StoreID: record.StoreId, IsStoreCommand: true}, nil

@@ -33,11 +33,6 @@ const (
 	// that is nearly done, for at most repairPause in each repairPausePeriod.
 	repairPause       = 5 * time.Second
 	repairPausePeriod = 20 * time.Second
-	// lostFileTimeout is how long every replica may be unable to apply before the move aborts.
-	lostFileTimeout = time.Minute
-	// A rate-limited move sends this many chunks per second, or fewer if they reach the size limit.
-	rateLimitedChunksPerSecond = 4
-	minChunkBytes              = 16 << 10
 	// A command of this size takes no more chunks. One inline record can add MaxValueBytes.
 	maxIngestBytes = 8 << 20
 )
@@ -58,6 +53,8 @@ type copyState struct {
 	repairPauseStartAt time.Time
 	// allBlockedSince is zero unless a majority is live and no replica can apply.
 	allBlockedSince time.Time
+	// changesLostAt is zero unless every exporter lacks the changes after the checkpoint.
+	changesLostAt time.Time
 }
 
 // stepCopy keeps the window full, and starts the cutover once the destination has caught up.
@@ -72,6 +69,9 @@ func (m *Mover) stepCopy() {
 		return
 	}
 	if m.move.Spec.Options.GetPaused() {
+		return
+	}
+	if m.recoverLostChanges() {
 		return
 	}
 	if m.waitReason = m.findObstacle(); m.waitReason != "" {
@@ -108,13 +108,12 @@ func (m *Mover) stepWindow() bool {
 		case transfer.Staging:
 			m.abandonIfUnusable(item)
 		case transfer.Applying:
-			m.settle(item)
+			m.finishIfApplied(item)
 		}
 	}
 	position := transfer.Position{Coverage: state.Coverage, ChangesThrough: state.Move.GetChangesThrough()}
 	m.session.Step(position, m.listExporters(!keyrange.IsFull(state.Coverage)), m.listReceivers())
 	m.proposeStagedItems()
-	m.detectLostChanges()
 	return true
 }
 
@@ -162,7 +161,9 @@ func (m *Mover) proposeStagedItems() {
 	if !m.destination.proposer.isIdle() {
 		return
 	}
-	ingest := &clusterpb.Ingest{MoveId: m.move.Spec.Id, Partition: m.move.Spec.Partition, Transfer: &clusterpb.Transfer{}}
+	ingest := &clusterpb.Ingest{
+		MoveId: m.move.Spec.Id, Partition: m.move.Spec.Partition, StoreId: m.session.GetConfig().ReceiverStoreID, Transfer: &clusterpb.Transfer{},
+	}
 	var items []*transfer.Item
 	if item := m.session.GetNextChanges(); item != nil && item.Phase == transfer.Staging && m.isProposable(item) {
 		items, ingest.Transfer = append(items, item), item.Transfer
@@ -198,8 +199,8 @@ func (m *Mover) proposeStagedItems() {
 	}
 }
 
-// settle ends a committed item once a majority has applied it and no replica is still staging it.
-func (m *Mover) settle(item *transfer.Item) {
+// finishIfApplied ends a committed item once a majority has applied it and no replica is still staging it.
+func (m *Mover) finishIfApplied(item *transfer.Item) {
 	if item.Index == 0 {
 		return
 	}
@@ -279,84 +280,5 @@ func (m *Mover) startChanges(interval time.Duration) {
 	}
 	if m.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
 		m.copy.lastChangesAt = m.calls.Now
-	}
-}
-
-func (m *Mover) startChunks() {
-	maxRate, maxBytes := m.move.Spec.Options.GetMaxRate(), m.config.MaxChunkBytes
-	if maxRate == 0 {
-		for m.session.StartChunk(keyrange.NewFull(), maxBytes) != nil {
-		}
-		return
-	}
-	if rateBytes := max(maxRate/rateLimitedChunksPerSecond, minChunkBytes); maxBytes == 0 || rateBytes < maxBytes {
-		maxBytes = rateBytes
-	}
-	// A chunk's logical size is known only after its export, so each export in progress counts as
-	// one file of the largest size.
-	nextStartAt := m.copy.rateLimitedUntil
-	chunkDuration := getDuration(min(maxBytes, transfer.ChunkBytes), maxRate)
-	for _, item := range m.session.Items {
-		if item.IsChunk() && item.Phase == transfer.Exporting {
-			nextStartAt = getLater(nextStartAt, item.StartedAt).Add(chunkDuration)
-		}
-	}
-	// A move that starts each chunk on time is limited by its rate in the step that starts one too.
-	if m.calls.Now.Before(nextStartAt.Add(chunkDuration)) {
-		m.waitReason = rateLimitReason
-	}
-	if !m.calls.Now.Before(nextStartAt) {
-		m.session.StartChunk(keyrange.NewFull(), maxBytes)
-	}
-}
-
-const rateLimitReason = "max-rate"
-
-func (m *Mover) chargeRateLimit(item *transfer.Item) {
-	if maxRate := m.move.Spec.Options.GetMaxRate(); maxRate > 0 && item.IsChunk() {
-		// The limit may be exceeded by one step's worth, so that step delays do not lower the rate.
-		from := getLater(m.copy.rateLimitedUntil, item.StartedAt.Add(-transfer.StepInterval))
-		m.copy.rateLimitedUntil = from.Add(getDuration(item.Transfer.Chunks[0].Summary.GetLogicalBytes(), maxRate))
-	}
-}
-
-func getDuration(byteCount, bytesPerSecond uint64) time.Duration {
-	return time.Duration(float64(byteCount) / float64(bytesPerSecond) * float64(time.Second))
-}
-
-func getLater(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-// detectLostChanges aborts the move if no reachable source replica can list the changes that the
-// destination lacks.
-func (m *Mover) detectLostChanges() {
-	exporters := m.listExporters(false)
-	if len(exporters) > len(m.sources.Replicas)/2 && !slices.ContainsFunc(exporters, func(address string) bool { return !m.session.IsBelowFloor(address) }) {
-		m.abort("the source's change index no longer reaches back to index %d: the move was paused too long, or writes are faster than it",
-			m.destination.state.Move.GetChangesThrough())
-	}
-}
-
-// detectLostFile aborts the move if the destination has given it up, or if no replica can apply it.
-func (m *Mover) detectLostFile() {
-	if incoming := m.destination.latest.Partition.GetIncoming(); incoming.GetId() == m.move.Spec.Id && incoming.Failure != "" {
-		m.abort("the destination gave the move up: %s", incoming.Failure)
-	}
-	// A replica that is down is not waited for: one that was wiped cannot rejoin while the others lag.
-	canApply := func(replica *transfer.WatchedReplica) bool {
-		return replica.GetState() != nil && !replica.Report.WaitingForFile
-	}
-	switch {
-	case slices.ContainsFunc(m.destination.watcher.Replicas, canApply),
-		!m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return replica.IsLive }):
-		m.copy.allBlockedSince = time.Time{}
-	case m.copy.allBlockedSince.IsZero():
-		m.copy.allBlockedSince = m.calls.Now
-	case m.calls.Now.Sub(m.copy.allBlockedSince) > lostFileTimeout:
-		m.abort("no replica of group %d has been able to apply the move for %s: a staged file is lost", m.move.Spec.Destination.Id, lostFileTimeout)
 	}
 }

@@ -91,6 +91,9 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 		return false
 	}
 	m.sources.Step(sourceGroup.Nodes)
+	if m.isStoreReplaced() {
+		m.endSession()
+	}
 	switch {
 	case m.abortReason != "":
 		m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_AbortMove{AbortMove: &clusterpb.AbortMove{Spec: move.Spec, Reason: m.abortReason}}}, nil)
@@ -164,7 +167,7 @@ func (m *Mover) beginIncoming() {
 		m.waitReason = fmt.Sprintf("waiting for a majority of group %d", spec.Destination.Id)
 		return
 	}
-	requiredBytes := bulkmoverpb.GetRequiredDiskBytes(source.StoredBytes, source.State.Summary.GetLogicalBytes(), source.State.Summary.GetKeyCount())
+	requiredBytes := getRequiredBytes(source)
 	if spec.ReversesMoveId != 0 {
 		requiredBytes = 0
 	}
@@ -176,14 +179,22 @@ func (m *Mover) beginIncoming() {
 			}
 		}
 	}
-	command := &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{
-		MoveId: spec.Id, Partition: spec.Partition, Source: m.sourceGroup, Epoch: m.move.Epoch,
-		StartIndex: m.move.StartIndex, ReservedBytes: requiredBytes, ReversesMoveId: spec.ReversesMoveId,
-	}}}
+	m.proposeBeginIncoming(&clusterpb.BeginIncoming{StartIndex: m.move.StartIndex, ReservedBytes: requiredBytes, ReversesMoveId: spec.ReversesMoveId})
+}
+
+func getRequiredBytes(source *clusterpb.StoreReport) uint64 {
+	return bulkmoverpb.GetRequiredDiskBytes(source.StoredBytes, source.State.Summary.GetLogicalBytes(), source.State.Summary.GetKeyCount())
+}
+
+// proposeBeginIncoming adds the move's identity to begin, and starts a session for the store that results.
+func (m *Mover) proposeBeginIncoming(begin *clusterpb.BeginIncoming) {
+	begin.MoveId, begin.Partition, begin.Source, begin.Epoch = m.move.Spec.Id, m.move.Spec.Partition, m.sourceGroup, m.move.Epoch
+	command := &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}
 	m.proposeAtDestination(command, func(response *clusterpb.ProposeResponse, err error) {
 		if err != nil {
 			return
 		}
+		m.endSession()
 		m.destination.resumeIndex = response.StoreLastIndex
 		m.session = transfer.NewSession(m.calls, transfer.SessionConfig{
 			ExporterStoreID: m.move.StoreId, ReceiverStoreID: response.StoreId, Priority: clusterpb.Priority_PRIORITY_MOVE,
@@ -193,13 +204,18 @@ func (m *Mover) beginIncoming() {
 	})
 }
 
+// endSession abandons the window and any cutover attempt, which concern only the session's store.
+func (m *Mover) endSession() {
+	if m.session != nil {
+		m.session.AbandonAll()
+		m.session, m.copy, m.cutover = nil, copyState{}, cutoverState{}
+	}
+}
+
 // stepDecided delivers the decision to the destination and, after a commit, releases the source's
 // copy once every destination replica holds the partition and the time to keep it has passed.
 func (m *Mover) stepDecided() {
-	if m.session != nil {
-		m.session.AbandonAll()
-		m.session = nil
-	}
+	m.endSession()
 	moveID := m.move.Spec.Id
 	switch {
 	case !m.move.Delivered && m.destination.deliveredAt.IsZero():

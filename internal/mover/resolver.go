@@ -9,28 +9,30 @@ import (
 )
 
 const (
-	resolveInterval = 50 * time.Millisecond
-	resolveTimeout  = time.Second
+	preparedPollInterval   = 50 * time.Millisecond
+	unpreparedPollInterval = 5 * time.Second
+	resolveTimeout         = time.Second
 )
 
-// Resolver ends a prepared incoming move with the source's decision, which it learns by asking
-// every source replica. A decision never changes, so any one replica's answer is final. The
-// Resolver never decides by itself.
+// Resolver ends an incoming move with the source's decision, which it learns by asking every source
+// replica. A decision never changes, so any one replica's answer is final. By itself it ends only a
+// move that is not prepared and that the source's leader has no record of, as after a rebuild of that group.
 type Resolver struct {
-	calls    *transfer.Calls
-	address  string
-	moveID   uint64
-	proposer proposer
+	calls     *transfer.Calls
+	address   string
+	partition string
+	moveID    uint64
+	proposer  proposer
 	// callIDs holds the latest call to each source address.
-	callIDs    map[string]uint64
-	nextCallAt time.Time
-	// decided is nil until a source replica has reported a decision.
-	decided *clusterpb.OutgoingMove
+	callIDs  map[string]uint64
+	polledAt time.Time
+	// outcome is the command that ends the move; nil until a source replica's answer determines it.
+	outcome *clusterpb.Command
 }
 
 // NewResolver returns a resolver for move moveID that proposes to the local node at address.
-func NewResolver(calls *transfer.Calls, address string, moveID uint64) *Resolver {
-	return &Resolver{calls: calls, address: address, moveID: moveID, proposer: proposer{calls: calls}, callIDs: map[string]uint64{}}
+func NewResolver(calls *transfer.Calls, address, partition string, moveID uint64) *Resolver {
+	return &Resolver{calls: calls, address: address, partition: partition, moveID: moveID, proposer: proposer{calls: calls}, callIDs: map[string]uint64{}}
 }
 
 // Step takes the local catalog's record of the partition. It returns true once the move has ended.
@@ -38,22 +40,29 @@ func (r *Resolver) Step(record *clusterpb.PartitionRecord) (isDone bool) {
 	if record.GetState() != catalog.Incoming || record.Incoming.Id != r.moveID {
 		return true
 	}
-	if r.decided != nil {
-		r.proposer.propose(r.address, newDecisionCommand(r.decided), nil)
+	if r.outcome != nil {
+		r.proposer.propose(r.address, r.outcome, nil)
+	}
+	isPrepared, interval := record.Incoming.PreparedAttempt != 0, unpreparedPollInterval
+	if isPrepared {
+		interval = preparedPollInterval
+	}
+	if r.calls.Now.Sub(r.polledAt) < interval {
 		return false
 	}
-	if r.calls.Now.Before(r.nextCallAt) {
-		return false
-	}
-	r.nextCallAt = r.calls.Now.Add(resolveInterval)
+	r.polledAt = r.calls.Now
 	for _, address := range record.Incoming.Source.ListAddresses() {
 		if r.calls.IsOutstanding(r.callIDs[address]) {
 			continue
 		}
-		request := &clusterpb.GetOutgoingMoveRequest{MoveId: r.moveID}
-		r.callIDs[address] = transfer.StartCall(r.calls, address, request, resolveTimeout, func(response *clusterpb.GetOutgoingMoveResponse, _ error) {
+		request := &clusterpb.GetOutgoingMoveRequest{MoveId: r.moveID, RequireLeader: !isPrepared}
+		r.callIDs[address] = transfer.StartCall(r.calls, address, request, resolveTimeout, func(response *clusterpb.GetOutgoingMoveResponse, err error) {
 			if response.GetMove().GetDecision() != catalog.Undecided {
-				r.decided = response.Move
+				r.outcome = newDecisionCommand(response.Move)
+			} else if err == nil && request.RequireLeader && response.Move == nil && r.outcome == nil {
+				// The catalog rejects this command if the move has been prepared since.
+				discard := &clusterpb.DiscardIncoming{MoveId: r.moveID, Partition: r.partition, Failure: "the source has no record of the move"}
+				r.outcome = &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}}
 			}
 		})
 	}

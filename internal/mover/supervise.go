@@ -68,9 +68,8 @@ func (s *Supervisor) runTerm(ctx context.Context, leadership replica.Leadership)
 				startOnce(id, func() { s.runMover(ctx, id) })
 			}
 			for _, name := range current.ListPartitions(catalog.Incoming) {
-				if incoming := current.GetPartition(name).Incoming; incoming.PreparedAttempt != 0 {
-					startOnce(incoming.Id, func() { s.runResolver(ctx, name, incoming.Id) })
-				}
+				id := current.GetPartition(name).Incoming.Id
+				startOnce(id, func() { s.runResolver(ctx, name, id) })
 			}
 		})
 		return false
@@ -104,7 +103,7 @@ func (s *Supervisor) runMover(ctx context.Context, id uint64) {
 
 func (s *Supervisor) runResolver(ctx context.Context, name string, id uint64) {
 	calls := transfer.NewCalls(time.Now())
-	resolver := NewResolver(calls, s.config.Address, id)
+	resolver := NewResolver(calls, s.config.Address, name, id)
 	_ = transfer.Run(ctx, calls, s.execute, func() bool {
 		var record *clusterpb.PartitionRecord
 		s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { record = current.GetPartition(name) })

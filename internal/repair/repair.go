@@ -7,7 +7,6 @@ package repair
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -167,7 +166,7 @@ func (r *Repair) needsRestart(local Local, exporters []string) bool {
 	if local.State.GetAppliedIndex() == 0 && local.State.GetRepair() == nil {
 		return true
 	}
-	return !slices.ContainsFunc(exporters, func(address string) bool { return !r.session.IsBelowFloor(address) })
+	return r.session.AreAllBelowFloor(exporters)
 }
 
 func (r *Repair) canFinish(local Local) bool {

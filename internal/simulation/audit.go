@@ -55,6 +55,7 @@ func (m *machine) auditRequest(request proto.Message) func(proto.Message) {
 			return func(response proto.Message) {
 				begun := response.(*clusterpb.ProposeResponse)
 				audit.storeID, audit.resumeIndex = begun.StoreId, begun.StoreLastIndex
+				clear(audit.unconfirmed)
 			}
 		}
 		if ingest := request.GetIngest(); ingest != nil {

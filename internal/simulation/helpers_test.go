@@ -49,9 +49,9 @@ func (s *simulation) startFirstMove(options *bulkmoverpb.MoveOptions) *moveRecor
 	return s.startMove(s.models[0], s.drawOtherGroup(s.models[0].owner), options, 0)
 }
 
-// getIncomingState returns the reference's state of the store of move, which must not be a reverse one.
+// getIncomingState returns the reference's state of the move's store.
 func (m *moveRecord) getIncomingState() *clusterpb.StoreState {
-	if reference := m.destination.references[m.spec.Id]; reference != nil {
+	if reference := m.destination.references[m.destinationStoreID]; reference != nil {
 		return reference.state
 	}
 	return nil

@@ -113,7 +113,7 @@ func (m *machine) startCall(requested transfer.Call) {
 }
 
 // superviseMachines models mover.Supervisor: a leader runs a mover for each unfinished move, and a
-// resolver for each prepared incoming one.
+// resolver for each incoming one.
 func (n *node) superviseMachines() {
 	if !n.isLeader() {
 		for _, running := range []map[uint64]*machine{n.movers, n.resolvers} {
@@ -131,9 +131,9 @@ func (n *node) superviseMachines() {
 		}
 	}
 	for _, name := range n.catalog.ListPartitions(catalog.Incoming) {
-		if incoming := n.catalog.GetPartition(name).Incoming; incoming.PreparedAttempt != 0 && n.resolvers[incoming.Id] == nil {
+		if incoming := n.catalog.GetPartition(name).Incoming; n.resolvers[incoming.Id] == nil {
 			calls := transfer.NewCalls(n.getTime())
-			resolver := mover.NewResolver(calls, n.address, incoming.Id)
+			resolver := mover.NewResolver(calls, n.address, name, incoming.Id)
 			n.resolvers[incoming.Id] = n.startMachine("resolver", calls, func() bool { return resolver.Step(n.catalog.GetPartition(name)) })
 		}
 	}

@@ -139,6 +139,15 @@ func (g *group) checkDecision(command *clusterpb.Command) {
 		g.membershipIndex = uint64(len(g.committed))
 	case *clusterpb.Command_PutMove:
 		g.findMove(kind.PutMove.Id).sourceStoreID = g.reference.GetMove(kind.PutMove.Id).StoreId
+	case *clusterpb.Command_BeginIncoming:
+		move := g.findMove(kind.BeginIncoming.MoveId)
+		storeID := g.reference.GetPartition(move.model.name).StoreId
+		if move.destinationStoreID != 0 && move.destinationStoreID != storeID {
+			if g.countEvent("copy restarted", move.spec.Id); move.decision == catalog.Committed {
+				g.failf("the copy of move %d restarts after its commit", move.spec.Id)
+			}
+		}
+		move.destinationStoreID = storeID
 	case *clusterpb.Command_Freeze:
 		g.findMove(kind.Freeze.MoveId).frozenAt = g.now
 	case *clusterpb.Command_Unfreeze:
@@ -178,7 +187,7 @@ func (g *group) checkCommit(move *moveRecord, commit *clusterpb.CommitMove) {
 	if len(holders) <= groupSize/2 {
 		g.failf("move %d commits while only %v hold its index %d durably\n%s", commit.MoveId, holders, prepareIndex, g.describeCluster())
 	}
-	move.decision, move.destinationStoreID = catalog.Committed, record.StoreId
+	move.decision = catalog.Committed
 	g.countEvent("move committed", commit.MoveId)
 	if move.spec.ReversesMoveId != 0 {
 		g.counts["reverse move committed"]++

@@ -31,7 +31,18 @@ func (n *node) handleRequest(c *call, respond responder) {
 		}
 		n.proposeCommand(request, respond)
 	case *clusterpb.GetOutgoingMoveRequest:
-		respond(&clusterpb.GetOutgoingMoveResponse{Move: n.catalog.GetMove(request.MoveId)}, nil)
+		respondWithMove := func(err error) {
+			if err != nil {
+				respond(nil, err)
+				return
+			}
+			respond(&clusterpb.GetOutgoingMoveResponse{Move: n.catalog.GetMove(request.MoveId)}, nil)
+		}
+		if request.RequireLeader {
+			n.waitForReadIndex(respondWithMove)
+		} else {
+			respondWithMove(nil)
+		}
 	case *clusterpb.WatchStoreRequest:
 		n.watchStore(request, respond)
 	case *clusterpb.SplitRangeRequest:

@@ -89,13 +89,11 @@ func TestRepairCopiesInFullOnlyBelowTheFloor(t *testing.T) {
 // A repair raises its replica's floor, so the move must take its changes from the one other replica.
 func TestRepairedReplicasExportNoOlderChanges(t *testing.T) {
 	runScenario(t, newConfig(1, 60), requestInterval, func(s *simulation) {
-		move := s.pauseInMidCopy()
-		for _, follower := range move.source.listFollowers() {
-			s.missTruncatedWrites(follower)
-		}
+		move, _ := s.pauseAndRepairFollowers()
 		move.setPaused(false)
 		s.waitForCommit(move, time.Minute)
 		s.requireEvents("export below the floor")
+		s.requireRestartCount(0)
 	})
 }
 

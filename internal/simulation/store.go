@@ -96,7 +96,7 @@ func (s *store) editState() *clusterpb.StoreState {
 	summary.Add(old.Summary)
 	s.state = &clusterpb.StoreState{
 		AppliedIndex: old.AppliedIndex, Summary: summary, Coverage: old.Coverage,
-		Move: old.Move, Repair: old.Repair, ChangeIndexFloor: old.ChangeIndexFloor,
+		Move: old.Move, Repair: old.Repair, ChangeIndexFloor: old.ChangeIndexFloor, ChangeIndexAddedBytes: old.ChangeIndexAddedBytes,
 	}
 	return s.state
 }
@@ -174,6 +174,8 @@ func (s *store) writeRecords(records []record) {
 		state.ChangeIndexFloor, s.changeIndex = s.changeIndex[trimmedCount-1].index, s.changeIndex[trimmedCount:]
 	}
 	s.changeIndex = append(s.changeIndex, changeRecord{state.AppliedIndex, keys})
+	// The size is the same fraction of the real limit, and none of it counts as trimmed.
+	state.ChangeIndexAddedBytes = partition.RetainedChangeIndexBytes * uint64(len(s.changeIndex)) / uint64(s.retainedChangeIndexLimit)
 }
 
 // planTransfer returns the parts of transfer that the store accepts, and its position after them.
@@ -244,7 +246,7 @@ func (s *store) finishRepair(peer *clusterpb.StoreState) {
 		s.failf("a repair of %s finishes in state {%v} on the peer state {%v}", s.model.name, state, peer)
 	}
 	state.AppliedIndex, state.Summary.Version, state.Move, state.Repair = peer.AppliedIndex, peer.Summary.Version, peer.Move, nil
-	state.ChangeIndexFloor, s.changeIndex = peer.AppliedIndex, nil
+	state.ChangeIndexFloor, state.ChangeIndexAddedBytes, s.changeIndex = peer.AppliedIndex, 0, nil
 	s.flush()
 }
 

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -41,8 +42,10 @@ func (s *Session) GetNextChanges() *Item {
 // HasChangeBacklog reports whether the latest change batch left changes out because of its size limit.
 func (s *Session) HasChangeBacklog() bool { return s.hasChangeBacklog }
 
-// IsBelowFloor reports whether the exporter at address lacks the changes after the checkpoint.
-func (s *Session) IsBelowFloor(address string) bool { return s.belowFloor[address] }
+// AreAllBelowFloor reports whether each of exporters lacks the changes after the checkpoint.
+func (s *Session) AreAllBelowFloor(exporters []string) bool {
+	return !slices.ContainsFunc(exporters, func(address string) bool { return !s.belowFloor[address] })
+}
 
 // abandonUnreachableChanges ends the unsubmitted batches whose predecessor was lost. It returns the
 // receiver's checkpoint once it has applied the others.
