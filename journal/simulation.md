@@ -11,7 +11,7 @@ faults in one order, or terabytes, and real processes reach neither often or rep
 
 | Real code | Modelled |
 | --- | --- |
-| `catalog`, `keyrange`, `mover.Mover`, `mover.Resolver`, `repair.Repair`, `transfer.Session`, `Watcher` and `Calls`; the receiver rules and the record digest of `partition` | Raft, the network, the Peer handlers, `storecopy`, log truncation, staging, the stores with their exports and change index, the control group's tracker |
+| `catalog`, `keyrange`, `mover.Mover`, `mover.Resolver`, `repair.Repair`, `transfer.Session`, `Watcher` and `Calls`; the receiver rules and the record digest of `partition`; the truncation rule of `replica` | Raft, the network, the Peer handlers, `storecopy`, checkpoints, staging, the stores with their exports and change index, the control group's tracker |
 
 Options considered, none of the rejected ones built:
 
@@ -36,7 +36,7 @@ Checks that run in every test:
 | After the faults | Every move ends, each replica equals the model, and no extra store, staged file or export is left. In random runs one more move must complete. |
 
 A random seed draws the cluster, the sizes, the limits and a subset of the faults, and applies them for
-30 s, some timed to hit protocol steps. `TestRandomFaults` fails if any of 45 faults and outcomes
+30 s, some timed to hit protocol steps. `TestRandomFaults` fails if any of 46 faults and outcomes
 never occurs.
 
 ```
@@ -49,7 +49,7 @@ Limits of the model:
 
 - An election is one atomic step, so there are no split votes, and clients always find the owner's
   leader. Measured write gaps are therefore those of the protocol, and lower than real ones.
-- `storecopy`, truncation and staging are ports. A change to the real ones must be repeated here, and
+- `storecopy` and staging are ports. A change to the real ones must be repeated here, and
   their goroutines and locks are not tested.
 - Members are wiped and rejoin, but no node is replaced by another, no disk is old, and no partition is dropped.
 

@@ -74,7 +74,7 @@ func (m *Mover) stepCopy() {
 	if m.recoverLostChanges() {
 		return
 	}
-	if m.waitReason = m.findObstacle(); m.waitReason != "" {
+	if m.waitReason = m.findCopyWaitReason(); m.waitReason != "" {
 		return
 	}
 	if !hasChunksLeft {
@@ -228,8 +228,8 @@ func (m *Mover) finishIfApplied(item *transfer.Item) {
 	}
 }
 
-// findObstacle returns why no new item may start, or "".
-func (m *Mover) findObstacle() string {
+// findCopyWaitReason returns why no new item may start, or "".
+func (m *Mover) findCopyWaitReason() string {
 	if replica := m.findLowDisk(); replica != nil {
 		return fmt.Sprintf("node %d: disk space", replica.NodeID)
 	}

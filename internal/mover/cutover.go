@@ -52,7 +52,7 @@ type replicaProgress struct {
 	observedAt                time.Time
 }
 
-// attempt is one try at the cutover.
+// attempt is one attempt at the cutover.
 type attempt struct {
 	deadline time.Time
 	// index is the Freeze entry's log index, and lastWriteIndex the source store's last index at
@@ -92,8 +92,8 @@ func (c *cutoverState) recordPrepare(ingest *clusterpb.Ingest, index uint64) {
 	}
 }
 
-// giveUp ends the attempt in progress and delays the next.
-func (c *cutoverState) giveUp(now time.Time) {
+// abortAttempt ends the attempt in progress and delays the next.
+func (c *cutoverState) abortAttempt(now time.Time) {
 	c.attempt = nil
 	c.retryBackoff = min(max(2*c.retryBackoff, minRetryBackoff), maxRetryBackoff)
 	c.retryAt = now.Add(c.retryBackoff)
@@ -112,7 +112,7 @@ func (m *Mover) stepCatchUp() {
 		m.startChanges(0)
 		return
 	}
-	if m.waitReason = m.findCutoverObstacle(); m.waitReason != "" {
+	if m.waitReason = m.findCutoverWaitReason(); m.waitReason != "" {
 		if m.getSourceReport().GetState().GetAppliedIndex() > m.destination.state.Move.ChangesThrough {
 			m.startChanges(holdChangesInterval)
 		}
@@ -129,7 +129,7 @@ func (m *Mover) stepCatchUp() {
 		switch {
 		case c.attempt != started:
 		case err != nil:
-			c.giveUp(m.calls.Now)
+			c.abortAttempt(m.calls.Now)
 		default:
 			started.index, started.lastWriteIndex = response.Index, response.StoreLastIndex
 		}
@@ -165,8 +165,8 @@ func (m *Mover) isFinalBatchShort() bool {
 
 const manualCutoverReason = "manual cutover"
 
-// findCutoverObstacle returns why a move that has caught up must not freeze yet, or "".
-func (m *Mover) findCutoverObstacle() string {
+// findCutoverWaitReason returns why a move that has caught up must not freeze yet, or "".
+func (m *Mover) findCutoverWaitReason() string {
 	switch options := m.move.Spec.Options; {
 	case options.GetMaxRate() > 0 && m.calls.Now.Before(m.copy.rateLimitedUntil):
 		return rateLimitReason
@@ -215,7 +215,7 @@ func (c *cutoverState) hasStalled(replica *transfer.WatchedReplica, now time.Tim
 func (m *Mover) stepFrozen() bool {
 	current := m.cutover.attempt
 	if current != nil && !m.calls.Now.Before(current.deadline) {
-		m.cutover.giveUp(m.calls.Now)
+		m.cutover.abortAttempt(m.calls.Now)
 		current = nil
 	}
 	switch {

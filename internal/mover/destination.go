@@ -102,8 +102,8 @@ func (d *destination) hasMajority(isCounted func(*transfer.WatchedReplica) bool)
 	})
 }
 
-// hasHeardFromAll reports whether the first call to every node has ended.
-func (d *destination) hasHeardFromAll() bool {
+// hasPolledAll reports whether the first call to every node has ended.
+func (d *destination) hasPolledAll() bool {
 	return !slices.ContainsFunc(d.watcher.Replicas, func(replica *transfer.WatchedReplica) bool { return !replica.IsLive && !replica.HasFailed })
 }
 
@@ -131,8 +131,8 @@ func (d *destination) isHeldByEveryReplica() bool {
 	})
 }
 
-// hasPassedPartitionOn reports whether the destination has since dropped the partition or moved it.
-func (d *destination) hasPassedPartitionOn() bool {
+// isMoveSuperseded reports whether the destination has since dropped the partition or moved it.
+func (d *destination) isMoveSuperseded() bool {
 	record := d.latest.GetPartition()
 	return record.GetHighestId() > d.moveID && record.Incoming.GetId() != d.moveID
 }

@@ -28,7 +28,7 @@ type Config struct {
 	// NodeID and Address identify the node that runs the mover.
 	NodeID  uint64
 	Address string
-	// FreezeTimeout is how long a cutover attempt may refuse writes before it is given up, unless
+	// FreezeTimeout is how long a cutover attempt may refuse writes before it is aborted, unless
 	// selectFreezeTimeout extends it.
 	FreezeTimeout time.Duration
 	// MaxChunkBytes lowers the size limit of a chunk's file; 0 leaves it.
@@ -163,7 +163,7 @@ func (m *Mover) beginIncoming() {
 		m.waitReason = "no source replica has a usable copy"
 		return
 	}
-	if !m.destination.hasHeardFromAll() || !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return replica.IsLive }) {
+	if !m.destination.hasPolledAll() || !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return replica.IsLive }) {
 		m.waitReason = fmt.Sprintf("waiting for a majority of group %d", spec.Destination.Id)
 		return
 	}
@@ -233,7 +233,7 @@ func (m *Mover) stepDecided() {
 	default:
 		m.destination.watcher.Interval = idleWatchInterval
 		isKept := m.calls.Now.UnixMilli() < getKeepDeadline(m.move)
-		if m.destination.hasPassedPartitionOn() || !isKept && m.destination.isHeldByEveryReplica() {
+		if m.destination.isMoveSuperseded() || !isKept && m.destination.isHeldByEveryReplica() {
 			m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_ReleaseSource{ReleaseSource: &clusterpb.ReleaseSource{MoveId: moveID}}}, nil)
 		}
 	}

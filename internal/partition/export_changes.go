@@ -13,7 +13,7 @@ import (
 
 const (
 	maxChangeBatchKeys = 32 << 10
-	maxInlineBytes     = 256 << 10
+	MaxInlineBytes     = 256 << 10
 )
 
 // errValuesGrew means that the current values of a batch's keys exceed its size limit.
@@ -137,7 +137,7 @@ func (v *View) buildChangeFile(keys *changedKeys, maxGrowthBytes int, meter *pac
 		return nil, nil, err
 	}
 	file, buffer, err := builder.finish()
-	if err != nil || file.Size > maxInlineBytes {
+	if err != nil || file.Size > MaxInlineBytes {
 		return file, buffer, err
 	}
 	file.InlineData = buffer.TakeBytes()

@@ -58,7 +58,7 @@ func damageFile(t *testing.T, fs vfs.FS, path string, damage func([]byte) []byte
 func TestDamagedTransferFileChangesNothing(t *testing.T) {
 	source, random := newSource(t), newRandom(1)
 	source.writeRandom(random, 30)
-	source.write(newPut("large", generateBytes(random, maxInlineBytes)))
+	source.write(newPut("large", generateBytes(random, MaxInlineBytes)))
 	part := mergeExports(source.exportChunk(newRange("", "m"), 1<<20), source.exportChunk(newRange("m", ""), 1<<20), source.exportChanges(1, 0, 4<<20))
 	for name, damage := range damages {
 		for fileIndex := range 3 {

@@ -60,9 +60,9 @@ func newEmptyState() *clusterpb.StoreState {
 	return &clusterpb.StoreState{FormatVersion: formatVersion, Summary: &clusterpb.Summary{}}
 }
 
-// copyState returns a state whose scalar fields and summary may be modified. Its coverage and
+// CopyState returns a state whose scalar fields and summary may be modified. Its coverage and
 // checkpoints are shared with state, so they may only be replaced.
-func copyState(state *clusterpb.StoreState) *clusterpb.StoreState {
+func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 	summary := &clusterpb.Summary{Version: state.Summary.Version}
 	summary.Add(state.Summary)
 	return &clusterpb.StoreState{

@@ -73,7 +73,7 @@ func FuzzReadState(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		store := openTestStore(t, vfs.NewMem())
 		requireNoError(t, store.database.Set(stateKey, encoded, pebble.NoSync))
-		if store.loadState() == nil && copyState(store.GetState()).FormatVersion != formatVersion {
+		if store.loadState() == nil && CopyState(store.GetState()).FormatVersion != formatVersion {
 			t.Errorf("state %v was accepted", store.GetState())
 		}
 	})

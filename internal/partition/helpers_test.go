@@ -299,8 +299,8 @@ func (s *testStore) catchUp(source *testStore) {
 		}
 		s.receive(source.exportChunk(missing[0], 64<<10))
 	}
-	for isDone := false; !isDone; isDone = getCheckpoint(s.GetState()).ChangesThrough == source.getIndex() {
-		s.receive(source.exportChanges(getCheckpoint(s.GetState()).ChangesThrough, 0, 1<<20))
+	for isDone := false; !isDone; isDone = GetCheckpoint(s.GetState()).ChangesThrough == source.getIndex() {
+		s.receive(source.exportChanges(GetCheckpoint(s.GetState()).ChangesThrough, 0, 1<<20))
 	}
 }
 

@@ -95,7 +95,7 @@ func (s *Store) BeginRepair(changesThrough uint64) error {
 // restarts at the peer's applied index, because a repair does not record the keys that it writes.
 func (s *Store) FinishRepair(peer *clusterpb.StoreState) error {
 	return s.runMutation(func(state *clusterpb.StoreState) error {
-		if err := checkRepairResult(state, peer); err != nil {
+		if err := CheckRepairResult(state, peer); err != nil {
 			return err
 		}
 		state.AppliedIndex = peer.GetAppliedIndex()
@@ -114,7 +114,7 @@ func (s *Store) FinishRepair(peer *clusterpb.StoreState) error {
 	})
 }
 
-func checkRepairResult(state, peer *clusterpb.StoreState) error {
+func CheckRepairResult(state, peer *clusterpb.StoreState) error {
 	repair, peerIndex := state.Repair, peer.GetAppliedIndex()
 	switch {
 	case repair == nil:

@@ -240,7 +240,7 @@ func (r *powerLossRun) runMove() {
 	r.commitTransfer(exportChunk("m", "n"), firstChunk)
 	r.truncateLog()
 	r.commitTransfer(exportChunk("n", "\xff")) // Holds no record.
-	r.commitTransfer(exportNewChanges(newPut("b", generateBytes(random, maxInlineBytes))))
+	r.commitTransfer(exportNewChanges(newPut("b", generateBytes(random, MaxInlineBytes))))
 	changes := exportNewChanges(newDelete("b"))
 	r.commitTransfer(exportChunk("", "\x01"), changes)
 	r.peer.requireContent(source.model)
@@ -322,7 +322,7 @@ func TestPowerLossDuringRepair(t *testing.T) {
 			requireNoError(t, node.BeginRepair(node.getIndex()))
 			for _, keyRange := range []*clusterpb.KeyRange{newRange("m", ""), newRange("", "m")} {
 				run.applyRepair(peer.exportChunk(keyRange, 1<<20))
-				peer.write(append(generateMutations(random), newPut("large", generateBytes(random, maxInlineBytes)))...)
+				peer.write(append(generateMutations(random), newPut("large", generateBytes(random, MaxInlineBytes)))...)
 				run.applyRepair(peer.exportChanges(node.GetState().Repair.ChangesThrough, 0, 1<<20))
 			}
 			requireNoError(t, node.FinishRepair(peer.GetState()))

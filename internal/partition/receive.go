@@ -27,7 +27,7 @@ type PathFunc func(*clusterpb.File) string
 
 // ListNeededFiles returns the staged files that applying transfer now would open.
 func (s *Store) ListNeededFiles(transfer *clusterpb.Transfer) []*clusterpb.File {
-	accepted, _ := planTransfer(s.GetState(), transfer)
+	accepted, _ := PlanTransfer(s.GetState(), transfer)
 	return accepted.ListStagedFiles()
 }
 
@@ -60,7 +60,7 @@ func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
 // the applied index. A replay after the first alone rejects the chunks as covered, and applies the
 // change batch.
 func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
-	accepted, state := planTransfer(state, transfer)
+	accepted, state := PlanTransfer(state, transfer)
 	mutations, err := s.readMutations(accepted.Changes.GetFile(), state.Coverage, path)
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfe
 		return err
 	}
 	if accepted.Changes != nil {
-		return s.applyChanges(copyState(state), index, accepted.Changes, mutations)
+		return s.applyChanges(CopyState(state), index, accepted.Changes, mutations)
 	}
 	if isIngested {
 		return nil
@@ -93,7 +93,7 @@ func (s *Store) applyChanges(state *clusterpb.StoreState, index uint64, changes 
 	defer writer.close()
 	state.AppliedIndex = index
 	state.Summary.Version = changes.ExporterSummary.GetVersion()
-	setCheckpoint(state, AdvanceByChanges(getCheckpoint(state), changes))
+	SetCheckpoint(state, AdvanceByChanges(GetCheckpoint(state), changes))
 	if err := writer.applyMutations(mutations); err != nil {
 		return err
 	}

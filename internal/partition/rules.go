@@ -5,16 +5,16 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
 
-// AcceptsChunk reports whether a receiver applies chunk: its range is not empty and is disjoint
+// acceptsChunk reports whether a receiver applies chunk: its range is not empty and is disjoint
 // from coverage, and its snapshot includes every change that the receiver has skipped.
-func AcceptsChunk(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, chunk *clusterpb.Chunk) bool {
+func acceptsChunk(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, chunk *clusterpb.Chunk) bool {
 	return checkpoint != nil && chunk != nil && chunk.SnapshotIndex >= checkpoint.ChangesThrough &&
 		!keyrange.IsEmpty(chunk.Range) && !keyrange.Overlaps(coverage, chunk.Range)
 }
 
-// AcceptsChanges reports whether a receiver applies batch: it starts at the receiver's checkpoint
+// acceptsChanges reports whether a receiver applies batch: it starts at the receiver's checkpoint
 // and ends at or before its own snapshot.
-func AcceptsChanges(checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) bool {
+func acceptsChanges(checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) bool {
 	return checkpoint != nil && batch != nil && batch.From == checkpoint.ChangesThrough &&
 		batch.From <= batch.Through && batch.Through <= batch.SnapshotIndex
 }
@@ -25,8 +25,8 @@ func IsComparable(checkpoint *clusterpb.Checkpoint) bool {
 	return checkpoint.GetExporterSummary() != nil && checkpoint.ChangesThrough >= checkpoint.MaxExportIndex
 }
 
-// AdvanceByChunk returns the coverage and checkpoint after an accepted chunk.
-func AdvanceByChunk(
+// advanceByChunk returns the coverage and checkpoint after an accepted chunk.
+func advanceByChunk(
 	coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, chunk *clusterpb.Chunk,
 ) (keyrange.Set, *clusterpb.Checkpoint) {
 	return keyrange.Add(coverage, chunk.Range), &clusterpb.Checkpoint{
@@ -48,15 +48,15 @@ func AdvanceByChanges(checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeB
 	return next
 }
 
-// getCheckpoint returns the checkpoint that transfers apply to, or nil if there is none.
-func getCheckpoint(state *clusterpb.StoreState) *clusterpb.Checkpoint {
+// GetCheckpoint returns the checkpoint that transfers apply to, or nil if there is none.
+func GetCheckpoint(state *clusterpb.StoreState) *clusterpb.Checkpoint {
 	if state.Repair != nil {
 		return state.Repair
 	}
 	return state.Move
 }
 
-func setCheckpoint(state *clusterpb.StoreState, checkpoint *clusterpb.Checkpoint) {
+func SetCheckpoint(state *clusterpb.StoreState, checkpoint *clusterpb.Checkpoint) {
 	if state.Repair != nil {
 		state.Repair = checkpoint
 	} else {
@@ -64,22 +64,22 @@ func setCheckpoint(state *clusterpb.StoreState, checkpoint *clusterpb.Checkpoint
 	}
 }
 
-// planTransfer returns the parts of transfer that a store in state accepts, and a copy of state
+// PlanTransfer returns the parts of transfer that a store in state accepts, and a copy of state
 // after the accepted chunks. It opens no file.
-func planTransfer(
+func PlanTransfer(
 	state *clusterpb.StoreState, transfer *clusterpb.Transfer,
 ) (accepted *clusterpb.Transfer, afterChunks *clusterpb.StoreState) {
-	accepted, afterChunks = &clusterpb.Transfer{}, copyState(state)
-	checkpoint := getCheckpoint(state)
+	accepted, afterChunks = &clusterpb.Transfer{}, CopyState(state)
+	checkpoint := GetCheckpoint(state)
 	for _, chunk := range transfer.GetChunks() {
-		if AcceptsChunk(afterChunks.Coverage, checkpoint, chunk) {
+		if acceptsChunk(afterChunks.Coverage, checkpoint, chunk) {
 			accepted.Chunks = append(accepted.Chunks, chunk)
-			afterChunks.Coverage, checkpoint = AdvanceByChunk(afterChunks.Coverage, checkpoint, chunk)
+			afterChunks.Coverage, checkpoint = advanceByChunk(afterChunks.Coverage, checkpoint, chunk)
 			afterChunks.Summary.Add(chunk.Summary)
 		}
 	}
-	setCheckpoint(afterChunks, checkpoint)
-	if AcceptsChanges(checkpoint, transfer.GetChanges()) {
+	SetCheckpoint(afterChunks, checkpoint)
+	if acceptsChanges(checkpoint, transfer.GetChanges()) {
 		accepted.Changes = transfer.Changes
 	}
 	return accepted, afterChunks

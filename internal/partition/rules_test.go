@@ -214,7 +214,7 @@ func TestRepairRequiresEqualCoverageAndDigest(t *testing.T) {
 	follower.write(newPut("a", []byte("diverged")))
 	requireNoError(t, follower.BeginRepair(2))
 	requireError(t, follower.FinishRepair(peer.GetState()), ErrDigestMismatch)
-	partial := copyState(follower.GetState())
+	partial := CopyState(follower.GetState())
 	partial.Repair, partial.Coverage = nil, keyrange.Set{newRange("", "m")}
 	requireError(t, follower.FinishRepair(partial), ErrNotConverged)
 }

@@ -224,5 +224,5 @@ func (s *Store) runMutation(mutate func(state *clusterpb.StoreState) error) erro
 		return err
 	}
 	defer s.release()
-	return s.classifyError(mutate(copyState(s.GetState())))
+	return s.classifyError(mutate(CopyState(s.GetState())))
 }

@@ -60,18 +60,18 @@ func TestLogOfReplicaThatCannotFlushIsBounded(t *testing.T) {
 
 			s.commitAsFollower(&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{CreatePartition: &clusterpb.CreatePartition{Id: 1, Partition: "p"}}})
 			write := &clusterpb.Write{Partition: "p", Mutations: []*bulkmoverpb.Mutation{{Key: []byte("key"), Value: make([]byte, retentionBytes)}}}
-			for range 2 * logCapFactor {
+			for range 2 * LogCapFactor {
 				s.commitAsFollower(&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}})
 				step()
 			}
 			if firstIndex, _ := r.log.FirstIndex(); firstIndex != 2 {
 				t.Fatalf("the log starts at index %d, although no replica has flushed index 2", firstIndex)
 			}
-			for range logCapFactor {
+			for range LogCapFactor {
 				s.commitAsFollower(&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}})
 				setPeerStatus(r, 2, &clusterpb.ReplicaStatus{DurableIndex: s.appliedIndex, TruncatedIndex: s.appliedIndex})
-				if step(); r.log.GetSizeBytes() > logCapFactor*retentionBytes {
-					t.Fatalf("the log has %d bytes; its cap is %d", r.log.GetSizeBytes(), logCapFactor*retentionBytes)
+				if step(); r.log.GetSizeBytes() > LogCapFactor*retentionBytes {
+					t.Fatalf("the log has %d bytes; its cap is %d", r.log.GetSizeBytes(), LogCapFactor*retentionBytes)
 				}
 			}
 			if durableIndex := r.GetStatus().DurableIndex; durableIndex >= 2 {

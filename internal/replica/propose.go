@@ -152,7 +152,7 @@ func (r *Replica) reserveWrite(sizeBytes int64) (release func(), err error) {
 		r.proposalBudget.Release(sizeBytes + proposalOverheadBytes)
 	}
 	earlierBytes := uint64(r.pendingWriteBytes.Add(sizeBytes) - sizeBytes)
-	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > logCapFactor*r.config.LogRetentionBytes {
+	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > LogCapFactor*r.config.LogRetentionBytes {
 		release()
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority holds every partition",

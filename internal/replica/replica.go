@@ -58,7 +58,7 @@ type Config struct {
 	// An election starts after a time drawn from [ElectionTimeout, 2*ElectionTimeout).
 	ElectionTimeout time.Duration
 	// LogRetentionBytes is how much log is kept for a lagging follower. Writes are refused at
-	// logCapFactor times as much.
+	// LogCapFactor times as much.
 	LogRetentionBytes uint64
 	MaxChunkBytes     uint64
 }

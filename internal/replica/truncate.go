@@ -23,10 +23,10 @@ const (
 	// replica's cannot truncate until this one has flushed through it.
 	overRetentionCheckpointInterval = time.Second
 	maxCheckpoints                  = 8
-	// At abandonFactor times the log retention, incoming moves that prevent truncation are aborted.
-	// At logCapFactor times, writes are refused.
-	abandonFactor = 3
-	logCapFactor  = 4
+	// At AbandonFactor times the log retention, incoming moves that prevent truncation are aborted.
+	// At LogCapFactor times, writes are refused.
+	AbandonFactor = 3
+	LogCapFactor  = 4
 	// abandonDelay exceeds the ordinary wait of a replica for a file that it is still downloading.
 	abandonDelay = time.Second
 )
@@ -103,11 +103,11 @@ func (t *truncator) step(ctx context.Context) error {
 		}
 	}
 	var blockingIDs []uint64
-	if logBytes, retention := r.log.GetSizeBytes(), r.config.LogRetentionBytes; logBytes > abandonFactor*retention ||
-		logBytes+r.peerLogBytes.Load() > logCapFactor*retention {
+	if logBytes, retention := r.log.GetSizeBytes(), r.config.LogRetentionBytes; logBytes > AbandonFactor*retention ||
+		logBytes+r.peerLogBytes.Load() > LogCapFactor*retention {
 		// Index 0 excludes the stores whose majority has merely not flushed yet.
 		own = r.GetStatus()
-		blockingIDs = listUnderReplicatedStores(own.Members, r.newStatusGetter(own), 0)
+		blockingIDs = ListUnderReplicatedStores(own.Members, r.newStatusGetter(own), 0)
 	}
 	r.abortIncomingMoves(ctx, t.selectPersistent(blockingIDs, time.Now()))
 	return nil
@@ -119,12 +119,7 @@ func (t *truncator) truncateLog() error {
 	for ; len(t.checkpoints) > 0; t.checkpoints = slices.Delete(t.checkpoints, 0, 1) {
 		own, oldest := r.GetStatus(), t.checkpoints[0]
 		getStatus := r.newStatusGetter(own)
-		isOverRetention := r.log.GetSizeBytes() > r.config.LogRetentionBytes
-		isTruncatedByPeer := isOverRetention && canFollowPeerTruncation(own, getStatus, oldest.index)
-		// Past the cap, a peer's truncation replaces the local flush. As after a snapshot, a store that
-		// then loses its memtables is repaired.
-		needsFlush := own.DurableIndex < oldest.index && (!isTruncatedByPeer || r.log.GetSizeBytes() <= logCapFactor*r.config.LogRetentionBytes)
-		if needsFlush || !isTruncatedByPeer && !canTruncate(own.Members, getStatus, oldest.index, isOverRetention) {
+		if !IsTruncationSafe(own, getStatus, oldest.index, r.log.GetSizeBytes(), r.config.LogRetentionBytes) {
 			break
 		}
 		r.peerLogBytes.Store(getPeerLogBytes(own, getStatus, oldest.index))
@@ -155,7 +150,7 @@ func (t *truncator) captureIfDue() error {
 	newBytes := r.appliedBytes - t.latest.appliedBytes
 	r.catalogMutex.RUnlock()
 	interval := checkpointInterval
-	if r.log.GetSizeBytes() > r.config.LogRetentionBytes || r.peerLogBytes.Load() > logCapFactor/2*r.config.LogRetentionBytes {
+	if r.log.GetSizeBytes() > r.config.LogRetentionBytes || r.peerLogBytes.Load() > LogCapFactor/2*r.config.LogRetentionBytes {
 		interval = overRetentionCheckpointInterval
 	}
 	if newBytes == 0 || newBytes < r.config.LogRetentionBytes/2 && time.Since(t.latest.capturedAt) < interval {

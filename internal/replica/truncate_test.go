@@ -43,7 +43,7 @@ func TestTruncationRule(t *testing.T) {
 		if expected := [2]bool{test.canWithinRetention, test.canWithinRetention || test.canPastItOnly}; actual != expected {
 			t.Errorf("%s: truncation within and past the retention is %v; expected %v", name, actual, expected)
 		}
-		if ids := listUnderReplicatedStores(members, getStatus, index); !slices.Equal(ids, test.underReplicated) {
+		if ids := ListUnderReplicatedStores(members, getStatus, index); !slices.Equal(ids, test.underReplicated) {
 			t.Errorf("%s: the under-replicated stores are %v; expected %v", name, ids, test.underReplicated)
 		}
 	}
@@ -55,7 +55,7 @@ func TestOnlyPersistentLackOfCopiesAbandonsMove(t *testing.T) {
 		getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
 			return []*clusterpb.ReplicaStatus{{}, lagging, third}[member.NodeId-1]
 		}
-		if actual := listUnderReplicatedStores(newVoters(3), getStatus, 0); !slices.Equal(actual, expected) {
+		if actual := ListUnderReplicatedStores(newVoters(3), getStatus, 0); !slices.Equal(actual, expected) {
 			t.Errorf("with third status %v the blocking stores are %v; expected %v", third, actual, expected)
 		}
 	}
@@ -110,7 +110,7 @@ func TestOneStepTruncatesDownToTheRetention(t *testing.T) {
 func TestWritesInProgressCountTowardsTheLogCap(t *testing.T) {
 	r, _ := newTestReplica(t, newVoters(3))
 	r.config.LogRetentionBytes = 1 << 20
-	release, err := r.reserveWrite(logCapFactor<<20 + 1)
+	release, err := r.reserveWrite(LogCapFactor<<20 + 1)
 	requireNoError(t, err)
 	if _, err := r.reserveWrite(1); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
 		t.Errorf("a write past the cap returns %v; expected REASON_OVERLOADED", err)

@@ -62,16 +62,16 @@ func TestOneNodeFailsAtEachCutoverStep(t *testing.T) {
 						s := runScenario(t, newConfig(seed, 2), 5*time.Millisecond, func(s *simulation) {
 							move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 							cutoverSteps[step](s, cutoverCommands[command])
-							victim := s.getNodeByRole(position)
-							faults[fault](victim)
+							faultyNode := s.getNodeByRole(position)
+							faults[fault](faultyNode)
 							s.waitForCommit(move, 10*time.Second)
 							endedAt := s.now
 							s.waitUntil("the destination acknowledges a write", maxWriteGap, func() bool { return move.model.lastAcknowledgedAt > endedAt })
-							if victim.isRunning() {
-								s.failf("%v is running", victim)
+							if faultyNode.isRunning() {
+								s.failf("%v is running", faultyNode)
 							}
-							victim.startProcess()
-							victim.resumeProcess()
+							faultyNode.startProcess()
+							faultyNode.resumeProcess()
 							s.runFor(500 * time.Millisecond)
 						})
 						longestGap = max(longestGap, s.models[0].longestWriteGap)

@@ -11,13 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
-// The limits are those of packages transfer and partition.
-const (
-	maxChunkFileBytes  = 48 << 20
-	maxChangeFileBytes = 8 << 20
-	maxInlineBytes     = 256 << 10
-	maxSplitRanges     = 256
-)
+const maxSplitRanges = 256
 
 // fileID is a checksum: files with equal content share it, as real ones do.
 type fileID struct{ high, low uint64 }
@@ -92,7 +86,7 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 		s.counts["export outside the coverage"]++
 		return nil, fmt.Errorf("export {%v}: %w", request, partition.ErrNotCovered)
 	}
-	records, covered := s.readRecords(request.GetRange(), min(cmp.Or(request.MaxChunkBytes, maxChunkFileBytes), maxChunkFileBytes))
+	records, covered := s.readRecords(request.GetRange(), min(cmp.Or(request.MaxChunkBytes, transfer.MaxChunkFileBytes), transfer.MaxChunkFileBytes))
 	chunk := &clusterpb.Chunk{Range: covered, SnapshotIndex: s.state.AppliedIndex, Summary: &clusterpb.Summary{}, File: s.buildFile(records)}
 	for _, member := range records {
 		s.updateSummary(chunk.Summary, member, partition.AddRecord)
@@ -109,7 +103,7 @@ func (s *store) exportChanges(from, through uint64) *clusterpb.ChangeBatch {
 		if change.index > through {
 			break
 		}
-		if sizeBytes >= maxChangeFileBytes {
+		if sizeBytes >= transfer.MaxChangeFileBytes {
 			batch.Through = change.index - 1
 			break
 		}
@@ -123,7 +117,7 @@ func (s *store) exportChanges(from, through uint64) *clusterpb.ChangeBatch {
 	for _, key := range listKeys(keys) {
 		records = append(records, record{key, s.values[key]})
 	}
-	if batch.File = s.buildFile(records); batch.File != nil && batch.File.Size <= maxInlineBytes {
+	if batch.File = s.buildFile(records); batch.File != nil && batch.File.Size <= partition.MaxInlineBytes {
 		batch.File.InlineData = []byte{0}
 	}
 	return batch

@@ -110,15 +110,15 @@ func (s *simulation) recordCommittedWrite(model *partitionModel, write *clusterp
 
 // checkAgainstModel requires that the keys in [start, end) of local hold their values at its version,
 // and that this is at least minVersion.
-func (s *store) checkAgainstModel(occasion string, minVersion uint64, start, end int) {
+func (s *store) checkAgainstModel(phase string, minVersion uint64, start, end int) {
 	version := s.state.Summary.Version
 	if version < minVersion || version > s.model.version {
-		s.failf("%s: %s is at version %d, expected %d to %d", occasion, s.model.name, version, minVersion, s.model.version)
+		s.failf("%s: %s is at version %d, expected %d to %d", phase, s.model.name, version, minVersion, s.model.version)
 	}
 	for key := start; key < end; key++ {
 		if expected := s.model.histories[key].getValueAt(version); s.values[key] != expected || !s.isIngested[key] {
 			s.failf("%s: key %d of %s is %d (ingested: %t) at version %d, expected %d",
-				occasion, key, s.model.name, s.values[key], s.isIngested[key], version, expected)
+				phase, key, s.model.name, s.values[key], s.isIngested[key], version, expected)
 		}
 	}
 }

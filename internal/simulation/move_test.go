@@ -32,11 +32,11 @@ func TestMoveCompletesAroundOneFaultyNode(t *testing.T) {
 				s := runScenario(t, newConfig(uint64(position), 100), 20*time.Millisecond, func(s *simulation) {
 					move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 					s.waitForCopiedBytes(move, 1)
-					victim := s.getNodeByRole(position)
-					undo := faults[name](victim)
+					faultyNode := s.getNodeByRole(position)
+					undo := faults[name](faultyNode)
 					s.waitUntil("the coverage is full", time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().Coverage) })
 					// The cutover waits for a live destination replica, however slowly it receives.
-					if victim.rateDivisor > 1 && victim.group == move.destination {
+					if faultyNode.rateDivisor > 1 && faultyNode.group == move.destination {
 						undo()
 					}
 					s.waitForCommit(move, time.Minute)
@@ -122,11 +122,11 @@ func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
 	config := newConfig(1, 1000)
 	config.partitions[0].largeRecordBytes, config.retainedChangeIndexLimit = 4<<20, 10_000
 	runScenario(t, config, requestInterval, func(s *simulation) {
-		flood := &workload{interval: 5 * time.Millisecond, largeKeyProbability: 1}
-		s.startWorkload(s.models[0], flood)
+		overwrites := &workload{interval: 5 * time.Millisecond, largeKeyProbability: 1}
+		s.startWorkload(s.models[0], overwrites)
 		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 		s.waitForAbort(move, "no longer reaches back")
-		if flood.isStopped = true; move.frozenAt != 0 || !keyrange.IsFull(move.getIncomingState().Coverage) {
+		if overwrites.isStopped = true; move.frozenAt != 0 || !keyrange.IsFull(move.getIncomingState().Coverage) {
 			s.failf("the move froze at %s, or aborted before its last chunk", move.frozenAt)
 		}
 	})

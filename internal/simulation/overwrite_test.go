@@ -34,8 +34,8 @@ func TestMoveConvergesUnderOverwrites(t *testing.T) {
 	cases := map[string]struct {
 		sizeBytes      uint64
 		bytesPerSecond float64
-		// disturb runs once the coverage is full.
-		disturb func(*simulation, *moveRecord)
+		// injectFault runs once the coverage is full.
+		injectFault func(*simulation, *moveRecord)
 	}{
 		"long copy": {20 * gigabyte, 400e6, func(*simulation, *moveRecord) {}},
 		// Export and download in series would carry 25 MB/s.
@@ -63,7 +63,7 @@ func TestMoveConvergesUnderOverwrites(t *testing.T) {
 				startedAt, move := s.now, s.startFirstMove(&bulkmoverpb.MoveOptions{})
 				s.waitUntil("the coverage is full", 5*time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().GetCoverage()) })
 				copiedAt := s.now
-				test.disturb(s, move)
+				test.injectFault(s, move)
 				s.waitForCommit(move, 30*time.Second)
 				t.Logf("the copy took %s and the catch-up %s", copiedAt-startedAt, s.now-copiedAt)
 				if copyDuration := copiedAt - startedAt; copyDuration > time.Minute/2 && s.now-copiedAt > 3*time.Second {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/replica"
 )
 
 const (
@@ -72,7 +73,7 @@ func (n *node) admitWrite(write *clusterpb.Write) error {
 	if write == nil {
 		return nil
 	}
-	if len(n.log) > logCapFactor*n.logRetention {
+	if len(n.log) > replica.LogCapFactor*n.logRetention {
 		n.counts["write refused at the log cap"]++
 		return errCopyUnavailable
 	}

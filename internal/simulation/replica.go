@@ -8,14 +8,13 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/replica"
 )
 
-// The truncation rules and their constants are those of package replica.
 const (
+	// checkpointInterval is shorter than a real replica's, so that short runs truncate idle logs too.
 	checkpointInterval = 30 * time.Second
 	maxCheckpoints     = 8
-	abandonFactor      = 3
-	logCapFactor       = 4
 	// maxExcessLogLength allows for catalog commands, which are not refused at the cap.
 	maxExcessLogLength = 1000
 	abandonedFailure   = "the log is near its limit and no majority has applied the move"
@@ -145,9 +144,15 @@ func (n *node) getDurableIndex() uint64 {
 	return index
 }
 
+func (n *node) getStatus() *clusterpb.ReplicaStatus {
+	return &clusterpb.ReplicaStatus{
+		Members: n.members, DurableIndex: n.getDurableIndex(), TruncatedIndex: n.truncatedIndex, LaggingStoreIds: n.listLaggingStores(),
+	}
+}
+
 func (n *node) truncateLog() {
 	n.peakLogLength = max(n.peakLogLength, len(n.log))
-	if limit := logCapFactor*n.logRetention + maxExcessLogLength; len(n.log) > limit {
+	if limit := replica.LogCapFactor*n.logRetention + maxExcessLogLength; len(n.log) > limit {
 		n.failf("the log of %v has %d entries; the limit is %d\n%s", n, len(n.log), limit, n.describeCluster())
 	}
 	newCount := n.appliedIndex - n.latestCheckpointIndex
@@ -172,27 +177,15 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 	if index <= n.snapshot.index {
 		return true
 	}
-	isDurable := func(peer *node) bool { return peer != nil && n.canReach(peer) && peer.getDurableIndex() >= index }
-	var underReplicatedIDs []uint64
-	isDurableEverywhere, isTruncatedByPeer := true, false
-	for _, member := range n.members {
-		peer := n.group.findReplica(member)
-		isDurableEverywhere = isDurableEverywhere && isDurable(peer)
-		if peer == nil || !n.canReach(peer) {
-			continue
+	getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
+		if peer := n.group.findReplica(member); peer != nil && n.canReach(peer) {
+			return peer.getStatus()
 		}
-		isTruncatedByPeer = isTruncatedByPeer || peer.truncatedIndex >= index
-		for _, id := range peer.listLaggingStores() {
-			isDurableEverywhere = false
-			if !n.hasQuorum(func(voter *node) bool { return isDurable(voter) && !voter.copies[id].isLagging() }) {
-				underReplicatedIDs = append(underReplicatedIDs, id)
-			}
-		}
+		return nil
 	}
-	isDurableOnMajority := isTruncatedByPeer || n.hasQuorum(isDurable) && len(underReplicatedIDs) == 0
-	if !isDurableEverywhere && (len(n.log) <= n.logRetention || !isDurable(n) || !isDurableOnMajority) {
-		if len(n.log) > abandonFactor*n.logRetention {
-			n.abortIncomingMoves(underReplicatedIDs)
+	if !replica.IsTruncationSafe(n.getStatus(), getStatus, index, uint64(len(n.log)), uint64(n.logRetention)) {
+		if len(n.log) > replica.AbandonFactor*n.logRetention {
+			n.abortIncomingMoves(replica.ListUnderReplicatedStores(n.members, getStatus, 0))
 		}
 		return false
 	}

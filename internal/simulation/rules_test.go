@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
 const requestInterval = 10 * time.Millisecond
@@ -148,7 +149,7 @@ func TestChangeBatchesDoNotPassAChunkInFlight(t *testing.T) {
 			}
 			return isStage && stage.File == delayed
 		})
-		s.runFor(unreadExportTimeout - time.Second)
+		s.runFor(transfer.UnreadExportTimeout - time.Second)
 		if s.interceptCall = nil; boundedCount == 0 {
 			s.failf("no change batch ended before its snapshot")
 		}

@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
-// The limits are those of packages staging, storecopy and transfer.
+// The limits are those of packages staging and storecopy.
 const (
 	maxUnappliedBytes   = 1 << 30
 	maxAppliedBytes     = 512 << 20
 	appliedRetention    = 10 * time.Second
 	unappliedRetention  = 60 * time.Second
-	unreadExportTimeout = 5 * time.Second
 	downloadIdleTimeout = 5 * time.Second
 	// downloadStepDuration is how often a download notices faults and its share of the rate.
 	downloadStepDuration = 200 * time.Millisecond
@@ -64,7 +64,7 @@ func (n *node) holdExport(file *clusterpb.File) {
 		held = &exportedFile{}
 		n.exports[getFileID(file)] = held
 	}
-	held.referenceCount, held.expiresAt = held.referenceCount+1, n.now+unreadExportTimeout
+	held.referenceCount, held.expiresAt = held.referenceCount+1, n.now+transfer.UnreadExportTimeout
 }
 
 func (n *node) releaseExport(file *clusterpb.File) {
@@ -155,7 +155,7 @@ func (n *node) downloadFile(request *clusterpb.StageFileRequest, isCancelled fun
 			byteCount := min(remainingBytes, uint64(rate*downloadStepDuration.Seconds())+1)
 			remainingBytes, progressAt, n.receivedBytes = remainingBytes-byteCount, n.now, n.receivedBytes+byteCount
 			if held := peer.exports[id]; held != nil {
-				held.expiresAt = n.now + unreadExportTimeout
+				held.expiresAt = n.now + transfer.UnreadExportTimeout
 			}
 			n.runAfter(getDuration(byteCount, rate), step)
 		}

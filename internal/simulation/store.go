@@ -92,12 +92,7 @@ func (s *store) updateSummary(summary *clusterpb.Summary, changed record, update
 
 // editState replaces the state with a copy that the caller may modify, since reports share the old one.
 func (s *store) editState() *clusterpb.StoreState {
-	old, summary := s.state, &clusterpb.Summary{Version: s.state.Summary.Version}
-	summary.Add(old.Summary)
-	s.state = &clusterpb.StoreState{
-		AppliedIndex: old.AppliedIndex, Summary: summary, Coverage: old.Coverage,
-		Move: old.Move, Repair: old.Repair, ChangeIndexFloor: old.ChangeIndexFloor, ChangeIndexAddedBytes: old.ChangeIndexAddedBytes,
-	}
+	s.state = partition.CopyState(s.state)
 	return s.state
 }
 
@@ -178,39 +173,19 @@ func (s *store) writeRecords(records []record) {
 	state.ChangeIndexAddedBytes = partition.RetainedChangeIndexBytes * uint64(len(s.changeIndex)) / uint64(s.retainedChangeIndexLimit)
 }
 
-// planTransfer returns the parts of transfer that the store accepts, and its position after them.
-func (s *store) planTransfer(transfer *clusterpb.Transfer) (*clusterpb.Transfer, keyrange.Set, *clusterpb.Checkpoint) {
-	accepted, coverage, checkpoint := &clusterpb.Transfer{}, s.state.Coverage, cmp.Or(s.state.Repair, s.state.Move)
-	for _, chunk := range transfer.GetChunks() {
-		if partition.AcceptsChunk(coverage, checkpoint, chunk) {
-			accepted.Chunks = append(accepted.Chunks, chunk)
-			coverage, checkpoint = partition.AdvanceByChunk(coverage, checkpoint, chunk)
-		}
-	}
-	if partition.AcceptsChanges(checkpoint, transfer.GetChanges()) {
-		accepted.Changes, checkpoint = transfer.Changes, partition.AdvanceByChanges(checkpoint, transfer.Changes)
-	}
-	return accepted, coverage, checkpoint
-}
-
-// applyTransfer requires editState. The store is durable afterwards if it has ingested a chunk.
+// applyTransfer leaves the store durable if it has ingested a chunk.
 func (s *store) applyTransfer(transfer *clusterpb.Transfer) {
-	state := s.state
-	accepted, coverage, checkpoint := s.planTransfer(transfer)
+	accepted, state := partition.PlanTransfer(s.state, transfer)
+	s.state = state
 	s.counts["chunk rejected"] += len(transfer.GetChunks()) - len(accepted.Chunks)
-	state.Coverage = coverage
-	if state.Repair != nil {
-		state.Repair = checkpoint
-	} else {
-		state.Move = checkpoint
-	}
 	for _, chunk := range accepted.Chunks {
 		s.ingestChunk(chunk)
 	}
 	if changes := accepted.Changes; changes != nil {
+		partition.SetCheckpoint(state, partition.AdvanceByChanges(partition.GetCheckpoint(state), changes))
 		state.Summary.Version = changes.ExporterSummary.GetVersion()
 		s.writeRecords(slices.DeleteFunc(slices.Clone(s.files[getFileID(changes.File)]), func(changed record) bool {
-			return !keyrange.ContainsKey(coverage, encodeKey(changed.key))
+			return !keyrange.ContainsKey(state.Coverage, encodeKey(changed.key))
 		}))
 	} else if transfer.GetChanges() != nil {
 		s.counts["change batch rejected"]++
@@ -230,7 +205,6 @@ func (s *store) ingestChunk(chunk *clusterpb.Chunk) {
 	for _, ingested := range s.files[getFileID(chunk.File)] {
 		s.setValue(ingested)
 	}
-	s.state.Summary.Add(chunk.Summary)
 }
 
 func (s *store) beginRepair(changesThrough uint64) {
@@ -241,9 +215,8 @@ func (s *store) beginRepair(changesThrough uint64) {
 // finishRepair fails the run where partition.Store would refuse: Repair must not request that.
 func (s *store) finishRepair(peer *clusterpb.StoreState) {
 	state := s.editState()
-	if state.Repair.GetChangesThrough() != peer.AppliedIndex || peer.AppliedIndex < state.Repair.MaxExportIndex ||
-		!hasSameCoverage(state, peer) || !state.Summary.HasSameRecords(peer.Summary) {
-		s.failf("a repair of %s finishes in state {%v} on the peer state {%v}", s.model.name, state, peer)
+	if err := partition.CheckRepairResult(state, peer); err != nil {
+		s.failf("a repair of %s finishes in state {%v} on the peer state {%v}: %v", s.model.name, state, peer, err)
 	}
 	state.AppliedIndex, state.Summary.Version, state.Move, state.Repair = peer.AppliedIndex, peer.Summary.Version, peer.Move, nil
 	state.ChangeIndexFloor, state.ChangeIndexAddedBytes, s.changeIndex = peer.AppliedIndex, 0, nil

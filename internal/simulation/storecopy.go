@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/repair"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
@@ -187,7 +188,7 @@ func (c *storeCopy) findMissingFile(received *clusterpb.Transfer) *clusterpb.Fil
 	if received == nil {
 		return nil
 	}
-	accepted, _, _ := c.store.planTransfer(received)
+	accepted, _ := partition.PlanTransfer(c.store.state, received)
 	for _, file := range accepted.ListStagedFiles() {
 		id := stagedFileID{c.id, getFileID(file)}
 		if held := c.node.staging[id]; held == nil || held.isCorrupt {
@@ -282,7 +283,6 @@ func (c *storeCopy) applyRepair(request *clusterpb.ApplyRepairRequest) (proto.Me
 		if c.findMissingFile(kind.Transfer) != nil {
 			return nil, errFileDamaged
 		}
-		c.store.editState()
 		c.store.applyTransfer(kind.Transfer)
 		n.markApplied(c.id, kind.Transfer)
 		c.store.checkTransferInvariant(kind.Transfer, n.group.references[c.id], c.store.state.Repair)

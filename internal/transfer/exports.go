@@ -18,13 +18,15 @@ import (
 const ChunkBytes = 32 << 20
 
 const (
-	maxChunkFileBytes  = 48 << 20
-	maxChangeFileBytes = 8 << 20
+	// MaxChunkFileBytes ends a chunk before the end of its range.
+	MaxChunkFileBytes = 48 << 20
+	// MaxChangeFileBytes ends a change batch before its snapshot.
+	MaxChangeFileBytes = 8 << 20
 	// Change batches have their own budget, so that they never wait behind chunks.
 	chunkBudgetBytes  = 256 << 20
 	changeBudgetBytes = 64 << 20
-	// unreadExportTimeout frees a file whose release was lost, for example with its mover.
-	unreadExportTimeout = 5 * time.Second
+	// UnreadExportTimeout frees a file whose release was lost, for example with its mover.
+	UnreadExportTimeout = 5 * time.Second
 )
 
 var errExportsClosed = errors.New("the node's exports are closed")
@@ -125,9 +127,9 @@ func (e *Exports) isClosed() bool {
 func (e *Exports) Export(
 	ctx context.Context, request *clusterpb.ExportRequest, openView func() (*partition.View, error), pacer pacing.Pacer,
 ) (*clusterpb.ExportResponse, error) {
-	budget, maxBytes := &e.changeBudget, uint64(maxChangeFileBytes)
+	budget, maxBytes := &e.changeBudget, uint64(MaxChangeFileBytes)
 	if request.GetChanges() == nil {
-		budget, maxBytes = &e.chunkBudget, maxChunkFileBytes
+		budget, maxBytes = &e.chunkBudget, MaxChunkFileBytes
 		if request.MaxChunkBytes > 0 {
 			maxBytes = min(maxBytes, request.MaxChunkBytes)
 		}
@@ -228,7 +230,7 @@ func (e *Exports) holdFile(key exportKey, buffer *partition.Buffer, budget *expo
 	held := e.files[key]
 	if held == nil {
 		held = &exportedFile{key: key, buffer: buffer, budget: budget}
-		held.expiryTimer = time.AfterFunc(unreadExportTimeout, func() { e.expireFile(held) })
+		held.expiryTimer = time.AfterFunc(UnreadExportTimeout, func() { e.expireFile(held) })
 		e.files[key] = held
 		budget.addBytes(-buffer.Size())
 	} else {
@@ -239,8 +241,8 @@ func (e *Exports) holdFile(key exportKey, buffer *partition.Buffer, budget *expo
 }
 
 func (f *exportedFile) postponeExpiry() {
-	f.expiresAt = time.Now().Add(unreadExportTimeout)
-	f.expiryTimer.Reset(unreadExportTimeout)
+	f.expiresAt = time.Now().Add(UnreadExportTimeout)
+	f.expiryTimer.Reset(UnreadExportTimeout)
 }
 
 func (e *Exports) expireFile(held *exportedFile) {

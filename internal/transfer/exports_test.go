@@ -120,11 +120,11 @@ func TestExportsExpireOnlyUnreadFiles(t *testing.T) {
 	runExportTest(t, func(_ *testing.T, f *exportFixture) {
 		file := f.exportFile(newChunkExportRequest(0))
 		reader, _ := f.OpenFile(file)
-		time.Sleep(3 * unreadExportTimeout)
+		time.Sleep(3 * UnreadExportTimeout)
 		f.verifyAndClose(reader, file)
-		time.Sleep(unreadExportTimeout - time.Millisecond)
+		time.Sleep(UnreadExportTimeout - time.Millisecond)
 		f.expectHeld(file, true)
-		time.Sleep(unreadExportTimeout + time.Millisecond)
+		time.Sleep(UnreadExportTimeout + time.Millisecond)
 		f.expectHeld(file, false)
 	})
 }
@@ -177,7 +177,7 @@ func TestExportsWaitForBudgetInPriorityOrder(t *testing.T) {
 				t.Errorf("admitted %q; expected %q", names, expected)
 			}
 		}
-		for range chunkBudgetBytes / maxChunkFileBytes {
+		for range chunkBudgetBytes / MaxChunkFileBytes {
 			startExport(t.Context(), "running", clusterpb.Priority_PRIORITY_MOVE)
 			expectAdmitted("running")
 		}
