@@ -353,3 +353,13 @@ func TestUnknownFormatVersionIsNotCorruption(t *testing.T) {
 		t.Fatalf("decodeManifest returned %v, expected a version error", err)
 	}
 }
+
+// Each new segment adds a directory sync to the burst's latency.
+func TestBurstIntoANewLogAddsOneSegment(t *testing.T) {
+	fs := vfs.NewMem()
+	appendSyncedEntry(t, openTestLog(t, fs), make([]byte, smallLimits.maxSegmentBytes))
+	paths := listSegments(t, fs)
+	if start, end, _ := parseSegmentName(fs.PathBase(paths[1])); end-start != smallLimits.maxSegmentBytes {
+		t.Errorf("the segments are %v; expected %d bytes in the second", paths, smallLimits.maxSegmentBytes)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
 )
@@ -171,11 +172,15 @@ func (s *segmentSet) readAt(data []byte, offset uint64) error {
 }
 
 // writeAt writes data at offset. If the prepared segments end too early, it adds empty ones instead
-// of waiting for the zero fill.
+// of waiting for the zero fill. Each costs the writer two syncs, so a burst gets the largest size.
 func (s *segmentSet) writeAt(data []byte, offset uint64) error {
 	end := offset + uint64(len(data))
 	for s.getEndOffset() < end {
-		err := s.addSegment(s.chooseSegmentBytes(end), func(path string) (vfs.File, error) {
+		sizeBytes := s.chooseSegmentBytes(end)
+		if uint64(len(data)) > sizeBytes {
+			sizeBytes = s.limits.maxSegmentBytes
+		}
+		err := s.addSegment(sizeBytes, func(path string) (vfs.File, error) {
 			return s.fs.Create(path, writeCategory)
 		})
 		if err != nil {
@@ -188,8 +193,17 @@ func (s *segmentSet) writeAt(data []byte, offset uint64) error {
 	})
 }
 
+// syncRange syncs the segments concurrently, because a burst can span many of a new log's small ones.
 func (s *segmentSet) syncRange(start, end uint64) error {
-	return s.visitRange(start, end, func(current *segment, _, _ uint64) error { return current.file.SyncData() })
+	var earlierSyncs errgroup.Group
+	err := s.visitRange(start, end, func(current *segment, from, to uint64) error {
+		if to == end {
+			return current.file.SyncData()
+		}
+		earlierSyncs.Go(func() error { return s.syncRange(from, to) })
+		return nil
+	})
+	return errors.Join(err, earlierSyncs.Wait())
 }
 
 // addSegment appends a segment of sizeBytes, whose file createFile must put at path.
