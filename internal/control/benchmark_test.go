@@ -43,7 +43,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 		})
 	}
 	runOperation("Polling", time.Second, func() {})
-	runOperation("GetStatusWithRefresh", 300*time.Millisecond, func() { mustCall(c, (*Service).GetStatus, nil) })
+	runOperation("GetStatus", 300*time.Millisecond, func() { mustCall(c, (*Service).GetStatus, nil) })
 	runOperation("Lookup", 0, func() {
 		_, err := c.getLeader().Lookup(b.Context(), &bulkmoverpb.LookupRequest{Partition: "partition-500"})
 		requireNoError(b, err)

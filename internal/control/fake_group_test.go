@@ -40,10 +40,11 @@ type fakeGroup struct {
 	index        uint64
 	leaderNodeID uint64
 	// availableBytes is the disk space of each node; that of a node absent from it is 1 TB.
-	availableBytes map[uint64]uint64
-	deadNodeID     uint64
-	corruptNodeID  uint64
-	copiedBytes    uint64
+	availableBytes  map[uint64]uint64
+	deadNodeID      uint64
+	corruptNodeID   uint64
+	copiedBytes     uint64
+	statusPollCount int
 	// hiddenPollCount is the number of next GetOutgoingMove answers that omit the move.
 	hiddenPollCount int
 	control         *clusterpb.GroupAddress
@@ -145,6 +146,7 @@ func (n *fakeNode) GetGroupStatus(_ context.Context, request *clusterpb.GetGroup
 		return nil, err
 	}
 	n.control = request.Control
+	n.statusPollCount++
 	groupStatus := &bulkmoverpb.GroupStatus{Id: n.id, LeaderNodeId: n.nodeID}
 	for _, member := range n.catalog.GetMembers() {
 		availableBytes, isSet := n.availableBytes[member.NodeId]

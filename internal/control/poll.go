@@ -4,13 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -25,8 +21,6 @@ const (
 	pollTimeout = 3 * time.Second
 	// maxPollAge is the age past which a call refreshes a group's status.
 	maxPollAge = 250 * time.Millisecond
-	// refreshTimeout bounds GetStatus's wait for the groups that it refreshes.
-	refreshTimeout = 600 * time.Millisecond
 )
 
 // group is a registered group and the cache of its leader's reports.
@@ -227,55 +221,4 @@ func (s *session) refreshGroup(ctx context.Context, target *group, minStartTime 
 	ctx, cancel := s.newCallContext(ctx, pollTimeout)
 	defer cancel()
 	return target.waitForPoll(ctx, minStartTime)
-}
-
-// buildGroupStatus returns the answer to poll, or else the last known status with no leader and no
-// live node.
-func (s *session) buildGroupStatus(target *group, poll groupPoll) *bulkmoverpb.GroupStatus {
-	if poll.isAnswered {
-		return poll.status
-	}
-	status := &bulkmoverpb.GroupStatus{Id: target.id}
-	if poll.status == nil {
-		for _, node := range s.getNodes(target) {
-			status.Nodes = append(status.Nodes, &bulkmoverpb.NodeStatus{Id: node.Id, Address: node.Address})
-		}
-		return status
-	}
-	status.PartitionCount, status.LogicalBytes = poll.status.PartitionCount, poll.status.LogicalBytes
-	for _, node := range poll.status.Nodes {
-		node = proto.CloneOf(node)
-		node.Live, node.Current = false, false
-		status.Nodes = append(status.Nodes, node)
-	}
-	return status
-}
-
-// GetStatus reports every group from a poll at most maxPollAge old. A group that does not answer
-// within refreshTimeout is reported without a leader.
-func (s *Service) GetStatus(ctx context.Context, request *bulkmoverpb.GetStatusRequest) (*bulkmoverpb.ClusterStatus, error) {
-	current, err := s.getConfirmedSession(ctx)
-	if err != nil {
-		return nil, err
-	}
-	current.mutex.RLock()
-	groups := slices.SortedFunc(maps.Values(current.groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
-	current.mutex.RUnlock()
-
-	refreshContext, cancel := current.newCallContext(ctx, refreshTimeout)
-	defer cancel()
-	minStartTime := time.Now().Add(-maxPollAge)
-	status := &bulkmoverpb.ClusterStatus{ClusterId: s.config.ClusterID, Groups: make([]*bulkmoverpb.GroupStatus, len(groups))}
-	var refreshes sync.WaitGroup
-	for index, target := range groups {
-		refreshes.Go(func() {
-			status.Groups[index] = current.buildGroupStatus(target, target.waitForPoll(refreshContext, minStartTime))
-		})
-	}
-	refreshes.Wait()
-	status.Moves, status.LoadHistory = current.listMoves(ctx, 0), current.getHistory(request.GetHistoryGroup())
-	if current.ctx.Err() != nil {
-		return nil, current.newEndedRefusal()
-	}
-	return status, nil
 }

@@ -17,8 +17,9 @@ import (
 const (
 	minMovePollInterval = 100 * time.Millisecond
 	maxMovePollInterval = time.Second
-	// The moves with more than imminentEndMs left share maxProgressPollsPerSecond.
-	imminentEndMs             = 3000
+	// The moves with more than both imminentEndSeconds and imminentEndBytes left share maxProgressPollsPerSecond.
+	imminentEndSeconds        = 3
+	imminentEndBytes          = 64 << 20
 	maxProgressPollsPerSecond = 200
 )
 
@@ -90,10 +91,16 @@ func (s *session) getPollInterval(tracker *moveTracker, record *clusterpb.MoveRe
 	switch {
 	case hasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging):
 		return maxMovePollInterval
-	case isRunning(record) && (options.Paused || options.HoldCutover || tracker.progress.EstimateTimeLeftMs() > imminentEndMs):
+	case isRunning(record) && (options.Paused || options.HoldCutover || isEndDistant(tracker.progress)):
 		return min(max(time.Duration(len(s.trackers))*time.Second/maxProgressPollsPerSecond, minMovePollInterval), maxMovePollInterval)
 	}
 	return minMovePollInterval
+}
+
+// isEndDistant also holds for a large move that has no rate, because it has just started or is stalled.
+func isEndDistant(progress *bulkmoverpb.MoveProgress) bool {
+	remainingBytes := float64(progress.GetTotalBytes()) - float64(progress.GetCopiedBytes())
+	return progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COPYING && remainingBytes > max(progress.Rate*imminentEndSeconds, imminentEndBytes)
 }
 
 // getMoveSpec returns the move's record and the request that its source must hold; nil if evicted.
