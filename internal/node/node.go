@@ -110,7 +110,8 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 		return err
 	}
 	engine := partition.NewEngine(partition.EngineConfig{
-		FS: fs, CacheBytes: int64(config.CacheBytes), Logger: n.logger, CompactionPacer: n.budget.NewCompactionPacer(),
+		FS: fs, CacheBytes: int64(config.CacheBytes), Logger: n.logger,
+		CompactionPacer: n.budget.NewCompactionPacer(), RoutineCompactionPacer: n.budget.NewRoutineCompactionPacer(),
 	})
 	defer engine.Close()
 	n.replica, err = replica.Open(replica.Config{

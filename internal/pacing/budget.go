@@ -22,6 +22,9 @@ const (
 	settleDuration     = 250 * time.Millisecond
 	// deletionBytesPerSecond paces the removal of files, which moves no data.
 	deletionBytesPerSecond = 1 << 30
+	// routineCompactionBytesPerSecond spreads out the compactions that are not behind. One can rewrite
+	// hundreds of megabytes, which at the full rate raises latency as much as a move does.
+	routineCompactionBytesPerSecond = 12 << 20
 	// Reads get readShare of the rate. A move sends each file three times, so its exports need a third.
 	readShare = 0.5
 )
@@ -54,7 +57,9 @@ type Config struct {
 type Budget struct {
 	config Config
 	// Disk writes, network sends and disk reads are separate resources, so the rate applies to each.
-	writes, sends, reads, deletion *bucket
+	writes, sends, reads *bucket
+	// These have constant rates.
+	deletion, routineCompaction *bucket
 
 	latencyMutex sync.Mutex
 	// latencies holds the current interval.
@@ -82,7 +87,8 @@ type peerReport struct {
 func NewBudget(config Config) *Budget {
 	rate := cmp.Or(float64(config.FixedBytesPerSecond), initialBytesPerSecond)
 	return &Budget{
-		config: config, writes: newBucket(rate), sends: newBucket(rate), reads: newBucket(readShare * rate), deletion: newBucket(deletionBytesPerSecond),
+		config: config, writes: newBucket(rate), sends: newBucket(rate), reads: newBucket(readShare * rate),
+		deletion: newBucket(deletionBytesPerSecond), routineCompaction: newBucket(routineCompactionBytesPerSecond),
 		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(initialBytesPerSecond),
 		report: &clusterpb.PacingReport{BytesPerSecond: rate}, peers: map[uint64]peerReport{},
 	}
@@ -103,7 +109,12 @@ func (b *Budget) NewReadPacer(jobID uint64, priority clusterpb.Priority) Pacer {
 	return b.reads.newPacer(jobID, priority)
 }
 
-// NewCompactionPacer returns the pacer for the compactions of every store.
+// NewRoutineCompactionPacer returns the pacer for compactions while no store is behind.
+func (b *Budget) NewRoutineCompactionPacer() Pacer {
+	return b.routineCompaction.newStream(compactionJobID, clusterpb.Priority_PRIORITY_MOVE)
+}
+
+// NewCompactionPacer returns the pacer for compactions while a store is behind.
 func (b *Budget) NewCompactionPacer() Pacer {
 	return b.writes.newStream(compactionJobID, clusterpb.Priority_PRIORITY_MOVE)
 }

@@ -8,12 +8,13 @@ import (
 const (
 	minBytesPerSecond     = 2 << 20
 	initialBytesPerSecond = 64 << 20
-	// A gain is the relative change of the rate per second and unit of excess. calmGain applies while
-	// the mean excess is below calmExcess, and overloadGain once the target has been exceeded for overloadDelay.
-	steadyGain, calmGain, overloadGain = 0.35, 1.4, 3
-	calmExcess                         = -0.25
-	excessTimeConstant                 = time.Second
-	overloadDelay                      = 800 * time.Millisecond
+	// A gain is the relative change of the rate per second and unit of excess. It rises to calmGain as
+	// the mean excess falls to minExcess. overloadGain applies once the target has been exceeded for overloadDelay.
+	steadyGain, calmGain, overloadGain = 0.4, 2, 3
+	// Latency is not the limit while the mean excess is below calmExcess.
+	calmExcess         = -0.25
+	excessTimeConstant = time.Second
+	overloadDelay      = 800 * time.Millisecond
 	// The rate counts as cut below cutShare of its peak since the last probe.
 	cutShare = 0.6
 	// The rate counts as used from usedShare of it.
@@ -75,11 +76,10 @@ func (c *controller) step(usedBytesPerSecond, excess float64) {
 	if c.overDuration += controlInterval; excess <= 0 {
 		c.overDuration = 0
 	}
-	gain := steadyGain
+	calmShare := max(c.meanExcess/minExcess, 0)
+	gain := steadyGain + (calmGain-steadyGain)*calmShare*calmShare
 	if c.overDuration > overloadDelay {
 		gain = overloadGain
-	} else if c.meanExcess < calmExcess && excess < 0 {
-		gain = calmGain
 	}
 	growth := -gain * boundExcess(excess)
 	if c.bytesPerSecond > headroom*max(c.usage, usedBytesPerSecond, initialBytesPerSecond) {

@@ -17,7 +17,7 @@ const (
 	minRequestsPerSecond = 25
 
 	// The target for a sample's p99 is targetFactor times the baseline, and at least minTargetMarginMs more.
-	targetFactor      = 1.6
+	targetFactor      = 1.55
 	minTargetMarginMs = 0.2
 	// An excess is the natural logarithm of a p99 over its reference. It counts only within these bounds,
 	// so that a rare stall moves neither the baseline nor the rate far.

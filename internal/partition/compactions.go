@@ -7,27 +7,20 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/time/rate"
 
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
 
-const (
-	// maxPacingDelay bounds one wait for the pacer, so that a compaction notices a new backlog.
-	maxPacingDelay = time.Second
-	// routineBytesPerSecond limits compactions while no store needs a second one. One of them can rewrite
-	// hundreds of megabytes, which at the pacer's rate would take half of it from a move for seconds.
-	routineBytesPerSecond = 16 << 20
-)
+// maxPacingDelay bounds one wait for a pacer, so that a compaction notices a new backlog.
+const maxPacingDelay = time.Second
 
 // compactionLimiter bounds the concurrent compactions of all stores, and grants free slots to the
 // waiting stores in round-robin order. Its mutex is ordered after the mutex of a database.
 type compactionLimiter struct {
-	limit          int
-	pacer          pacing.Pacer
-	routineLimiter *rate.Limiter
-	wakeup         chan struct{}
+	limit               int
+	pacer, routinePacer pacing.Pacer
+	wakeup              chan struct{}
 
 	mutex        sync.Mutex
 	runningCount int
@@ -35,8 +28,8 @@ type compactionLimiter struct {
 	waiting []*compactionScheduler
 }
 
-func newCompactionLimiter(limit int, pacer pacing.Pacer) *compactionLimiter {
-	return &compactionLimiter{limit: limit, pacer: pacer, routineLimiter: rate.NewLimiter(routineBytesPerSecond, bufferBlockBytes), wakeup: make(chan struct{}, 1)}
+func newCompactionLimiter(limit int, pacer, routinePacer pacing.Pacer) *compactionLimiter {
+	return &compactionLimiter{limit: limit, pacer: pacer, routinePacer: routinePacer, wakeup: make(chan struct{}, 1)}
 }
 
 func (l *compactionLimiter) wakeDispatcher() { notify.Wake(l.wakeup) }
@@ -101,11 +94,11 @@ func (s *compactionScheduler) paceWrite(byteCount int) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, maxPacingDelay)
 	defer cancel()
-	// The write proceeds after a timeout too.
+	pacer := s.limiter.pacer
 	if isRoutine {
-		_ = s.limiter.routineLimiter.WaitN(ctx, byteCount)
+		pacer = s.limiter.routinePacer
 	}
-	_ = s.limiter.pacer.Wait(ctx, byteCount)
+	_ = pacer.Wait(ctx, byteCount) // The write proceeds after a timeout too.
 }
 
 // isBehindLocked reports whether Pebble asks for a second compaction, at 4 sublevels of L0 or 1 GiB of compaction debt.

@@ -32,7 +32,9 @@ type EngineConfig struct {
 	MemtableBytes int64
 	// CompactionPacer admits the writes of compactions, except while a store has a backlog.
 	CompactionPacer pacing.Pacer
-	Logger          *slog.Logger
+	// RoutineCompactionPacer, if set, replaces it while no store needs more than one compaction.
+	RoutineCompactionPacer pacing.Pacer
+	Logger                 *slog.Logger
 }
 
 // Engine holds the caches and limits that the stores of one node share.
@@ -61,13 +63,14 @@ type Engine struct {
 
 // NewEngine returns an engine with no open store.
 func NewEngine(config EngineConfig) *Engine {
+	compactionPacer := cmp.Or[pacing.Pacer](config.CompactionPacer, pacing.Unlimited{})
 	coreCount := runtime.GOMAXPROCS(0)
 	e := &Engine{
 		fs:                 cmp.Or(config.FS, vfs.Default),
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
 		fileCache:          pebble.NewFileCache(min(coreCount, 8), maxOpenTables),
-		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8), cmp.Or[pacing.Pacer](config.CompactionPacer, pacing.Unlimited{})),
+		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8), compactionPacer, cmp.Or(config.RoutineCompactionPacer, compactionPacer)),
 		stores:             make(map[*Store]struct{}),
 		releaseUnusedCache: func() {},
 	}

@@ -11,6 +11,8 @@ const (
 	// maxPrefetchWorkers is a disk queue depth: a worker mostly waits for reads that miss the caches.
 	maxPrefetchWorkers       = 16
 	minKeysPerPrefetchWorker = 8
+	// No client waits for a store that is still being copied, and parallel reads would take every core at once.
+	minKeysPerCopyWorker = 1024
 	// minScanKeys is the key count from which a scan that finds them sparse adds little to the reads.
 	minScanKeys = 64
 	// A scan may skip scanBytesPerKey for each key that it resolves, which costs about as much as a
@@ -46,7 +48,7 @@ func mergeEqualKeys(uses []trackedRecord) (distinct []trackedRecord, byPosition 
 }
 
 // prefetchRecords reads sorted records in parallel, one contiguous key range per worker.
-func (s *Store) prefetchRecords(records []trackedRecord) error {
+func (s *Store) prefetchRecords(records []trackedRecord, isComplete bool) error {
 	if len(records) >= minScanKeys {
 		var err error
 		if records, err = s.scanDenseRecords(records); err != nil {
@@ -54,6 +56,9 @@ func (s *Store) prefetchRecords(records []trackedRecord) error {
 		}
 	}
 	keysPerWorker := max((len(records)+maxPrefetchWorkers-1)/maxPrefetchWorkers, minKeysPerPrefetchWorker)
+	if !isComplete {
+		keysPerWorker = max(keysPerWorker, minKeysPerCopyWorker)
+	}
 	if len(records) <= keysPerWorker {
 		return s.readRecords(records)
 	}

@@ -88,7 +88,7 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 		}
 	}
 	distinct, byPosition := mergeEqualKeys(uses)
-	if err := s.prefetchRecords(distinct); err != nil {
+	if err := s.prefetchRecords(distinct, keyrange.IsFull(state.Coverage)); err != nil {
 		return nil, err
 	}
 	return &recordWriter{
