@@ -115,6 +115,9 @@ func (n *node) selectConnection(isMultiplexed bool) (connection *connection, isR
 	if err != nil {
 		return nil, false, err
 	}
+	if isMultiplexed && connections[0].multiplexer.IsOpen() {
+		return connections[0], true, nil // GetState takes a mutex that every call would share.
+	}
 	offset := 0
 	if !isMultiplexed && len(connections) > 1 {
 		offset = 1 + rand.IntN(len(connections)-1)

@@ -100,6 +100,11 @@ func (c *Client) runStream() {
 type clientStream struct {
 	stream bulkmoverpb.KV_MultiplexClient
 	wake   chan struct{}
+	// incoming is a stack of the calls that are not yet pending, or closedMarker. Callers take no mutex:
+	// after a pause, thousands would hand it over one thread wake-up at a time, slower than calls arrive.
+	incoming atomic.Pointer[Call]
+	// queuedBytes counts incoming and unsent.
+	queuedBytes atomic.Int64
 
 	mutex  sync.Mutex
 	lastID uint64
@@ -111,28 +116,46 @@ type clientStream struct {
 	unsent queue[*Call]
 }
 
+var closedMarker = &Call{}
+
 func (s *clientStream) enqueueCall(call *Call) error {
-	s.mutex.Lock()
-	switch {
-	case s.pending == nil:
-		s.mutex.Unlock()
-		return ErrRequiresUnary
-	case s.unsent.byteCount >= maxQueuedCallBytes:
-		s.mutex.Unlock()
+	if s.queuedBytes.Load() >= maxQueuedCallBytes {
 		return ErrQueueFull
 	}
-	s.lastID++
-	call.message.Id, s.pending[s.lastID] = s.lastID, call
-	s.unsent.push(call, len(call.message.Request))
-	s.mutex.Unlock()
-	notify.Wake(s.wake)
-	return nil
+	s.queuedBytes.Add(int64(len(call.message.Request) + itemOverheadBytes))
+	for {
+		previous := s.incoming.Load()
+		if previous == closedMarker {
+			return ErrRequiresUnary
+		}
+		if call.next = previous; s.incoming.CompareAndSwap(previous, call) {
+			notify.Wake(s.wake)
+			return nil
+		}
+	}
+}
+
+// admitCallsLocked makes the incoming calls pending, oldest first, and replaces them with nil or closedMarker.
+func (s *clientStream) admitCallsLocked(replacement *Call) {
+	if s.pending == nil {
+		return
+	}
+	var oldest *Call
+	for call := s.incoming.Swap(replacement); call != nil; {
+		call.next, oldest, call = oldest, call, call.next
+	}
+	for call := oldest; call != nil; call.next, call = nil, call.next {
+		s.lastID++
+		call.message.Id, s.pending[s.lastID] = s.lastID, call
+		s.unsent.push(call, len(call.message.Request))
+	}
 }
 
 // failCall ends call, unless it has ended: with errIfSent if it may have reached the node.
 func (s *clientStream) failCall(call *Call, errIfSent error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.admitCallsLocked(nil)
 	s.failCallLocked(call, errIfSent)
 }
 
@@ -152,6 +175,7 @@ func (s *clientStream) failCallLocked(call *Call, errIfSent error) {
 func (s *clientStream) close(errIfSent error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.admitCallsLocked(closedMarker)
 	for _, call := range s.pending {
 		s.failCallLocked(call, errIfSent)
 	}
@@ -163,8 +187,11 @@ func (s *clientStream) sendCalls(ctx context.Context) {
 	var calls []*Call
 	for {
 		s.mutex.Lock()
+		s.admitCallsLocked(nil)
 		if calls = calls[:0]; s.canSendLocked() {
+			previousBytes := s.unsent.byteCount
 			calls = s.unsent.popBatch(calls)
+			s.queuedBytes.Add(int64(s.unsent.byteCount - previousBytes))
 		}
 		batch := s.markSentLocked(calls)
 		hasMore, isBusy := s.canSendLocked(), s.sentCount >= busySentCalls

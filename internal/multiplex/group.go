@@ -12,9 +12,10 @@ const (
 	// maxGroupCalls bounds the calls that contend for the lock of one context's Done channel.
 	maxGroupCalls = 32
 	// A cached read takes less time than waking a goroutine, so minSharedReads or more in a group run in turn
-	// on one worker. After sharedWorkerTimeout, each that has not begun gets a worker of its own.
+	// on one worker. After sharedWorkerTimeout, each that has not begun gets a worker of its own. The
+	// timeout outlasts the usual wait for a store to apply a write, which more workers would only contend for.
 	minSharedReads      = 4
-	sharedWorkerTimeout = 500 * time.Microsecond
+	sharedWorkerTimeout = 3 * time.Millisecond
 )
 
 // callGroup is consecutive calls of one message.

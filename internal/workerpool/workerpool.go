@@ -4,8 +4,9 @@ package workerpool
 
 import "sync"
 
-// maxIdleWorkers bounds the stacks that remain after a burst.
-const maxIdleWorkers = 2048
+// maxIdleWorkers bounds the stacks that remain after a burst. Every garbage collection scans and shrinks
+// them, and a long collection causes the next burst (journal/store-speed.md).
+const maxIdleWorkers = 256
 
 // Pool is safe for concurrent use. Its workers share no channel: the runtime lock of a contended
 // channel blocks whole threads (journal/request-path.md).
