@@ -478,8 +478,15 @@ type NodeStatus struct {
 	// Bytes received as staged files since the process started.
 	ReceivedMoveBytes   uint64 `protobuf:"varint,12,opt,name=received_move_bytes,json=receivedMoveBytes,proto3" json:"received_move_bytes,omitempty"`
 	ReceivedRepairBytes uint64 `protobuf:"varint,13,opt,name=received_repair_bytes,json=receivedRepairBytes,proto3" json:"received_repair_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The size of the cached blocks, and the block cache's lookups since the process started.
+	CacheBytes     uint64 `protobuf:"varint,14,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	CacheHitCount  uint64 `protobuf:"varint,15,opt,name=cache_hit_count,json=cacheHitCount,proto3" json:"cache_hit_count,omitempty"`
+	CacheMissCount uint64 `protobuf:"varint,16,opt,name=cache_miss_count,json=cacheMissCount,proto3" json:"cache_miss_count,omitempty"`
+	// Bytes of gRPC messages since the process started, without framing or TLS.
+	NetworkSentBytes     uint64 `protobuf:"varint,17,opt,name=network_sent_bytes,json=networkSentBytes,proto3" json:"network_sent_bytes,omitempty"`
+	NetworkReceivedBytes uint64 `protobuf:"varint,18,opt,name=network_received_bytes,json=networkReceivedBytes,proto3" json:"network_received_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -599,6 +606,41 @@ func (x *NodeStatus) GetReceivedMoveBytes() uint64 {
 func (x *NodeStatus) GetReceivedRepairBytes() uint64 {
 	if x != nil {
 		return x.ReceivedRepairBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCacheBytes() uint64 {
+	if x != nil {
+		return x.CacheBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCacheHitCount() uint64 {
+	if x != nil {
+		return x.CacheHitCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCacheMissCount() uint64 {
+	if x != nil {
+		return x.CacheMissCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetNetworkSentBytes() uint64 {
+	if x != nil {
+		return x.NetworkSentBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetNetworkReceivedBytes() uint64 {
+	if x != nil {
+		return x.NetworkReceivedBytes
 	}
 	return 0
 }
@@ -2240,7 +2282,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x04 \x01(\x04R\x0epartitionCount\x12#\n" +
 	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\x12&\n" +
 	"\x04load\x18\x06 \x01(\v2\x12.bulkmover.v1.LoadR\x04load\x12>\n" +
-	"\x0ehot_partitions\x18\a \x03(\v2\x17.bulkmover.v1.PartitionR\rhotPartitions\"\xd7\x03\n" +
+	"\x0ehot_partitions\x18\a \x03(\v2\x17.bulkmover.v1.PartitionR\rhotPartitions\"\xae\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2256,7 +2298,13 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	" \x01(\x04R\blogBytes\x12#\n" +
 	"\rstaging_bytes\x18\v \x01(\x04R\fstagingBytes\x12.\n" +
 	"\x13received_move_bytes\x18\f \x01(\x04R\x11receivedMoveBytes\x122\n" +
-	"\x15received_repair_bytes\x18\r \x01(\x04R\x13receivedRepairBytes\"\x86\x02\n" +
+	"\x15received_repair_bytes\x18\r \x01(\x04R\x13receivedRepairBytes\x12\x1f\n" +
+	"\vcache_bytes\x18\x0e \x01(\x04R\n" +
+	"cacheBytes\x12&\n" +
+	"\x0fcache_hit_count\x18\x0f \x01(\x04R\rcacheHitCount\x12(\n" +
+	"\x10cache_miss_count\x18\x10 \x01(\x04R\x0ecacheMissCount\x12,\n" +
+	"\x12network_sent_bytes\x18\x11 \x01(\x04R\x10networkSentBytes\x124\n" +
+	"\x16network_received_bytes\x18\x12 \x01(\x04R\x14networkReceivedBytes\"\x86\x02\n" +
 	"\x04Load\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x121\n" +

@@ -205,41 +205,29 @@ func (e *environment) measureStorageActivity(ctx context.Context) (total int64, 
 			total += 2 * int64(usage.writtenBytes) // Doubled, so that a growing file does not cancel it below.
 		}
 	}
-	err = e.visitDataFiles(func(_ string, info fs.FileInfo) error {
+	err = visitFiles(e.directory, func(_ string, info fs.FileInfo) error {
 		total -= info.Size()
 		return nil
 	})
 	return total, err
 }
 
-// evictDataFiles drops the files of a local cluster, and only those, from the page cache.
-func (e *environment) evictDataFiles() error {
-	if e.local == nil {
-		return nil
-	}
-	return e.visitDataFiles(func(path string, _ fs.FileInfo) error { return evictFile(path) })
+// EvictDirectory drops the files under directory, and only those, from the page cache.
+func EvictDirectory(directory string) error {
+	return visitFiles(directory, func(path string, _ fs.FileInfo) error { return evictFile(path) })
 }
 
-// visitDataFiles visits the regular files of the data nodes, and skips those removed meanwhile.
-func (e *environment) visitDataFiles(visit func(path string, info fs.FileInfo) error) error {
-	for _, node := range e.local.GetNodes() {
-		if node.Group == 0 {
-			continue
+// visitFiles visits the regular files under directory, and skips those removed meanwhile.
+func visitFiles(directory string, visit func(path string, info fs.FileInfo) error) error {
+	return filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			err = visit(path, info)
 		}
-		err := filepath.Walk(node.DataDirectory, func(path string, info fs.FileInfo, err error) error {
-			if err == nil && info.Mode().IsRegular() {
-				err = visit(path, info)
-			}
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			return err
-		})
-		if err != nil {
-			return err
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
 		}
-	}
-	return nil
+		return err
+	})
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {

@@ -3,6 +3,7 @@ package benchmark
 import (
 	"context"
 	"fmt"
+	"os"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -21,6 +22,8 @@ const (
 	// ballastBytes of untouched heap make the generator's garbage collections seconds apart.
 	ballastBytes      = 512 << 20
 	heapCheckInterval = 100 * time.Millisecond
+	// With more threads, contention makes a garbage collection longer (journal/store-speed.md).
+	maxGeneratorCores = 8
 )
 
 // generator runs streams and history recorders from their addition until stop.
@@ -32,6 +35,8 @@ type generator struct {
 	clients     []*client.Client
 	ballast     []byte
 	seed        uint64 // advances with each stream
+	// previousCoreCount is the GOMAXPROCS that stop restores, or 0.
+	previousCoreCount int
 
 	mutex   sync.Mutex
 	results map[string]*workload.StreamResult // streams with one name are merged
@@ -44,6 +49,9 @@ func newGenerator(ctx context.Context, e *environment, seed uint64) *generator {
 		results: map[string]*workload.StreamResult{}, history: history.History{Version: history.FormatVersion},
 	}
 	g.ctx, g.cancel = context.WithCancel(ctx)
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxGeneratorCores {
+		g.previousCoreCount = runtime.GOMAXPROCS(maxGeneratorCores)
+	}
 	runtime.GC()
 	g.group.Go(g.collectGarbageEarly)
 	return g
@@ -130,7 +138,8 @@ func (g *generator) stop() error {
 	for _, store := range g.clients {
 		store.Close()
 	}
-	g.clients, g.ballast = nil, nil
+	runtime.GOMAXPROCS(g.previousCoreCount)
+	g.clients, g.ballast, g.previousCoreCount = nil, nil, 0
 	return err
 }
 

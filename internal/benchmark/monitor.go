@@ -48,6 +48,9 @@ type nodeSample struct {
 	hasProcess                             bool
 	cpuSeconds, readBytes, writtenBytes    counter
 	receivedMoveBytes, receivedRepairBytes counter
+	sentBytes, receivedBytes               counter
+	cacheHitCount, cacheMissCount          counter
+	cacheBytes                             uint64
 	// logGrowthBytes sums the increases of logBytes, so it omits a sample period with a truncation.
 	logBytes, logGrowthBytes uint64
 	peakResidentBytes        float64 // since the previous snapshot
@@ -95,6 +98,11 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 			sample.group, sample.logBytes = group.Id, node.LogBytes
 			sample.receivedMoveBytes.update(float64(node.ReceivedMoveBytes))
 			sample.receivedRepairBytes.update(float64(node.ReceivedRepairBytes))
+			sample.sentBytes.update(float64(node.NetworkSentBytes))
+			sample.receivedBytes.update(float64(node.NetworkReceivedBytes))
+			sample.cacheHitCount.update(float64(node.CacheHitCount))
+			sample.cacheMissCount.update(float64(node.CacheMissCount))
+			sample.cacheBytes = node.CacheBytes
 			m.nodes[node.Id] = sample
 		}
 	}
@@ -156,10 +164,15 @@ func (u *usagePeriods) summarizeNodes(result *RunResult) []NodeResult {
 		if len(outgoing)+len(incoming) == 0 {
 			continue
 		}
+		hitCount, missCount := last.cacheHitCount.total-first.cacheHitCount.total, last.cacheMissCount.total-first.cacheMissCount.total
 		node := NodeResult{
 			ID: id, Group: last.group, LogGrowthBytes: last.logGrowthBytes - first.logGrowthBytes,
-			ReceivedMoveBytes:   uint64(last.receivedMoveBytes.total - first.receivedMoveBytes.total),
-			ReceivedRepairBytes: uint64(last.receivedRepairBytes.total - first.receivedRepairBytes.total),
+			ReceivedMoveBytes:    uint64(last.receivedMoveBytes.total - first.receivedMoveBytes.total),
+			ReceivedRepairBytes:  uint64(last.receivedRepairBytes.total - first.receivedRepairBytes.total),
+			NetworkSentBytes:     uint64(last.sentBytes.total - first.sentBytes.total),
+			NetworkReceivedBytes: uint64(last.receivedBytes.total - first.receivedBytes.total),
+			CacheBytes:           last.cacheBytes,
+			CacheHitRate:         Number(hitCount / (hitCount + missCount)),
 		}
 		var storedBytes, logicalBytes float64
 		for _, moveIndex := range slices.Concat(outgoing, incoming) {

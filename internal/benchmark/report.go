@@ -153,6 +153,12 @@ type NodeResult struct {
 	ReceivedRepairBytes uint64 `json:"received_repair_bytes"`
 	// LogGrowthBytes is the growth of the Raft log: in an idle run, the size of the moves' commands.
 	LogGrowthBytes uint64 `json:"log_growth_bytes"`
+	// Network bytes are those of all gRPC messages, without framing or TLS.
+	NetworkSentBytes     uint64 `json:"network_sent_bytes"`
+	NetworkReceivedBytes uint64 `json:"network_received_bytes"`
+	// CacheBytes is the block cache's final size. The hit rate includes the lookups of exports and compactions.
+	CacheBytes   uint64 `json:"cache_bytes"`
+	CacheHitRate Number `json:"cache_hit_rate"`
 	// Process is set for a local cluster.
 	Process *ProcessResult `json:"process,omitempty"`
 }

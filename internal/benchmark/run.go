@@ -36,8 +36,10 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 		if err := b.waitUntilSettled(ctx); err != nil {
 			return nil, err
 		}
-		if err := b.evictDataFiles(); err != nil {
-			return nil, err
+		if b.local != nil {
+			if err := EvictDirectory(b.directory); err != nil {
+				return nil, err
+			}
 		}
 	}
 	r := &run{benchmark: b, index: index, result: &RunResult{Number: index + 1}}
@@ -55,8 +57,8 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 			Partition: p.Partition, SourceGroup: source, DestinationGroup: destination, SourceStoredBytes: reported.StoredBytes,
 		})
 	}
-	r.moveStart = getNextSecond().Add(b.Warmup + 2*b.Baseline)
 	traffic := newGenerator(ctx, b.environment, workload.DeriveSeed(^b.Seed, uint64(index)))
+	r.moveStart = getNextSecond().Add(b.Warmup + 2*b.Baseline)
 	err := r.startTraffic(traffic)
 	if err == nil {
 		err = r.measurePeriods(ctx)

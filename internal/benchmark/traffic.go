@@ -134,6 +134,8 @@ func RunTraffic(ctx context.Context, config TrafficConfig) (report *TrafficRepor
 }
 
 func measureTraffic(ctx context.Context, e *environment, config TrafficConfig, partitions []partition) (*TrafficReport, error) {
+	traffic := newGenerator(ctx, e, ^config.getShardSeed())
+	defer func() { _ = traffic.stop() }()
 	start := getNextSecond().Add(config.Warmup)
 	if config.StartSecond != 0 {
 		if start.Unix() > config.StartSecond {
@@ -145,7 +147,6 @@ func measureTraffic(ctx context.Context, e *environment, config TrafficConfig, p
 		}
 	}
 	e.printf("Running traffic for %v, after a warm-up of %v", config.Duration, config.Warmup)
-	traffic := newGenerator(ctx, e, ^config.getShardSeed())
 	err := startSkewedTraffic(traffic, config, partitions, start)
 	if err == nil {
 		err = sleepUntil(ctx, start.Add(config.Duration))
@@ -165,9 +166,18 @@ func startSkewedTraffic(traffic *generator, config TrafficConfig, partitions []p
 	if err := errors.Join(storeError, historyError); err != nil {
 		return err
 	}
+	// The rate rises through the first half of the warm-up. The full rate would overload cold processes, and
+	// the goroutines of that backlog would slow every later garbage collection (journal/store-speed.md).
+	rampStart := time.Now()
+	getRateFactor := func(now time.Time) float64 {
+		if elapsed := now.Sub(rampStart); elapsed < config.Warmup/2 {
+			return max(2*elapsed.Seconds()/config.Warmup.Seconds(), 0.05)
+		}
+		return 1
+	}
 	for index, share := range computeShares(len(partitions), config.Skew) {
 		p := partitions[index]
-		template := workload.Stream{Store: store, Model: p.Model}
+		template := workload.Stream{Store: store, Model: p.Model, GetRateFactor: getRateFactor}
 		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template, config.Rates.scale(share/float64(config.ShardCount)))
 	}
 	traffic.addHistory(historyStore, partitions[0].Partition, start)

@@ -134,6 +134,9 @@ func (e *Engine) Close() {
 	e.blockCache.Unref()
 }
 
+// GetCacheMetrics describes the block cache.
+func (e *Engine) GetCacheMetrics() pebble.CacheMetrics { return e.blockCache.Metrics() }
+
 func (e *Engine) listStores() []*Store {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
 // GetStatus returns what the replica tells its peers.
@@ -27,6 +28,9 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: copies.ReceivedMoveBytes, ReceivedRepairBytes: copies.ReceivedRepairBytes,
 		},
 	}
+	cache := r.config.Engine.GetCacheMetrics()
+	status.Node.CacheBytes, status.Node.CacheHitCount, status.Node.CacheMissCount = uint64(cache.Size), uint64(cache.Hits), uint64(cache.Misses)
+	status.Node.NetworkSentBytes, status.Node.NetworkReceivedBytes = transport.GetMessageBytes()
 	// Term fails only if the log changed between the calls; the next exchange corrects that.
 	status.LastLogIndex, _ = r.log.LastIndex()
 	status.LastLogTerm, _ = r.log.Term(status.LastLogIndex)

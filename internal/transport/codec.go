@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -17,7 +18,15 @@ type codec struct{}
 
 func (codec) Name() string { return "proto" }
 
-func (codec) Marshal(value any) (mem.BufferSlice, error) {
+var sentMessageBytes, receivedMessageBytes atomic.Uint64
+
+// GetMessageBytes returns the total size of the messages of this process's servers and pools.
+func GetMessageBytes() (sent, received uint64) {
+	return sentMessageBytes.Load(), receivedMessageBytes.Load()
+}
+
+func (codec) Marshal(value any) (data mem.BufferSlice, _ error) {
+	defer func() { sentMessageBytes.Add(uint64(data.Len())) }()
 	switch value := value.(type) {
 	case *outgoingFrame:
 		return value.encode(), nil
@@ -34,6 +43,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
+	receivedMessageBytes.Add(uint64(data.Len()))
 	switch value := value.(type) {
 	case *fileReader:
 		return value.decodeFrame(data)

@@ -153,6 +153,9 @@ func (d *Dataset) appendKey(buffer []byte, index uint64) []byte {
 	return binary.BigEndian.AppendUint32(buffer, uint32(hash))
 }
 
+// GetKey returns the key at index.
+func (d *Dataset) GetKey(index uint64) []byte { return d.appendKey(nil, index) }
+
 // parseKey returns the index of key, and whether key belongs to the dataset.
 func (d *Dataset) parseKey(key []byte) (uint64, bool) {
 	if len(key) != KeyBytes {

@@ -19,6 +19,7 @@ const (
 	// ProbeInterval is the time between the writes of a write-gap probe.
 	ProbeInterval = 10 * time.Millisecond
 
+	contextReusePeriod = 100 * time.Millisecond
 	zipfExponent       = 1.01
 	defaultMaxInFlight = 16384
 	minSleep           = 100 * time.Microsecond // bounds the wake-ups of a fast stream; the delay counts as latency
@@ -95,11 +96,20 @@ type request struct {
 	index     uint64
 }
 
+// requestResources serve one request at a time. Reusing the context saves a quarter of a request's allocations.
+type requestResources struct {
+	scratch []byte
+	// ctx ends RequestTimeout after createdAt, and is reused for contextReusePeriod.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	createdAt time.Time
+}
+
 type streamRun struct {
 	Stream
-	workers        *workerpool.Pool[request]
-	inFlightCount  atomic.Int64
-	scratchBuffers sync.Pool // of *[]byte
+	workers       *workerpool.Pool[request]
+	inFlightCount atomic.Int64
+	resources     sync.Pool // of *requestResources
 
 	mutex  sync.Mutex
 	result StreamResult
@@ -114,7 +124,7 @@ func (s Stream) Run(ctx context.Context) (*StreamResult, error) {
 		s.MaxInFlight = defaultMaxInFlight
 	}
 	run := &streamRun{Stream: s, result: StreamResult{Latencies: Timeline{}}}
-	run.scratchBuffers.New = func() any { return new([]byte) }
+	run.resources.New = func() any { return &requestResources{cancel: func() {}} }
 	requestContext := context.WithoutCancel(ctx)
 	run.workers = workerpool.New(func(next request) { run.sendRequest(requestContext, next) })
 	err := run.dispatchRequests(ctx)
@@ -171,12 +181,15 @@ func (r *streamRun) sendRequest(ctx context.Context, next request) {
 	if r.IsWrite {
 		send = r.Model.writeKey
 	}
-	scratch := r.scratchBuffers.Get().(*[]byte)
-	defer r.scratchBuffers.Put(scratch)
-	sendDelay := time.Since(next.scheduled)
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
-	defer cancel()
-	r.recordResult(next.scheduled, sendDelay, send(ctx, r.Store, next.index, scratch))
+	resources := r.resources.Get().(*requestResources)
+	defer r.resources.Put(resources)
+	now := time.Now()
+	if now.Sub(resources.createdAt) > contextReusePeriod {
+		resources.cancel()
+		resources.createdAt = now
+		resources.ctx, resources.cancel = context.WithDeadline(ctx, now.Add(RequestTimeout))
+	}
+	r.recordResult(next.scheduled, now.Sub(next.scheduled), send(resources.ctx, r.Store, next.index, &resources.scratch))
 }
 
 func (r *streamRun) recordResult(scheduled time.Time, sendDelay time.Duration, err error) {
