@@ -14,11 +14,18 @@ const (
 	stalledFlushTimeout = 20 * time.Second
 )
 
+// flushRequest is a checkpoint that the stores are not durable through. requestedAt can be much later
+// than the checkpoint, because a store that is being created lowers the durable index.
+type flushRequest struct {
+	index       uint64
+	requestedAt time.Time
+}
+
 // flushStores starts to flush the stores through the latest checkpoint, unless a flush is running. It
 // waits for truncationInterval at most, because Pebble can neither cancel a flush nor time it out.
 func (t *truncator) flushStores(ctx context.Context) {
 	r, latest := t.replica, t.latest
-	r.unflushed.CompareAndSwap(nil, &latest)
+	r.unflushed.CompareAndSwap(nil, &flushRequest{index: latest.index, requestedAt: time.Now()})
 	if t.flushDone == nil {
 		done := make(chan struct{})
 		t.flushDone = done

@@ -56,7 +56,7 @@ func (r *Replica) findSuccessor() (nodeID uint64, cause string) {
 	case r.IsCatalogCurrent() && r.hasLaggingPartition():
 		cause = "a partition is lagging"
 		lacksFault = func(*clusterpb.ReplicaStatus) bool { return true }
-	case unflushed != nil && time.Since(unflushed.capturedAt) > stalledFlushTimeout:
+	case unflushed != nil && time.Since(unflushed.requestedAt) > stalledFlushTimeout:
 		cause = "a flush of the stores has stalled"
 		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetDurableIndex() >= unflushed.index }
 	default:

@@ -116,7 +116,7 @@ type Replica struct {
 	// appendStartedAt is nil unless the append worker is writing.
 	appendStartedAt atomic.Pointer[time.Time]
 	// unflushed is a checkpoint that the stores are not durable through, or nil. It stays until they are.
-	unflushed atomic.Pointer[checkpoint]
+	unflushed atomic.Pointer[flushRequest]
 }
 
 // Open loads the replica's durable state and starts to open its stores.
