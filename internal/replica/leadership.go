@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
@@ -56,6 +57,11 @@ func (r *Replica) findSuccessor() (nodeID uint64, cause string) {
 	case r.IsCatalogCurrent() && r.hasLaggingPartition():
 		cause = "a partition is lagging"
 		lacksFault = func(*clusterpb.ReplicaStatus) bool { return true }
+	case r.hasStalledStore():
+		cause = "a store has stopped applying the log"
+		lacksFault = func(status *clusterpb.ReplicaStatus) bool {
+			return status.GetNode().GetAppliedIndex() >= r.stalls.index
+		}
 	case unflushed != nil && time.Since(unflushed.requestedAt) > stalledFlushTimeout:
 		cause = "a flush of the stores has stalled"
 		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetDurableIndex() >= unflushed.index }
@@ -86,10 +92,12 @@ func (r *Replica) canLead(member *clusterpb.Member) bool {
 func (r *Replica) containsOwnedStore(storeIDs []uint64) bool {
 	r.catalogMutex.RLock()
 	defer r.catalogMutex.RUnlock()
-	return slices.ContainsFunc(storeIDs, func(id uint64) bool {
-		owned, err := r.catalog.ResolveRead(r.catalog.GetStore(id).GetPartition())
-		return err == nil && owned.StoreID == id
-	})
+	return slices.ContainsFunc(storeIDs, func(id uint64) bool { return isOwnedStore(r.catalog, id) })
+}
+
+func isOwnedStore(current *catalog.Catalog, id uint64) bool {
+	owned, err := current.ResolveRead(current.GetStore(id).GetPartition())
+	return err == nil && owned.StoreID == id
 }
 
 // TransferLeader hands the leadership to nodeID, or if that is 0 to any voter, a current one if possible.

@@ -117,6 +117,7 @@ type Replica struct {
 	appendStartedAt atomic.Pointer[time.Time]
 	// unflushed is a checkpoint that the stores are not durable through, or nil. It stays until they are.
 	unflushed atomic.Pointer[flushRequest]
+	stalls    stallDetector
 }
 
 // Open loads the replica's durable state and starts to open its stores.

@@ -17,6 +17,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
+	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/raftlog"
 	"github.com/porchester-graph/bulkmover/internal/staging"
 )
@@ -45,9 +46,11 @@ func newTestReplica(t *testing.T, members []*clusterpb.Member) (*Replica, *vfs.M
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40})
 	area, err := staging.Open(fs, "/data/staging")
 	requireNoError(t, err)
+	engine := partition.NewEngine(partition.EngineConfig{FS: fs, Logger: logger})
+	t.Cleanup(engine.Close)
 	r, err := Open(Config{
 		NodeID: 1, FS: fs, Directory: "/data", Staging: area, Budget: pacing.NewBudget(pacing.Config{Logger: logger}), Logger: logger,
-		ElectionTimeout: time.Minute,
+		Engine: engine, ElectionTimeout: time.Minute,
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, r.Close()) })
