@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -12,13 +13,14 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
 const (
-	// A page ends once it has maxPageBytes, each record counted with pageRecordOverheadBytes. That is
+	// A page ends once it has maxPageBytes, each record counted with recordOverheadBytes. That is
 	// within the 4 MiB that gRPC clients accept by default, unless one record is larger.
-	maxPageBytes            = 2 << 20
-	pageRecordOverheadBytes = 32
+	maxPageBytes        = 2 << 20
+	recordOverheadBytes = 32
 	// The latency of a larger request says more about its size than about the node.
 	maxSampledRequestBytes = 64 << 10
 )
@@ -72,6 +74,8 @@ func (s kvServer) getValue(ctx context.Context, request *bulkmoverpb.GetRequest,
 		response.Value, response.Found, err = store.Get(request.Key)
 		if err == nil && len(response.Value) > maxValueBytes {
 			err = multiplex.ErrRequiresUnary
+		} else if err == nil {
+			err = transport.ReserveResponse(ctx, len(response.Value))
 		}
 		return len(request.Key) + len(response.Value), err
 	})
@@ -89,6 +93,9 @@ func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetReq
 				return 0, bulkmoverpb.NewInvalid("the first %d records of the MultiGet are %d bytes; the limit is %d",
 					len(response.Results)+1, byteCount, bulkmoverpb.MaxBatchBytes)
 			}
+			if err := transport.ReserveResponse(ctx, byteCount+len(response.Results)*recordOverheadBytes); err != nil {
+				return 0, err
+			}
 			response.Results = append(response.Results, &bulkmoverpb.GetResponse{Found: found, Value: value})
 		}
 		return byteCount, nil
@@ -103,13 +110,18 @@ func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*
 	}
 	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
 		response.Version = view.GetState().Summary.GetVersion()
+		var refusal error
 		err := view.Scan(start, request.EndKey, func(key, value []byte) bool {
 			if !bytes.HasPrefix(key, request.Prefix) {
 				return false
 			}
 			count := len(response.Records)
-			if count > 0 && (uint32(count) == request.Limit || byteCount+len(key)+len(value)+count*pageRecordOverheadBytes > maxPageBytes) {
+			pageBytes := byteCount + len(key) + len(value) + count*recordOverheadBytes
+			if count > 0 && (uint32(count) == request.Limit || pageBytes > maxPageBytes) {
 				response.NextKey = bytes.Clone(key)
+				return false
+			}
+			if refusal = transport.ReserveResponse(ctx, pageBytes); refusal != nil {
 				return false
 			}
 			record := slices.Concat(key, value)
@@ -117,7 +129,7 @@ func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*
 			byteCount += len(record)
 			return true
 		})
-		return byteCount, err
+		return byteCount, cmp.Or(err, refusal)
 	})
 }
 

@@ -83,6 +83,10 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedRepairBytes), "purpose", "repair")
 	w.add("pacing_bytes_per_second", "The rate that the node permits its bulk work.", c.budget.GetRate())
 	w.add("pacing_limited", "1 if foreground latency is limiting the node's bulk work.", convertFlag(c.budget.GetLimit() != ""))
+	const unaryHelp = "The size of the unary reads and writes in progress."
+	requestBytes, responseBytes := c.dataLimiter.GetUsedBytes()
+	w.add("unary_message_bytes", unaryHelp, float64(requestBytes), "kind", "request")
+	w.add("unary_message_bytes", unaryHelp, float64(responseBytes), "kind", "response")
 	var expiry int64
 	if c.credentials != nil {
 		expiry = c.credentials.GetExpiry().Unix()

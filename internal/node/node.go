@@ -41,12 +41,16 @@ type node struct {
 	credentials *security.Credentials
 	requests    *requestMetrics
 	multiplexer *multiplex.Server
+	dataLimiter *transport.UnaryLimiter
+	// beginShutdown starts the shutdownTimeout.
+	beginShutdown context.CancelCauseFunc
 	// control is nil outside the control group.
 	control *control.Service
 }
 
 // Run serves until ctx ends, and then hands over its leadership and returns nil. It returns an error
-// if the node cannot start or must not continue, as after a failed log sync.
+// if the node cannot start or must not continue, as after a failed log sync. The process must then exit,
+// because files may still be open.
 func Run(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
@@ -57,7 +61,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer injector.Close()
 	for {
-		switch err := runOnce(ctx, config, injector); {
+		err := runWithShutdownTimeout(ctx, func(beginShutdown context.CancelCauseFunc) error {
+			return runOnce(ctx, config, injector, beginShutdown)
+		})
+		switch {
 		case errors.Is(err, replica.ErrRemoved):
 			config.Logger.Info("this node was removed from its group; its data directory can be deleted")
 			return nil
@@ -69,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 
 // runOnce opens the node, serves, and closes it. The ports are bound first, so that a node that cannot
 // listen does not change its data directory.
-func runOnce(ctx context.Context, config Config, injector *faultinject.Injector) (err error) {
+func runOnce(ctx context.Context, config Config, injector *faultinject.Injector, beginShutdown context.CancelCauseFunc) (err error) {
 	credentials, err := config.loadCredentials()
 	if err != nil {
 		return err
@@ -97,6 +104,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector)
 	n := &node{
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), exports: transfer.NewExports(), load: newLoadTracker(),
 		requests: newRequestMetrics(), budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: config.FixedBulkRate, Logger: config.Logger}),
+		beginShutdown: beginShutdown,
 	}
 	n.multiplexer = kvServer{node: n}.newMultiplexer()
 	defer n.multiplexer.Close()

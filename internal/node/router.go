@@ -17,6 +17,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/security"
+	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
 const (
@@ -93,5 +94,12 @@ func (r *router) forward(ctx context.Context, method string, request any) (proto
 		return nil, err
 	}
 	response := responseType.New().Interface()
-	return response, status.Convert(r.proxy.Invoke(security.ForwardCaller(ctx), method, request, response)).Err()
+	if err := r.proxy.Invoke(security.ForwardCaller(ctx), method, request, response); err != nil {
+		return nil, status.Convert(err).Err()
+	}
+	switch response.(type) {
+	case *bulkmoverpb.GetResponse, *bulkmoverpb.MultiGetResponse, *bulkmoverpb.ScanResponse:
+		return response, transport.ReserveResponse(ctx, proto.Size(response))
+	}
+	return response, nil
 }

@@ -17,32 +17,35 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/replica"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
 const (
-	// handoverTimeout bounds the transfer of leadership at shutdown, and drainTimeout the wait for the
-	// calls in progress after it.
-	handoverTimeout = 3 * time.Second
-	drainTimeout    = 300 * time.Millisecond
-	healthInterval  = 200 * time.Millisecond
+	healthInterval = 200 * time.Millisecond
+	// These bound the unary calls of the KV service, and of the other services that clients call. Peer
+	// calls count against neither, so no client can cause their refusal.
+	maxUnaryDataBytes    = 192 << 20
+	maxUnaryControlBytes = 128 << 20
 )
 
 func (n *node) newServer(config transport.Config, healthServer *health.Server) *grpc.Server {
 	server := transport.NewServer(config, grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.router.intercept, n.requests.intercept))
-	bulkmoverpb.RegisterKVServer(server, kvServer{node: n})
+	n.dataLimiter = transport.NewUnaryLimiter(server, maxUnaryDataBytes)
+	controlLimiter := transport.NewUnaryLimiter(server, maxUnaryControlBytes)
+	bulkmoverpb.RegisterKVServer(n.dataLimiter, kvServer{node: n})
 	if n.control != nil {
-		bulkmoverpb.RegisterAdminServer(server, n.control)
-		bulkmoverpb.RegisterDirectoryServer(server, n.control)
+		bulkmoverpb.RegisterAdminServer(controlLimiter, n.control)
+		bulkmoverpb.RegisterDirectoryServer(controlLimiter, n.control)
 	} else {
 		// The router answers for these before their handlers are reached.
-		bulkmoverpb.RegisterAdminServer(server, bulkmoverpb.UnimplementedAdminServer{})
-		bulkmoverpb.RegisterDirectoryServer(server, bulkmoverpb.UnimplementedDirectoryServer{})
+		bulkmoverpb.RegisterAdminServer(controlLimiter, bulkmoverpb.UnimplementedAdminServer{})
+		bulkmoverpb.RegisterDirectoryServer(controlLimiter, bulkmoverpb.UnimplementedDirectoryServer{})
 	}
 	clusterpb.RegisterPeerServer(server, peerServer{node: n})
 	transport.RegisterRaftReceiver(server, n.replica.Deliver)
 	transport.RegisterFileSource(server, n.sendFile)
-	grpc_health_v1.RegisterHealthServer(server, healthServer)
+	grpc_health_v1.RegisterHealthServer(controlLimiter, healthServer)
 	reflection.Register(server)
 	return server
 }
@@ -81,6 +84,9 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	isShutdown := false
 	select {
 	case <-ctx.Done():
+		if cause := context.Cause(ctx); !errors.Is(cause, replica.ErrRejoined) {
+			n.beginShutdown(cause)
+		}
 	case <-shutdown.Done():
 		isShutdown = true
 		healthServer.Shutdown()
@@ -94,25 +100,6 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	}
 	n.logger.Info("node stopped")
 	return nil
-}
-
-// handOverLeadership lets the group continue without an election, and the calls in progress finish.
-func (n *node) handOverLeadership(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
-	defer cancel()
-	if !n.replica.GetLeadership().IsLeader {
-		return
-	}
-	for n.replica.GetLeadership().IsLeader && ctx.Err() == nil {
-		err := n.replica.TransferLeader(ctx, 0)
-		if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_INVALID {
-			return
-		}
-		if err != nil {
-			_ = notify.Sleep(ctx, healthInterval)
-		}
-	}
-	_ = notify.Sleep(ctx, drainTimeout)
 }
 
 // checkReadiness returns why the node cannot take over from another member, or nil.

@@ -13,7 +13,7 @@ import (
 )
 
 // codec is gRPC's protobuf codec with two changes that do not affect the wire format: its buffers
-// come from bufferPool, and file frames bypass the generated FileFrame type.
+// come from bufferPool, and file frames and encoded responses bypass the generated types.
 type codec struct{}
 
 func (codec) Name() string { return "proto" }
@@ -30,16 +30,22 @@ func (codec) Marshal(value any) (data mem.BufferSlice, _ error) {
 	switch value := value.(type) {
 	case *outgoingFrame:
 		return value.encode(), nil
+	case mem.BufferSlice:
+		return value, nil
 	case proto.Message:
-		buffer := buffers.Get(proto.Size(value))
-		encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], value)
-		if err != nil {
-			return nil, err
-		}
-		*buffer = encoded
-		return mem.BufferSlice{mem.NewBuffer(buffer, buffers)}, nil
+		return encodeMessage(value, buffers)
 	}
 	return nil, fmt.Errorf("cannot encode %T: it is not a protobuf message", value)
+}
+
+func encodeMessage(message proto.Message, pool mem.BufferPool) (mem.BufferSlice, error) {
+	buffer := pool.Get(proto.Size(message))
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], message)
+	if err != nil {
+		return nil, err
+	}
+	*buffer = encoded
+	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/security"
@@ -74,17 +75,9 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if err := config.checkCaller(ctx, info.FullMethod); err != nil {
-				return nil, err
-			}
-			return handler(ctx, request)
-		}),
-		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if err := config.checkCaller(stream.Context(), info.FullMethod); err != nil {
-				return err
-			}
-			return handler(service, stream)
+		// Unlike an interceptor, this runs before any of the request is buffered.
+		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+			return ctx, config.checkCaller(ctx, info.FullMethodName)
 		}),
 	}, options...)...)
 }
