@@ -48,8 +48,8 @@ func addBenchClusterFlags(cmd *cobra.Command, config *benchmark.ClusterConfig, d
 
 // completeConfig sets the fields that no flag sets directly.
 func (f *benchClusterFlags) completeConfig(cmd *cobra.Command, arguments []string) (err error) {
-	if len(arguments) > 0 && cmd.ArgsLenAtDash() != 0 {
-		return newUsageError("unexpected argument %q; node flags must follow --", arguments[0])
+	if err := acceptNodeArguments(cmd, arguments); err != nil {
+		return err
 	}
 	const maxGroupCount = 100_000
 	if f.groupCount > maxGroupCount {

@@ -66,7 +66,7 @@ files within seconds.`,
 			}
 			if previous, err := security.Inspect(arguments[0]); err == nil {
 				request.Role, request.Name = cmp.Or(request.Role, previous.Role), cmp.Or(request.Name, previous.Name)
-				if len(request.Hosts) == 0 {
+				if len(request.Hosts) == 0 && request.Role == security.RoleNode {
 					request.Hosts = previous.Hosts
 				}
 			} else if role == "" || request.Name == "" {
@@ -80,7 +80,7 @@ files within seconds.`,
 			if err := authority.Issue(arguments[0], request); err != nil {
 				return err
 			}
-			return printCertificate(&invocation{stdout: cmd.OutOrStdout()}, arguments[0])
+			return printCertificate(newInvocation(cmd, arguments), arguments[0])
 		},
 	}
 	flags := issue.Flags()
@@ -94,18 +94,16 @@ files within seconds.`,
 }
 
 func newShowCertificateCommand() *cobra.Command {
-	in := &invocation{}
 	cmd := &cobra.Command{
 		Use:     "show DIR",
 		Short:   "Show the certificate in DIR, and fail unless it is usable",
 		Example: "  bulkmover certs show graph/admin",
 		Args:    requireArguments("DIR"),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			in.stdout = cmd.OutOrStdout()
-			return printCertificate(in, arguments[0])
+			return printCertificate(newInvocation(cmd, arguments), arguments[0])
 		},
 	}
-	cmd.Flags().BoolVar(&in.json, "json", false, "print the result as JSON")
+	addJSONFlag(cmd)
 	return cmd
 }
 

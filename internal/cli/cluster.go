@@ -3,17 +3,11 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"net"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
-
-	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 const (
@@ -23,16 +17,8 @@ const (
 
 func init() { registerCommand(newClusterCommand) }
 
-// deployment is the input of "cluster init".
-type deployment struct {
-	clusterID, outputDirectory, dataDirectory string
-	insecure                                  bool
-	topology                                  *topology
-}
-
 func newClusterCommand() *cobra.Command {
 	var d deployment
-	in := &invocation{}
 	var hosts []string
 	var topologyFile string
 	var groupCount, basePort int
@@ -77,8 +63,7 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 			if err := d.writeFiles(); err != nil {
 				return err
 			}
-			in.stdout, in.stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
-			return d.printSummary(in)
+			return d.printSummary(newInvocation(cmd, arguments))
 		},
 	}
 	flags := initialize.Flags()
@@ -89,7 +74,7 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 	flags.IntVar(&basePort, "base-port", 7001, "the first gRPC port of each host; a node's HTTP port is 1000 higher than its gRPC port")
 	flags.StringVar(&d.dataDirectory, "data-directory", "/var/lib/bulkmover", "each node keeps its data in `DIR`/node-ID on its host")
 	flags.BoolVar(&d.insecure, "insecure", false, "use no TLS, which gives anyone who can connect full access")
-	flags.BoolVar(&in.json, "json", false, "print the nodes as JSON")
+	addJSONFlag(initialize)
 	requireFlags(initialize, "cluster-id")
 	initialize.MarkFlagsOneRequired("hosts", "topology")
 	initialize.MarkFlagsMutuallyExclusive("hosts", "topology")
@@ -97,140 +82,6 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 	cmd := &cobra.Command{Use: "cluster", Short: "Prepare a cluster on several machines"}
 	cmd.AddCommand(initialize)
 	return cmd
-}
-
-func (d *deployment) getNodeDirectory(node plannedNode) string {
-	return filepath.Join(d.outputDirectory, "hosts", node.host, node.getName())
-}
-
-func (n plannedNode) getName() string { return fmt.Sprintf("node-%d", n.id) }
-
-func (d *deployment) getEndpoints() string {
-	return strings.Join(mapSlice(d.topology.groups[0], plannedNode.getAddress), ",")
-}
-
-// getListenHost selects every interface, since a host's name may resolve to another address on the host itself.
-func (n plannedNode) getListenHost() string {
-	if n.host == "localhost" || net.ParseIP(n.host).IsLoopback() {
-		return n.host
-	}
-	return ""
-}
-
-func (d *deployment) formatConfig(node plannedNode, group []plannedNode) string {
-	peers := mapSlice(group, func(peer plannedNode) string { return fmt.Sprintf("%d=%s", peer.id, peer.getAddress()) })
-	transportSecurity := "certs = ."
-	if d.insecure {
-		transportSecurity = "certs =\ninsecure = true"
-	}
-	return fmt.Sprintf(`# The keys are the flags of "bulkmover node". A relative path starts at this file's directory.
-cluster-id = "%s"
-id = %d
-group = %d
-peers = %s
-control = %s
-listen = %s
-http-listen = %s
-data-directory = "%s"
-%s
-`, d.clusterID, node.id, node.group, strings.Join(peers, ","), d.getEndpoints(),
-		net.JoinHostPort(node.getListenHost(), strconv.Itoa(node.port)), net.JoinHostPort(node.getListenHost(), strconv.Itoa(node.port+httpPortOffset)),
-		filepath.Join(d.dataDirectory, node.getName()), transportSecurity)
-}
-
-// listNewConfigs returns the content of each missing node.conf. It fails if an existing one contradicts the topology.
-func (d *deployment) listNewConfigs() (map[plannedNode]string, error) {
-	existing, err := fs.Glob(os.DirFS(d.outputDirectory), "hosts/*/node-*/"+nodeConfigFile)
-	if err != nil {
-		return nil, err
-	}
-	pathsByName := map[string]string{}
-	for _, path := range existing {
-		pathsByName[filepath.Base(filepath.Dir(path))] = filepath.Join(d.outputDirectory, path)
-	}
-	configs := map[plannedNode]string{}
-	for _, group := range d.topology.groups {
-		for _, node := range group {
-			content := d.formatConfig(node, group)
-			if path := pathsByName[node.getName()]; path == "" {
-				configs[node] = content
-			} else if err := checkExistingConfig(path, content); err != nil {
-				return nil, fmt.Errorf("%w; groups can only be added after the existing ones", err)
-			}
-		}
-	}
-	return configs, nil
-}
-
-// checkExistingConfig compares the settings that every node must agree on, and so permits edits to the others.
-func checkExistingConfig(path, planned string) error {
-	plannedValues := map[string]string{}
-	for line := range strings.Lines(planned) {
-		if key, value, err := parseSetting(line); err == nil {
-			plannedValues[key] = value
-		}
-	}
-	return visitLines(path, func(line string) error {
-		key, value, err := parseSetting(line)
-		if err == nil && slices.Contains([]string{"cluster-id", "group", "peers", "certs"}, key) && value != plannedValues[key] {
-			return fmt.Errorf("%s is %q, but these arguments give %q", key, value, plannedValues[key])
-		}
-		return err
-	})
-}
-
-func (d *deployment) writeFiles() error {
-	configs, err := d.listNewConfigs()
-	if err != nil {
-		return err
-	}
-	adminDirectory := ""
-	if !d.insecure {
-		adminDirectory = filepath.Join(d.outputDirectory, string(security.RoleAdmin))
-		if err := d.issueCertificates(configs); err != nil {
-			return err
-		}
-	}
-	for node, content := range configs {
-		if err := os.MkdirAll(d.getNodeDirectory(node), 0o755); err != nil {
-			return err
-		}
-		if err := os.WriteFile(filepath.Join(d.getNodeDirectory(node), nodeConfigFile), []byte(content), 0o644); err != nil {
-			return err
-		}
-	}
-	script := fmt.Sprintf("export %s=%s\nexport %s=%s\n", endpointsVariable, quoteForShell(d.getEndpoints()), certificatesVariable, quoteForShell(adminDirectory))
-	return os.WriteFile(filepath.Join(d.outputDirectory, "env.sh"), []byte(script), 0o644)
-}
-
-func (d *deployment) issueCertificates(configs map[plannedNode]string) error {
-	authorityDirectory := filepath.Join(d.outputDirectory, "ca")
-	if _, err := os.Stat(authorityDirectory); err != nil && uint64(len(configs)) < d.topology.nodeCount {
-		return fmt.Errorf("the existing nodes trust only their own CA; restore it first: %w", err)
-	}
-	authority, err := security.OpenAuthority(authorityDirectory, d.clusterID)
-	if err != nil {
-		return err
-	}
-	requests := map[string]security.Request{}
-	for _, role := range []security.Role{security.RoleAdmin, security.RoleClient, security.RoleMonitor} {
-		directory := filepath.Join(d.outputDirectory, string(role))
-		if _, err := security.Inspect(directory); errors.Is(err, fs.ErrNotExist) {
-			requests[directory] = security.Request{Role: role, Name: string(role)}
-		}
-	}
-	for node := range configs {
-		// A probe on the node's own host dials localhost.
-		hosts := slices.Compact([]string{node.host, "localhost"})
-		requests[d.getNodeDirectory(node)] = security.Request{Role: security.RoleNode, Name: node.getName(), Hosts: hosts}
-	}
-	for directory, request := range requests {
-		request.Lifetime = security.DefaultCertificateLifetime
-		if err := authority.Issue(directory, request); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 type plannedNodeView struct {

@@ -138,3 +138,10 @@ func TestRepeatedInitKeepsExistingFiles(t *testing.T) {
 		t.Errorf("a further group added %d files; expected 4 for each of 3 nodes", addedCount)
 	}
 }
+
+func TestReissueWithAnotherRoleDropsTheHosts(t *testing.T) {
+	authority, directory := t.TempDir(), t.TempDir()
+	expectExit(t, exitSuccess, "", "certs", "create-ca", authority, "--cluster-id", "c")
+	expectExit(t, exitSuccess, "", "certs", "issue", directory, "--ca", authority, "--role", "node", "--name", "n", "--hosts", "localhost")
+	expectExit(t, exitSuccess, "", "certs", "issue", directory, "--ca", authority, "--role", "client")
+}

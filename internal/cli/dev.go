@@ -34,11 +34,8 @@ An existing DIR keeps its data, groups and ports; a higher --groups adds groups 
 Arguments after -- are passed to every node.`,
 		Example: `  bulkmover dev --groups 2 --dir /tmp/cluster
   bulkmover dev --groups 3 --dir /tmp/slow --base-port 9000 --profile slow -- --cache-size 64MiB`,
-		Args: cobra.ArbitraryArgs,
+		Args: acceptNodeArguments,
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			if len(arguments) > 0 && cmd.ArgsLenAtDash() != 0 {
-				return newUsageError("unexpected argument %q; node flags must follow --", arguments[0])
-			}
 			if config.Directory == "" {
 				return newUsageError("--dir is required")
 			}

@@ -20,7 +20,6 @@ func init() { registerCommand(newFaultTestCommand) }
 
 func newFaultTestCommand() *cobra.Command {
 	var config faulttest.Config
-	var isJSON bool
 	cmd := &cobra.Command{
 		Use:   "fault-test [flags] [-- NODE_FLAGS...]",
 		Short: "Move partitions under load and random faults in a temporary cluster, and check every answer",
@@ -32,28 +31,27 @@ fired, or at the first violation.
 After a failure the directory keeps events.log, history.json, and each node's log, goroutines and data.`,
 		Example: `  bulkmover fault-test --moves 200 --seed 7
   bulkmover fault-test --concurrent-faults 9 -- --election-timeout 150ms --fixed-bulk-rate 200MB/s`,
+		Args: acceptNodeArguments,
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			switch {
-			case len(arguments) > 0 && cmd.ArgsLenAtDash() != 0:
-				return newUsageError("unexpected argument %q; flags for the nodes follow --", arguments[0])
 			case config.MoveCount < 1:
 				return newUsageError("--moves is %d; it must be at least 1", config.MoveCount)
 			case config.ConcurrentFaults < 1 || config.ConcurrentFaults > maxConcurrentFaults:
 				return newUsageError("--concurrent-faults is %d; it must be 1 to %d", config.ConcurrentFaults, maxConcurrentFaults)
 			}
 			config.NodeArguments = arguments
-			return runFaultTest(cmd, config, isJSON)
+			return runFaultTest(cmd, config)
 		},
 	}
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 0, "the seed of the load and the faults (default: random)")
 	cmd.Flags().IntVar(&config.MoveCount, "moves", 50, "the number of moves that must complete")
 	cmd.Flags().IntVar(&config.ConcurrentFaults, "concurrent-faults", 5, "the most faults at a time")
 	cmd.Flags().StringVar(&config.Directory, "dir", "", "an empty directory, which is kept (default: a temporary one, kept only after a failure)")
-	cmd.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
+	addJSONFlag(cmd)
 	return cmd
 }
 
-func runFaultTest(cmd *cobra.Command, config faulttest.Config, isJSON bool) (err error) {
+func runFaultTest(cmd *cobra.Command, config faulttest.Config) (err error) {
 	config.Seed, config.Events = cmp.Or(config.Seed, drawBenchSeed()), cmd.ErrOrStderr()
 	if config.Binary, err = os.Executable(); err != nil {
 		return err
@@ -72,8 +70,7 @@ func runFaultTest(cmd *cobra.Command, config faulttest.Config, isJSON bool) (err
 	if err != nil {
 		return explainInterruption(cmd, fmt.Errorf("seed %d, directory %s: %w", config.Seed, config.Directory, err))
 	}
-	in := &invocation{stdout: cmd.OutOrStdout(), json: isJSON}
-	return in.printResult(report, func(table *textTable) {
+	return newInvocation(cmd, nil).printResult(report, func(table *textTable) {
 		for _, section := range slices.Sorted(maps.Keys(report.Counts)) {
 			for _, name := range slices.Sorted(maps.Keys(report.Counts[section])) {
 				table.addRow(section, name, report.Counts[section][name])

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"os"
 	"regexp"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
 )
 
@@ -30,7 +32,6 @@ type clientFlags struct {
 	endpoints            string
 	certificateDirectory string
 	retryTimeout         time.Duration
-	json                 bool
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
@@ -39,7 +40,6 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 		fmt.Sprintf("addresses of any nodes, as `HOST:PORT,...` (default $%s, or %s)", endpointsVariable, defaultEndpoints))
 	addCertificatesFlag(cmd, &flags.certificateDirectory)
 	cmd.Flags().DurationVar(&flags.retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry a refused request; 0 is no limit")
-	cmd.Flags().BoolVar(&flags.json, "json", false, "print the result as JSON")
 	return flags
 }
 
@@ -58,14 +58,12 @@ func (f *clientFlags) getEndpoints() []string {
 }
 
 // newClient returns a client whose calls fail within seconds if no endpoint answers.
-func (f *clientFlags) newClient(options ...client.Option) (*client.Client, error) {
+func (f *clientFlags) newClient() (*client.Client, error) {
 	if f.retryTimeout < 0 {
 		return nil, newUsageError("--retry-timeout is %v; it must not be negative", f.retryTimeout)
 	}
-	defaults := []client.Option{
-		client.WithCertificates(f.certificateDirectory), client.WithRetryTimeout(f.retryTimeout), client.WithUnreachableTimeout(unreachableTimeout),
-	}
-	cluster, err := client.New(f.getEndpoints(), append(defaults, options...)...)
+	cluster, err := client.New(f.getEndpoints(),
+		client.WithCertificates(f.certificateDirectory), client.WithRetryTimeout(f.retryTimeout), client.WithUnreachableTimeout(unreachableTimeout))
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
@@ -128,4 +126,24 @@ func parseID(kind, text string) (uint64, error) {
 		return 0, newUsageError("%s ID %q is not a non-negative integer", kind, text)
 	}
 	return id, nil
+}
+
+func parseNodeAddress(flagName, text string) (*bulkmoverpb.NodeAddress, error) {
+	idText, address, _ := strings.Cut(strings.TrimSpace(text), "=")
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return nil, newUsageError("%s value %q is not of the form ID=HOST:PORT", flagName, text)
+	}
+	id, err := parseID("node", idText)
+	return &bulkmoverpb.NodeAddress{Id: id, Address: address}, err
+}
+
+func parsePeers(texts []string) (peers []*bulkmoverpb.NodeAddress, err error) {
+	for _, text := range texts {
+		peer, err := parseNodeAddress("--peers", text)
+		if err != nil {
+			return nil, err
+		}
+		peers = append(peers, peer)
+	}
+	return peers, nil
 }

@@ -159,7 +159,7 @@ func (m *importer) startWrite(ctx context.Context, batch *importBatch) error {
 	}
 	write := &importWrite{batch: batch, done: make(chan struct{})}
 	for _, hash := range batch.keyHashes {
-		for holder := m.pendingKeys[hash]; holder != nil && holder != write; holder = m.pendingKeys[hash] {
+		for earlier := m.pendingKeys[hash]; earlier != nil && earlier != write; earlier = m.pendingKeys[hash] {
 			if err := m.finishOldestWrite(); err != nil {
 				return err
 			}

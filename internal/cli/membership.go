@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"net"
-	"strings"
-
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -93,15 +90,11 @@ func newGroupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		request := &bulkmoverpb.AddGroupRequest{Id: id}
-		for _, peer := range peers {
-			address, err := parseNodeAddress("--peers", peer)
-			if err != nil {
-				return err
-			}
-			request.Nodes = append(request.Nodes, address)
+		nodes, err := parsePeers(peers)
+		if err != nil {
+			return err
 		}
-		return in.printGroup(in.client.Admin().AddGroup(in.ctx, request))
+		return in.printGroup(in.client.Admin().AddGroup(in.ctx, &bulkmoverpb.AddGroupRequest{Id: id, Nodes: nodes}))
 	})
 	add.Flags().StringSliceVar(&peers, "peers", nil, "the group's nodes, as `ID=HOST:PORT,...`")
 	requireFlags(add, "peers")
@@ -159,13 +152,4 @@ func (in *invocation) printGroup(group *bulkmoverpb.GroupStatus, err error) erro
 	}
 	view := newGroupView(group)
 	return in.printResult(view, func(table *textTable) { writeNodeTable(table, view) })
-}
-
-func parseNodeAddress(flagName, text string) (*bulkmoverpb.NodeAddress, error) {
-	idText, address, _ := strings.Cut(strings.TrimSpace(text), "=")
-	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-		return nil, newUsageError("%s value %q is not of the form ID=HOST:PORT", flagName, text)
-	}
-	id, err := parseID("node", idText)
-	return &bulkmoverpb.NodeAddress{Id: id, Address: address}, err
 }

@@ -27,7 +27,7 @@ disk needs the same command line and no other step: it catches up before it vote
   bulkmover node --cluster-id graph --id 4 --group 1 --data-directory /var/lib/bulkmover \
     --peers 4=127.0.0.1:7011,5=127.0.0.1:7012,6=127.0.0.1:7013 --control 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if configFile != "" {
 				if err := applyConfigFile(cmd.Flags(), configFile, "certs", "data-directory", "fault-file"); err != nil {
 					return newUsageError("--config: %w", err)
@@ -36,12 +36,11 @@ disk needs the same command line and no other step: it catches up before it vote
 			for index, address := range config.ControlAddresses {
 				config.ControlAddresses[index] = strings.TrimSpace(address)
 			}
-			for _, text := range peers {
-				peer, err := parseNodeAddress("--peers", text)
-				if err != nil {
-					return err
-				}
-				if config.Peers = append(config.Peers, peer); peer.Id == config.ID && config.ListenAddress == "" {
+			if config.Peers, err = parsePeers(peers); err != nil {
+				return err
+			}
+			for _, peer := range config.Peers {
+				if peer.Id == config.ID && config.ListenAddress == "" {
 					config.ListenAddress = peer.Address
 				}
 			}

@@ -15,7 +15,6 @@ import (
 
 func newNodeExportCommand() *cobra.Command {
 	var temporaryParent string
-	in := &invocation{}
 	cmd := &cobra.Command{
 		Use:   "export DATA_DIRECTORY [PARTITION]",
 		Short: "List or export the partitions of a stopped node, after its group lost its majority",
@@ -27,7 +26,7 @@ acknowledged without this node, and can hold writes that were never acknowledged
 		Example: "  bulkmover node export /var/lib/bulkmover/node-4\n  bulkmover node export /var/lib/bulkmover/node-4 users > users.jsonl",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) (err error) {
-			in.ctx, in.stdout, in.stderr = cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr()
+			in := newInvocation(cmd, arguments)
 			directory, err := salvage.Open(arguments[0], temporaryParent)
 			if err != nil {
 				return err
@@ -48,7 +47,7 @@ acknowledged without this node, and can hold writes that were never acknowledged
 		},
 	}
 	cmd.Flags().StringVar(&temporaryParent, "temporary-directory", "", "copy the log and the partition's files into `DIR` (default: the system's temporary directory)")
-	cmd.Flags().BoolVar(&in.json, "json", false, "print the list as JSON")
+	addJSONFlag(cmd)
 	return cmd
 }
 

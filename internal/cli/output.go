@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,60 +9,10 @@ import (
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
-	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/textformat"
 )
-
-// invocation is one run of a command that calls a cluster.
-type invocation struct {
-	ctx       context.Context
-	client    *client.Client
-	arguments []string
-	json      bool
-	stdin     io.Reader
-	stdout    io.Writer
-	stderr    io.Writer
-}
-
-// newClientCommand adds the client flags to cmd, and makes it call run with a client.
-func newClientCommand(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
-	flags := addClientFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
-		cluster, err := flags.newClient()
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		return run(&invocation{
-			ctx: cmd.Context(), client: cluster, arguments: arguments, json: flags.json,
-			stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(),
-		})
-	}
-	return cmd
-}
-
-// requireArguments accepts exactly the named positional arguments.
-func requireArguments(names ...string) cobra.PositionalArgs {
-	return func(_ *cobra.Command, arguments []string) error {
-		if len(arguments) < len(names) {
-			return newUsageError("missing argument %s", strings.Join(names[len(arguments):], " "))
-		}
-		if len(arguments) > len(names) {
-			return newUsageError("unexpected argument %q", arguments[len(names)])
-		}
-		return nil
-	}
-}
-
-// requireFlags marks flags of cmd as required.
-func requireFlags(cmd *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
-}
 
 // printResult prints result as JSON if --json is set, and otherwise what writeText writes.
 func (in *invocation) printResult(result any, writeText func(*textTable)) error {

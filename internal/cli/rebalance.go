@@ -114,12 +114,7 @@ Ctrl-C only detaches. Applying a plan again starts no move twice. The exit code 
 		if err != nil {
 			return err
 		}
-		input, err := in.openInput(in.arguments[0])
-		if err != nil {
-			return err
-		}
-		defer input.Close()
-		plan, err := rebalance.ReadPlan(input)
+		plan, err := readInput(in, in.arguments[0], rebalance.ReadPlan)
 		if err != nil {
 			return fmt.Errorf("read the plan %q: %w", in.arguments[0], err)
 		}

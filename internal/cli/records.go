@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -73,21 +72,10 @@ func newPutCommand() *cobra.Command {
 	return encoding.addFlag(cmd)
 }
 
-// openInput opens path, or standard input if path is "-".
-func (in *invocation) openInput(path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(in.stdin), nil
-	}
-	return os.Open(path)
-}
-
 func (in *invocation) readValueFile(path string) ([]byte, error) {
-	input, err := in.openInput(path)
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	value, err := io.ReadAll(io.LimitReader(input, bulkmoverpb.MaxValueBytes+1))
+	value, err := readInput(in, path, func(input io.Reader) ([]byte, error) {
+		return io.ReadAll(io.LimitReader(input, bulkmoverpb.MaxValueBytes+1))
+	})
 	if len(value) > bulkmoverpb.MaxValueBytes {
 		return nil, fmt.Errorf("--value-file %q exceeds the value limit of %d bytes", path, bulkmoverpb.MaxValueBytes)
 	}

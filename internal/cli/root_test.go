@@ -3,9 +3,11 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
@@ -142,5 +144,22 @@ func TestEstimateMoveRate(t *testing.T) {
 		if actual, basis := estimateMoveRate(test.history, test.maxRate); actual != test.expected {
 			t.Errorf("rate is %v (%s), expected %v", actual, basis, test.expected)
 		}
+	}
+}
+
+func TestSignalEndsAReadOfStandardInput(t *testing.T) {
+	t.Setenv(endpointsVariable, reserveSilentAddress(t))
+	for _, commandLine := range []string{"put users key --value-file -", "rebalance apply -"} {
+		stdin, writer := io.Pipe()
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			_, _ = writer.Write([]byte(" "))
+			cancel()
+		}()
+		timeout := time.AfterFunc(20*time.Second, func() { _ = writer.Close() })
+		if exitCode := runCommand(ctx, strings.Fields(commandLine), stdin, io.Discard, io.Discard); !timeout.Stop() || exitCode != exitFailure {
+			t.Errorf("%q waited for the end of its input, or has exit code %d; expected %d", commandLine, exitCode, exitFailure)
+		}
+		_ = writer.Close()
 	}
 }

@@ -35,20 +35,19 @@ func getVersion() versionView {
 }
 
 func newVersionCommand() *cobra.Command {
-	in := &invocation{}
 	cmd := &cobra.Command{
 		Use:     "version",
 		Short:   "Show the version of this binary",
 		Example: "  bulkmover version --json",
 		Args:    requireArguments(),
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			in.stdout = cmd.OutOrStdout()
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			in := newInvocation(cmd, arguments)
 			view := getVersion()
 			return in.printResult(view, func(table *textTable) {
 				table.addLine("bulkmover %s (%s, %s)", view.Version, view.GoVersion, view.Platform)
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&in.json, "json", false, "print the result as JSON")
+	addJSONFlag(cmd)
 	return cmd
 }
