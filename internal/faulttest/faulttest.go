@@ -147,7 +147,7 @@ func (r *run) runWithCluster() (err error) {
 func (r *run) runPhases() {
 	r.fail(r.createPartitions())
 	loadContext, stopLoad := context.WithCancel(r.ctx)
-	var load, disturbances sync.WaitGroup
+	var load, movesAndFaults sync.WaitGroup
 	for _, partition := range r.partitions {
 		load.Go(func() { r.runLoad(loadContext, partition) })
 	}
@@ -155,14 +155,14 @@ func (r *run) runPhases() {
 
 	faultContext, stopFaults := context.WithCancel(r.ctx)
 	for _, partition := range r.partitions[:min(len(r.partitions), movingPartitionCount)] {
-		disturbances.Go(func() { r.runMoves(faultContext, partition) })
+		movesAndFaults.Go(func() { r.runMoves(faultContext, partition) })
 	}
 	for worker := range r.config.ConcurrentFaults {
-		disturbances.Go(func() { r.runFaults(faultContext, r.newRandom(fmt.Sprint("faults ", worker))) })
+		movesAndFaults.Go(func() { r.runFaults(faultContext, r.newRandom(fmt.Sprint("faults ", worker))) })
 	}
 	r.fail(r.waitForCoverage())
 	stopFaults()
-	disturbances.Wait()
+	movesAndFaults.Wait()
 	r.fail(r.waitUntil("every replica is current", r.checkReplicasCurrent))
 	stopLoad()
 	load.Wait()

@@ -24,8 +24,8 @@ type nodeSet struct {
 	members map[uint64]localcluster.Node
 	// leaders maps a group to its latest known leader.
 	leaders map[uint64]uint64
-	// claimed has the nodes with a fault, and losingGroups the groups in which one lacks data.
-	claimed, losingGroups map[uint64]bool
+	// claimed has the nodes with a fault, and degradedGroups the groups in which one lacks data.
+	claimed, degradedGroups map[uint64]bool
 	// protectedGroups take no new fault, because an old log needs its witnesses.
 	protectedGroups map[uint64]bool
 	// allowedExits maps a node that may exit to the end of its log then.
@@ -35,7 +35,7 @@ type nodeSet struct {
 func newNodeSet() *nodeSet {
 	return &nodeSet{
 		members: map[uint64]localcluster.Node{}, leaders: map[uint64]uint64{}, claimed: map[uint64]bool{},
-		losingGroups: map[uint64]bool{}, protectedGroups: map[uint64]bool{}, allowedExits: map[uint64]*regexp.Regexp{},
+		degradedGroups: map[uint64]bool{}, protectedGroups: map[uint64]bool{}, allowedExits: map[uint64]*regexp.Regexp{},
 	}
 }
 
@@ -80,7 +80,7 @@ func (s *nodeSet) claim(random *rand.Rand, group uint64, losesData bool) (node l
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	free := s.listMembersLocked(func(node localcluster.Node) bool { return node.Group == group && !s.claimed[node.ID] })
-	if len(free) == 0 || s.protectedGroups[group] || losesData && s.losingGroups[group] {
+	if len(free) == 0 || s.protectedGroups[group] || losesData && s.degradedGroups[group] {
 		return node, nil
 	}
 	node = drawElement(random, free)
@@ -88,13 +88,13 @@ func (s *nodeSet) claim(random *rand.Rand, group uint64, losesData bool) (node l
 		node = leader
 	}
 	s.claimed[node.ID] = true
-	s.losingGroups[group] = s.losingGroups[group] || losesData
+	s.degradedGroups[group] = s.degradedGroups[group] || losesData
 	return node, func() {
 		s.update(func() {
 			delete(s.claimed, node.ID)
 			delete(s.allowedExits, node.ID)
 			if losesData {
-				delete(s.losingGroups, group)
+				delete(s.degradedGroups, group)
 				delete(s.protectedGroups, group)
 			}
 		})

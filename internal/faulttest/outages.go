@@ -31,8 +31,8 @@ var (
 	removalExit    = regexp.MustCompile(`removed from its group.*$`)
 )
 
-// harmlessSyncFailure matches the log line of a failed sync on which no acknowledgement depends.
-var harmlessSyncFailure = regexp.MustCompile(`(cannot prepare a raft log segment|truncating the Raft log failed).*input/output error`)
+// nonFatalSyncFailure matches the log line of a failed sync on which no acknowledgement depends.
+var nonFatalSyncFailure = regexp.MustCompile(`(cannot prepare a raft log segment|truncating the Raft log failed).*input/output error`)
 
 func (f *fault) waitForOutage() {
 	f.sleep(drawDuration(f.random, drawElement(f.random, []time.Duration{shortOutage, mediumOutage, mediumOutage, longOutage})))
@@ -68,7 +68,7 @@ func (f *fault) killGroup() (bool, error) {
 		f.sleep(drawDuration(f.random, shortOutage))
 		err = errors.Join(err, f.cluster.StartNode(node.ID))
 	}
-	return len(nodes) == 3, err
+	return len(nodes) == membersPerGroup, err
 }
 
 func (f *fault) pauseNode() (bool, error) {
@@ -175,7 +175,7 @@ func (f *fault) failLogSync() (bool, error) {
 		return false, err
 	}
 	err = f.waitUntil(fmt.Sprintf("node %d exits", f.node.ID), func(context.Context) error {
-		if content, _ := os.ReadFile(f.node.LogFile); f.isRunning(f.node.ID) && !harmlessSyncFailure.Match(bytes.TrimPrefix(content, earlierLog)) {
+		if content, _ := os.ReadFile(f.node.LogFile); f.isRunning(f.node.ID) && !nonFatalSyncFailure.Match(bytes.TrimPrefix(content, earlierLog)) {
 			return errors.New("it is running")
 		}
 		return nil

@@ -3,7 +3,6 @@ package security
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -14,14 +13,9 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 )
 
 const (
-	// forwardedCallerHeader names the caller of a request that a node forwards.
-	forwardedCallerHeader = "bulkmover-caller-bin"
-
 	handshakeTimeout = 10 * time.Second
 	// A refused connection is drained within these limits.
 	drainTimeout  = time.Second
@@ -118,89 +112,3 @@ func (transportCredentials) Info() credentials.ProtocolInfo {
 func (t transportCredentials) Clone() credentials.TransportCredentials { return t }
 
 func (transportCredentials) OverrideServerName(string) error { return errors.ErrUnsupported }
-
-// connection is in its owner's set from the end of its handshake until Close.
-type connection struct {
-	*tls.Conn
-	owner *Credentials
-	// serverHost is empty for an accepted connection.
-	serverHost string
-	chain      []*x509.Certificate
-
-	// These are the result of verifyPeer. Only Watch uses them after register.
-	verifiedBy *bundle
-	identity   Identity
-	expiry     time.Time
-}
-
-func (c *connection) verifyPeer(current *bundle) (err error) {
-	c.verifiedBy = current
-	c.identity, c.expiry, err = current.verifyChain(c.chain, c.serverHost)
-	return err
-}
-
-func (c *connection) register() (net.Conn, credentials.AuthInfo, error) {
-	info := authInfo{identity: c.identity}
-	info.State, info.SecurityLevel = c.ConnectionState(), credentials.PrivacyAndIntegrity
-	c.owner.connections.Store(c, nil)
-	return c, info, nil
-}
-
-func (c *connection) closeIfInvalid(current *bundle, logger *slog.Logger) {
-	if c.verifiedBy == current && !time.Now().After(c.expiry) {
-		return
-	}
-	if err := c.verifyPeer(current); err != nil {
-		logger.Warn("closing a connection whose certificate is no longer valid", "peer", c.RemoteAddr().String(), "error", err)
-		_ = c.Close()
-	}
-}
-
-// Write is called by one goroutine, with at most gRPC's write buffer.
-func (c *connection) Write(data []byte) (byteCount int, err error) {
-	if len(data) <= maxRecordBytes {
-		return c.Conn.Write(data)
-	}
-	err = c.NetConn().(*batchingSocket).writeBatch(func() (err error) {
-		byteCount, err = c.Conn.Write(data)
-		return err
-	})
-	return byteCount, err
-}
-
-// Close omits the TLS close alert, whose write can block for seconds; HTTP/2 frames have their own lengths.
-func (c *connection) Close() error {
-	c.owner.connections.Delete(c)
-	return c.NetConn().Close()
-}
-
-// GetCaller returns the identity of a gRPC call's peer. It is the zero Identity, which has no role, without TLS.
-func GetCaller(ctx context.Context) Identity {
-	if caller, ok := peer.FromContext(ctx); ok {
-		if info, ok := caller.AuthInfo.(authInfo); ok {
-			return info.identity
-		}
-	}
-	return Identity{}
-}
-
-// DescribeCaller returns the certificate name and the address of a gRPC call's origin, for the log.
-func DescribeCaller(ctx context.Context) string {
-	description := "unknown"
-	if caller, ok := peer.FromContext(ctx); ok && caller.Addr != nil {
-		description = caller.Addr.String()
-	}
-	identity := GetCaller(ctx)
-	if identity.Name != "" {
-		description = identity.Name + " at " + description
-	}
-	if origins := metadata.ValueFromIncomingContext(ctx, forwardedCallerHeader); len(origins) > 0 && identity.Role == RoleNode {
-		return origins[0] + " through " + description
-	}
-	return description
-}
-
-// ForwardCaller returns a context whose outgoing calls name the caller of ctx. Only DescribeCaller uses the name.
-func ForwardCaller(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, forwardedCallerHeader, DescribeCaller(ctx))
-}
