@@ -1,8 +1,8 @@
 # Design review
 
 A model that had not written the code read `replica`, `raftlog`, `catalog`, `storecopy`, `partition`, `staging`, `transport`, `multiplex`,
-`node`, `salvage` and `durablefs` in full, and parts of `security`, `cli` and `client`. The other packages were only searched for duplicates,
-dead code and names. [upstream-assumptions.md](upstream-assumptions.md) has the faults found.
+`node`, `salvage` and `durablefs` in full, and parts of `client`. A second read `cli` (without `bench`), `security`, `faulttest` and `webui`.
+The other packages were only searched for duplicates, dead code and names. [upstream-assumptions.md](upstream-assumptions.md) has the faults found.
 
 ## Paths
 
@@ -23,6 +23,10 @@ The only call against the direction of the imports, besides results and handlers
 | `replica/loop.go`, `admission.go`, `membership.go` and `truncate.go` had several jobs. | `flow.go`, `storage.go`, `metadata.go`, `witness.go`, `leadership.go`, `truncate_rules.go` |
 | So had `partition/store.go` and `node/node.go`. | `flush.go`, `serve.go` |
 | Only tests called `Log.IsLowOnSpace` and `partition.VerifyFile`. | Deleted |
+| `cli` built an `invocation` in seven places, checked node arguments in three and parsed peers in two. | `invocation.go`, `parsePeers` |
+| `cli/output.go`, `cli/cluster.go`, `security/grpc.go` and `faulttest/checks.go` had several jobs. | `invocation.go`, `cluster_files.go`, `connection.go`, `caller.go`, `diagnostics.go` |
+| `put --value-file -` and `rebalance apply -` ignored a signal while they read. | `readInput` |
+| `certs issue` could not change a node's certificate to another role, because it kept the hosts. | Only a node's hosts are kept. |
 | Vague or figurative names, such as `admit`, `decide`, `absorbStatus`, `findHolder` and `runLeaderDuties` | Renamed |
 
 ## Left

@@ -32,6 +32,10 @@ Only the third option was built.
 The flush also runs beside the truncation now, and a leader hands over once its flush is 20 s late and another voter's is complete. The
 peak log in the process test is 11.6 to 13.7 MB (6 runs). The excess over the cap arrives before a peer's truncation is reported.
 
+That handover needs a checkpoint on the leader and a later one on a follower, which can take two checkpoint intervals. A leader in a
+write stall served nothing of its partition for the 90 s that `scenario.TestLeaderInWriteStallHandsOverAndExitsOnOneSignal` waited. A
+leader therefore also hands over when an owned store leaves a command unapplied for 5 to 10 s and another voter has applied it.
+
 ## Confirmed by reading
 
 | Assumption | Upstream |
@@ -61,8 +65,7 @@ peak log in the process test is 11.6 to 13.7 MB (6 runs). The excess over the ca
 
 ## Limits that remain
 
-- gRPC returns the connection's window on receipt (`http2Server.handleData`) and limits no stream count. The memory of unary requests
-  is therefore bounded only after admission; before it, each stream can hold one message.
-- A store in a write stall cannot close, so its node needs a second signal to exit.
+- [request-memory.md](request-memory.md) lists the memory of calls that is not bounded.
+- A store in a write stall cannot close, so its node exits 10 s after a signal or a fatal error, as in a crash.
 - A failed manifest sync ends the process (`versionSet.UpdateVersionLocked`).
 - The catalog must fit one 40 MiB message, and keeps a record for every partition name that its group has had.
