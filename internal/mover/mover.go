@@ -52,6 +52,7 @@ type Mover struct {
 	sources        *transfer.Watcher
 	sourceProposer proposer
 	destination    destination
+	leaderRequests leaderRequests
 	// session is nil until the destination has begun the move.
 	session *transfer.Session
 	copy    copyState
@@ -86,6 +87,9 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 	}
 	m.move, m.sourceGroup, m.waitReason = move, sourceGroup, ""
 	m.destination.step(move.Spec.Destination)
+	if !move.Delivered {
+		m.leaderRequests.sendIfDue(m.calls, &m.destination)
+	}
 	if move.Decision != catalog.Undecided {
 		m.stepDecided()
 		return false

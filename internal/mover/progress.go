@@ -106,6 +106,9 @@ func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 }
 
 func (m *Mover) findLimit() string {
+	if leader := m.destination.findUnreachableLeader(); leader != nil {
+		return fmt.Sprintf("node %d: unreachable from node %d", leader.NodeID, m.config.NodeID)
+	}
 	if m.waitReason != "" || m.session == nil {
 		return m.waitReason
 	}

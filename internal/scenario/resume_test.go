@@ -179,3 +179,19 @@ func TestAcknowledgedMoveSurvivesLossOfSourceAndOneReplica(t *testing.T) {
 		})
 	}
 }
+
+// Both groups keep their leaders, so no election replaces the link that the mover needs.
+func TestMoveCompletesWhileLeadersCannotReachEachOther(t *testing.T) {
+	c := startCluster(t)
+	model := c.loadPartition("moving", sourceGroup, partitionBytes/3)
+	id := c.startReadyMove(model.Partition, destinationGroup)
+	stopTraffic := c.startTraffic(model)
+	destinationLeader := c.getLeader(destinationGroup)
+	c.isolateNode(destinationLeader, []uint64{c.getLeader(sourceGroup)})
+	c.finishMove(id)
+	c.checkWriteGap("no link between the leaders", stopTraffic())
+	c.checkModel(model, destinationGroup)
+	if c.getFaultStatus(destinationLeader).StalledTransferCount == 0 {
+		t.Errorf("no transfer of node %d was blocked", destinationLeader)
+	}
+}

@@ -44,6 +44,12 @@ func (n *node) handleRequest(c *call, respond responder) {
 		} else {
 			respondWithMove(nil)
 		}
+	case *bulkmoverpb.TransferLeaderRequest:
+		if leader := n.leader; leader != nil && leader != n && n.canReach(leader) && leader.isLeader() {
+			n.counts["transfer from a leader that the mover cannot reach"]++
+			leader.transferLeadership()
+		}
+		respond(&bulkmoverpb.Empty{}, nil)
 	case *clusterpb.WatchStoreRequest:
 		n.watchStore(request, respond)
 	case *clusterpb.SplitRangeRequest:

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
@@ -97,6 +98,8 @@ func NewPeerExecutor(pool *transport.Pool) Executor {
 			return peer.StageFile(ctx, request)
 		case *clusterpb.GetOutgoingMoveRequest:
 			return peer.GetOutgoingMove(ctx, request)
+		case *bulkmoverpb.TransferLeaderRequest:
+			return peer.TransferLeader(ctx, request)
 		default:
 			return nil, fmt.Errorf("no peer method takes a %T", request)
 		}
