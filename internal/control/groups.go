@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -96,6 +98,9 @@ func (s *Service) RemoveGroup(ctx context.Context, request *bulkmoverpb.RemoveGr
 		record := current.findMoveOfGroup(id)
 		return !isSourceRetained(record) || record.Move.Options.KeepSourceMs > 0
 	})
+	if err := current.checkAbortsDelivered(ctx, id); err != nil {
+		return nil, err
+	}
 	return &bulkmoverpb.Empty{}, current.runTransaction(func(changes *changeSet) error {
 		if current.removedGroupIDs[id] {
 			return nil
@@ -106,6 +111,30 @@ func (s *Service) RemoveGroup(ctx context.Context, request *bulkmoverpb.RemoveGr
 		changes.editGroup(current.groups[id].record).Removed = true
 		return nil
 	})
+}
+
+// checkAbortsDelivered refuses the removal of a group that has yet to tell a destination to discard an
+// aborted move. A group that does not answer passes, since it delivers nothing either way.
+func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
+	s.mutex.RLock()
+	source, records := s.groups[id], slices.Collect(maps.Values(s.moves))
+	s.mutex.RUnlock()
+	ctx, cancel := s.newCallContext(ctx, pollTimeout)
+	defer cancel()
+	for _, record := range records {
+		if source == nil || record.Move.SourceGroup != id || getState(record) != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
+			continue
+		}
+		if _, err := s.getGroup(record.Move.DestinationGroup); err != nil {
+			continue
+		}
+		response, _ := source.leader.GetOutgoingMove(ctx, &clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true})
+		if outgoing := response.GetMove(); outgoing != nil && !outgoing.Delivered {
+			return bulkmoverpb.NewInvalid("group %d has not delivered the abort of move %d; repeat the command once group %d is available",
+				id, record.Move.Id, record.Move.DestinationGroup)
+		}
+	}
+	return nil
 }
 
 // checkGroupUnused requires mutex.
