@@ -27,6 +27,8 @@ const (
 	// majority's, and at least stragglerTimeout longer.
 	stragglerFactor  = 3
 	stragglerTimeout = 3 * time.Second
+	// The leader exports fewer chunks for leaderExportPause after its own requests have limited the move.
+	leaderExportPause = 20 * time.Second
 	// A staged item that cannot be proposed is exported again before staging collects its file.
 	stagedItemTimeout = 30 * time.Second
 	// A repair ends on a snapshot with no more coverage than its own, so chunks pause for a repair
@@ -47,7 +49,7 @@ type copyState struct {
 	// proposedAt holds the items in the Applying phase.
 	proposedAt map[*transfer.Item]time.Time
 
-	lastChangesAt time.Time
+	lastChangesAt, leaderSparedUntil time.Time
 	// rateLimitedUntil is when the bytes exported so far are within the operator's rate limit.
 	rateLimitedUntil   time.Time
 	repairPauseStartAt time.Time
@@ -83,7 +85,16 @@ func (m *Mover) stepCopy() {
 	}
 	m.startChanges(copyChangesInterval)
 	if m.waitReason = m.pauseForRepair(); m.waitReason == "" {
+		m.spareLimitedLeader()
 		m.startChunks()
+	}
+}
+
+func (m *Mover) spareLimitedLeader() {
+	if leader := m.sources.Find(m.config.NodeID); leader.GetState() != nil && leader.Report.LimitedBy != "" {
+		m.session.SparedExporter, m.copy.leaderSparedUntil = m.config.Address, m.calls.Now.Add(leaderExportPause)
+	} else if m.calls.Now.After(m.copy.leaderSparedUntil) {
+		m.session.SparedExporter = ""
 	}
 }
 

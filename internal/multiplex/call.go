@@ -22,6 +22,7 @@ type Call struct {
 
 	// The stream's mutex guards the rest. done is closed once result or err is set.
 	isSent bool
+	sentAt time.Time
 	done   chan struct{}
 	result *bulkmoverpb.ResultBatch_Result
 	err    error

@@ -27,6 +27,11 @@ const (
 	// in three nodes, so this saves a sixth of the CPU time of a busy stream (journal/request-path.md).
 	busySentCalls = 32
 	busyInterval  = 250 * time.Microsecond
+	// A slow stream sends messagesPerLatency messages in the time that a call takes, if that puts them
+	// at least minSlowInterval apart. The cost per message then falls as a node nears saturation.
+	messagesPerLatency               = 8
+	minSlowInterval, maxSlowInterval = 500 * time.Microsecond, 3 * time.Millisecond
+	latencyAverageMessages           = 16
 )
 
 // ErrQueueFull means that a call was not sent, because the node does not receive calls as fast as they are made.
@@ -112,6 +117,8 @@ type clientStream struct {
 	pending map[uint64]*Call
 	// sentCount is the number of pending calls that have been sent.
 	sentCount int
+	// latency is a moving average over the first call of each message received.
+	latency time.Duration
 	// unsent can include calls that have ended, which are never sent.
 	unsent queue[*Call]
 }
@@ -194,16 +201,14 @@ func (s *clientStream) sendCalls(ctx context.Context) {
 			s.queuedBytes.Add(int64(s.unsent.byteCount - previousBytes))
 		}
 		batch := s.markSentLocked(calls)
-		hasMore, isBusy := s.canSendLocked(), s.sentCount >= busySentCalls
+		hasMore, interval := s.canSendLocked(), s.getSendIntervalLocked()
 		s.mutex.Unlock()
 		clear(calls)
 		if len(batch.Calls) > 0 && s.stream.Send(batch) != nil {
 			return
 		}
 		if !hasMore {
-			if isBusy {
-				time.Sleep(busyInterval)
-			}
+			time.Sleep(interval)
 			select {
 			case <-s.wake:
 			case <-ctx.Done():
@@ -211,6 +216,18 @@ func (s *clientStream) sendCalls(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (s *clientStream) getSendIntervalLocked() time.Duration {
+	// A message with more than one group of calls saves little more.
+	interval := s.latency / time.Duration(max(messagesPerLatency, s.sentCount/maxGroupCalls))
+	switch {
+	case s.sentCount >= messagesPerLatency && interval >= minSlowInterval:
+		return min(interval, maxSlowInterval)
+	case s.sentCount >= busySentCalls:
+		return busyInterval
+	}
+	return 0
 }
 
 func (s *clientStream) canSendLocked() bool {
@@ -221,12 +238,12 @@ func (s *clientStream) canSendLocked() bool {
 func (s *clientStream) markSentLocked(calls []*Call) *bulkmoverpb.CallBatch {
 	batch := &bulkmoverpb.CallBatch{Calls: make([]*bulkmoverpb.CallBatch_Call, 0, len(calls))}
 	var latestDeadline time.Time
-	isUnlimited := false
+	isUnlimited, now := false, time.Now()
 	for _, call := range calls {
 		if call.err != nil {
 			continue
 		}
-		call.isSent, batch.Calls = true, append(batch.Calls, &call.message)
+		call.isSent, call.sentAt, batch.Calls = true, now, append(batch.Calls, &call.message)
 		isUnlimited = isUnlimited || call.deadline.IsZero()
 		if call.deadline.After(latestDeadline) {
 			latestDeadline = call.deadline
@@ -253,7 +270,9 @@ func (s *clientStream) receiveResults() error {
 				call.result, answered = result, append(answered, call)
 			}
 		}
-		s.sentCount -= len(answered)
+		if s.sentCount -= len(answered); len(answered) > 0 {
+			s.latency += (time.Since(answered[0].sentAt) - s.latency) / latencyAverageMessages
+		}
 		canSend := s.canSendLocked()
 		s.mutex.Unlock()
 		if canSend {

@@ -13,7 +13,7 @@ import (
 const (
 	heapTuningInterval = time.Second
 	// The heap may grow between collections by gcPeriod's worth of allocation, within these limits.
-	gcPeriod         = 2 * time.Second
+	gcPeriod         = 10 * time.Second
 	minHeadroomBytes = 8 << 20
 	maxHeadroomBytes = 192 << 20
 )

@@ -55,6 +55,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
+	addSpareProcessors()
 	injector, err := faultinject.New(faultinject.Config{NodeID: config.ID, Group: config.Group, Profile: config.Profile, FaultFile: config.FaultFile})
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -18,11 +17,10 @@ import (
 
 const (
 	// catchUpTimeout is how long a call waits for this replica to reach the index that it names.
-	catchUpTimeout    = 2 * time.Second
-	leaderExportPause = 20 * time.Second
-	maxWatchWait      = time.Second
-	maxPlannedRanges  = 256
-	sendBlockBytes    = 64 << 10
+	catchUpTimeout   = 2 * time.Second
+	maxWatchWait     = time.Second
+	maxPlannedRanges = 256
+	sendBlockBytes   = 64 << 10
 )
 
 // getCopy returns this replica's copy of store id, after a short wait for the catalog to list it.
@@ -102,25 +100,12 @@ func (s peerServer) Export(ctx context.Context, request *clusterpb.ExportRequest
 	if err != nil {
 		return nil, err
 	}
-	if s.shouldLeaveChunkToFollowers(request) {
-		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil, "node %d leads a group whose latency limits the move", s.config.ID)
-	}
 	openView := func() (*partition.View, error) {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		return local.OpenView(ctx, request.MinIndex)
 	}
 	return s.exports.Export(ctx, request, openView, s.budget.NewReadPacer(request.StoreId, request.Priority))
-}
-
-// shouldLeaveChunkToFollowers spares a leader the cost of an export while its requests are the limit.
-func (n *node) shouldLeaveChunkToFollowers(request *clusterpb.ExportRequest) bool {
-	if request.GetRange() == nil || request.Priority != clusterpb.Priority_PRIORITY_MOVE ||
-		!n.replica.GetLeadership().IsLeader || !n.budget.WasLimitedWithin(leaderExportPause) {
-		return false
-	}
-	members := n.replica.ListNodeStatuses()
-	return len(members) >= 3 && !slices.ContainsFunc(members, func(member *bulkmoverpb.NodeStatus) bool { return !member.Current })
 }
 
 func (s peerServer) ReleaseExport(_ context.Context, request *clusterpb.ReleaseExportRequest) (*bulkmoverpb.Empty, error) {

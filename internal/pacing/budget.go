@@ -25,8 +25,9 @@ const (
 	// routineCompactionBytesPerSecond spreads out the compactions that are not behind. One can rewrite
 	// hundreds of megabytes, which at the full rate raises latency as much as a move does.
 	routineCompactionBytesPerSecond = 12 << 20
-	// Reads get readShare of the rate. A move sends each file three times, so its exports need a third.
-	readShare = 0.5
+	// Reads get readShare of the rate. A move sends each file three times, so its exports need only a third,
+	// but a slow export holds its slot in the window.
+	readShare = 0.7
 )
 
 // Signal is a kind of foreground request.
@@ -73,8 +74,8 @@ type Budget struct {
 	peers  map[uint64]peerReport
 	// idleDuration is the time since the group last used the rate, probes excepted.
 	idleDuration time.Duration
-	// groupBusyAt is when any member was last busy, and limitedAt when pressure last limited the rate.
-	groupBusyAt, limitedAt time.Time
+	// groupBusyAt is when any member was last busy.
+	groupBusyAt time.Time
 }
 
 type peerReport struct {
@@ -148,13 +149,6 @@ func (b *Budget) ObservePeer(nodeID uint64, isLeader bool, report *clusterpb.Pac
 // GetLimit returns the signal that limits this node's bulk work, or "".
 func (b *Budget) GetLimit() string { return b.GetReport().Limit }
 
-// WasLimitedWithin reports whether foreground latency has limited the rate in the last duration.
-func (b *Budget) WasLimitedWithin(duration time.Duration) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return time.Since(b.limitedAt) < duration
-}
-
 // GetRate returns the rate in bytes per second.
 func (b *Budget) GetRate() float64 { return b.GetReport().BytesPerSecond }
 
@@ -202,9 +196,6 @@ func (b *Budget) step(now time.Time, used usage) {
 		report.Limit, report.Probing = leader.Limit, leader.Probing
 	} else {
 		report.Limit, report.Probing = b.control(measured, highestUsage), b.sensor.isProbing()
-	}
-	if report.Limit != "" && !report.Probing {
-		b.limitedAt = now
 	}
 	report.BytesPerSecond, b.report = b.controller.getRate(), report
 	rate := report.BytesPerSecond

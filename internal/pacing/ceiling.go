@@ -19,7 +19,7 @@ const (
 	// Two early stalls within noiseMemory suspend the ceiling for noiseMemory.
 	noiseMemory = 15 * time.Second
 	// The peak usage decays quickly only while the group cannot use its rate.
-	slowPeakTimeConstant, fastPeakTimeConstant = 30 * time.Second, 2 * time.Second
+	slowPeakTimeConstant, fastPeakTimeConstant = 30 * time.Second, 8 * time.Second
 )
 
 // ceiling keeps the rate just below a hard limit, such as a cloud disk's token bucket. Such a limit adds
@@ -64,6 +64,10 @@ func (c *ceiling) step(usage, excess float64, isRateUsed bool) {
 	switch {
 	case excess < stallExcess || c.ignoreDuration > 0:
 	case c.age >= c.period/2:
+		if usage < (1-ceilingMargin)*c.stallUsage || c.age > c.period+ceilingReleaseDuration/2 {
+			// The stall came at another usage than the previous one, and confirms nothing.
+			c.period = 0
+		}
 		c.stallUsage, c.age, c.ignoreDuration = c.peakUsage, 0, stallEventDuration
 		c.period = min(max(ceilingPeriodFactor*c.period, minCeilingPeriod), maxCeilingPeriod)
 	case c.earlyStallDuration > 0:

@@ -15,6 +15,10 @@ const (
 	calmExcess         = -0.25
 	excessTimeConstant = time.Second
 	overloadDelay      = 800 * time.Millisecond
+	// The target is higher by up to lowRateAllowance as the rate falls from highBytesPerSecond to
+	// lowBytesPerSecond: a slow move may use more of the margin below a p99 ratio of 2.
+	lowRateAllowance                      = 0.12
+	lowBytesPerSecond, highBytesPerSecond = 100e6, 160e6
 	// The rate counts as cut below cutShare of its peak since the last probe.
 	cutShare = 0.6
 	// The rate counts as used from usedShare of it.
@@ -66,6 +70,7 @@ func (c *controller) isLimiting() bool {
 func (c *controller) isRateUsed() bool { return c.usage > usedShare*c.getRate() }
 
 func (c *controller) step(usedBytesPerSecond, excess float64) {
+	excess -= lowRateAllowance * min(max((highBytesPerSecond-c.getRate())/(highBytesPerSecond-lowBytesPerSecond), 0), 1)
 	updateAverage(&c.usage, usedBytesPerSecond, usageTimeConstant)
 	updateAverage(&c.meanExcess, boundExcess(excess), excessTimeConstant)
 	c.ceiling.step(c.usage, excess, c.isRateUsed())

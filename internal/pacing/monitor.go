@@ -16,15 +16,24 @@ const (
 	maxSampleDuration    = time.Second
 	minRequestsPerSecond = 25
 
-	// The target for a sample's p99 is targetFactor times the baseline, and at least minTargetMarginMs more.
-	targetFactor      = 1.55
-	minTargetMarginMs = 0.2
+	// A request is slow if it takes slowFactor times the p99 of all requests of the baseline. The target for
+	// a sample's p99 is maxTargetFactor times the typical one of the baseline while no request is slow, and
+	// falls to minTargetFactor as maxSlowShare of them are. It is at least minTargetMarginMs above the baseline.
+	slowFactor                       = 1.6
+	minTargetFactor, maxTargetFactor = 1.25, 1.65
+	maxSlowShare                     = 0.02
+	// One sample counts with at most maxSampleSlowShare.
+	maxSampleSlowShare    = 0.15
+	slowShareTimeConstant = 4 * time.Second
+	maxTailFactor         = 2
+	minTargetMarginMs     = 0.2
 	// An excess is the natural logarithm of a p99 over its reference. It counts only within these bounds,
 	// so that a rare stall moves neither the baseline nor the rate far.
 	minExcess, maxExcess = -0.5, 0.8
 
 	// The baseline is the latest maxBaselineSamples samples without bulk work.
 	maxBaselineSamples = 50
+	tailSamples        = 25
 	// The baseline is obsolete once the request rate differs from its rate by this factor.
 	trafficChangeFactor = 2.5
 	trafficTimeConstant = time.Second
@@ -44,13 +53,17 @@ type monitor struct {
 	// there are none, and baselineRate the requests per second of the latest.
 	baseline                 []float64
 	baselineMs, baselineRate float64
+	// quietRequests holds the latest quietSampleCount % tailSamples quiet samples. tailFactor is the p99 of
+	// its previous content over baselineMs, or 0.
+	quietRequests histogram.Histogram
+	tailFactor    float64
 	// quietSampleCount counts every sample ever added to baseline.
 	quietSampleCount int
 
 	// excess compares the latest sample with the target, and is not bounded.
 	excess float64
-	// meanExcess and requestRate are moving averages.
-	meanExcess, requestRate float64
+	// These are moving averages.
+	meanExcess, slowShare, requestRate float64
 }
 
 func boundExcess(excess float64) float64 { return min(max(excess, minExcess), maxExcess) }
@@ -82,13 +95,15 @@ func (m *monitor) addInterval(interval *histogram.Histogram, isQuiet bool) {
 	m.pending.Merge(interval)
 	m.pendingDuration += controlInterval
 	if m.pendingDuration >= maxSampleDuration || m.pendingDuration >= minSampleDuration && m.pending.GetCount() >= sampleRequests {
-		m.addSample(m.pending.GetQuantile(0.99), float64(m.pending.GetCount())/m.pendingDuration.Seconds())
+		m.addPendingSample()
 		m.pending, m.pendingDuration = histogram.Histogram{}, 0
 	}
 	updateAverage(&m.meanExcess, boundExcess(m.excess), signalTimeConstant)
 }
 
-func (m *monitor) addSample(p99Ms, requestRate float64) {
+func (m *monitor) addPendingSample() {
+	requestCount := float64(m.pending.GetCount())
+	p99Ms, requestRate := m.pending.GetQuantile(0.99), requestCount/m.pendingDuration.Seconds()
 	m.excess = minExcess
 	switch {
 	case requestRate < minRequestsPerSecond:
@@ -96,7 +111,13 @@ func (m *monitor) addSample(p99Ms, requestRate float64) {
 		m.baseline, m.baselineRate = append(m.baseline, p99Ms), requestRate
 		m.quietSampleCount++
 		m.keepLatest(maxBaselineSamples)
+		if m.quietRequests.Merge(&m.pending); m.quietSampleCount%tailSamples == 0 {
+			m.tailFactor, m.quietRequests = min(m.quietRequests.GetQuantile(0.99)/m.baselineMs, maxTailFactor), histogram.Histogram{}
+		}
 	case m.baselineMs > 0:
+		slowShare := float64(m.pending.CountAbove(slowFactor*max(m.tailFactor, 1)*m.baselineMs)) / requestCount
+		m.slowShare += (min(slowShare, maxSampleSlowShare) - m.slowShare) * m.pendingDuration.Seconds() / slowShareTimeConstant.Seconds()
+		targetFactor := maxTargetFactor - (maxTargetFactor-minTargetFactor)*min(m.slowShare/maxSlowShare, 1)
 		m.excess = math.Log(p99Ms / max(m.baselineMs*targetFactor, m.baselineMs+minTargetMarginMs))
 	}
 }

@@ -14,10 +14,11 @@ const (
 	// fallen far, since the cause may not be bulk work. After maxProbeSpacing one follows a slow drift.
 	minProbeSpacing = 2 * time.Second
 	cutProbeSpacing = 5 * time.Second
-	maxProbeSpacing = 40 * time.Second
-	// After a probe, the baseline is as long as baselineProbeCount probes.
-	baselineProbeCount = 3
-	baselineRiseFactor = 1.2
+	maxProbeSpacing = time.Minute
+	// After a probe, the baseline is as long as baselineProbeCount probes, or one if it differs by baselineChangeFactor.
+	baselineChangeFactor = 1.6
+	baselineProbeCount   = 3
+	baselineRiseFactor   = 1.2
 )
 
 // sensor measures the latency of the requests that a node serves, and decides when to probe. It reads
@@ -61,7 +62,8 @@ func (s *sensor) step(intervals [signalCount]*histogram.Histogram, isQuiet, isRa
 	}
 	if s.quietDuration += controlInterval; !isQuiet {
 		s.busyDuration, s.quietDuration = s.busyDuration+controlInterval, 0
-	} else if s.quietDuration >= probeDuration {
+	} else if s.quietDuration >= probeDuration/2 {
+		// A probe by the other group of a move serves this one too.
 		s.busyDuration = 0
 	}
 	if s.probe == nil {
@@ -93,7 +95,7 @@ func (s *sensor) endProbe() (hasNewBaseline bool) {
 		if keptCount == 0 {
 			continue
 		}
-		if !s.probe.isObsolete[signal] && isWithinFactor(computeTypical(monitor.getLatest(keptCount)), previousMs, targetFactor) {
+		if !s.probe.isObsolete[signal] && isWithinFactor(computeTypical(monitor.getLatest(keptCount)), previousMs, baselineChangeFactor) {
 			keptCount *= baselineProbeCount
 		}
 		monitor.keepLatest(keptCount)

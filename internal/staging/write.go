@@ -12,15 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
 
 const (
 	writeBytes = 128 << 10
-	// maxConcurrentWrites is per download, which holds one more buffer for the network read.
-	maxConcurrentWrites = 4
 	// directAlignment applies to the address, offset and length of a direct write.
 	directAlignment = 4096
 )
@@ -68,41 +65,23 @@ type blockWriter struct {
 	isDirect bool
 }
 
-// copyContent reads, hashes and paces on the calling goroutine, while earlier buffers are written.
+// copyContent has one write in progress at a time; the files of a window provide the disk's queue depth.
 func (w blockWriter) copyContent(ctx context.Context, input io.Reader, id fileID, pacer pacing.Pacer) error {
-	writes, ctx := errgroup.WithContext(ctx)
-	writes.SetLimit(maxConcurrentWrites)
-	hasher := xxh3.New()
+	buffer, hasher := bufferPool.Get().(*writeBuffer), xxh3.New()
+	defer bufferPool.Put(buffer)
 	for offset := uint64(0); offset < id.size; offset += writeBytes {
-		buffer := bufferPool.Get().(*writeBuffer)
 		data := buffer[:min(writeBytes, id.size-offset)]
-		err := readBlock(ctx, input, data, pacer)
-		if err != nil {
-			bufferPool.Put(buffer)
-			if writeErr := writes.Wait(); writeErr != nil {
-				return writeErr
-			}
+		if err := readBlock(ctx, input, data, pacer); err != nil {
 			return fmt.Errorf("read at offset %d of %d bytes: %w", offset, id.size, err)
 		}
 		_, _ = hasher.Write(data) // never fails
+		write := w.writeBlock
 		if w.isDirect && len(data)%directAlignment != 0 {
-			// Only the last buffer can be unaligned. Earlier writes finish before direct I/O is disabled.
-			defer bufferPool.Put(buffer)
-			if err := writes.Wait(); err != nil {
-				return err
-			}
-			if err := w.writeUnalignedBlock(data, offset); err != nil {
-				return err
-			}
-			break
+			write = w.writeUnalignedBlock
 		}
-		writes.Go(func() error {
-			defer bufferPool.Put(buffer)
-			return w.writeBlock(data, offset)
-		})
-	}
-	if err := writes.Wait(); err != nil {
-		return err
+		if err := write(data, offset); err != nil {
+			return err
+		}
 	}
 	if excessBytes, _ := io.ReadFull(input, make([]byte, 1)); excessBytes > 0 {
 		return fmt.Errorf("%w: source has more than %d bytes", ErrDamaged, id.size)

@@ -104,6 +104,8 @@ type Session struct {
 	OnExport func(*Item)
 	// LastError is the most recent failure of an export or a download.
 	LastError error
+	// SparedExporter, if set, exports one item at a time while two other exporters are usable.
+	SparedExporter string
 
 	position Position
 	// exporters and receivers are the addresses that the owner considers usable now.
@@ -205,7 +207,7 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 			}
 		}
 	}
-	exporter := s.selectExporter(s.exporters)
+	exporter := s.selectChunkExporter()
 	if len(gaps) == 0 || chunkCount >= cmp.Or(s.config.InlineChunkCount, WindowChunks) || exporter == "" {
 		return nil
 	}
@@ -218,6 +220,17 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 		request.MaxChunkBytes = min(cmp.Or(maxBytes, inlineChunkBytes), inlineChunkBytes)
 	}
 	return s.startExport(&Item{keyRange: keyRange, exporter: exporter, Priority: s.config.Priority}, request)
+}
+
+func (s *Session) selectChunkExporter() string {
+	isSparedBusy := slices.ContainsFunc(s.Items, func(item *Item) bool { return item.exporter == s.SparedExporter })
+	others := slices.DeleteFunc(slices.Clone(s.exporters), func(address string) bool {
+		return address == s.SparedExporter && isSparedBusy || s.calls.Now.Before(s.exporterRetryAt[address])
+	})
+	if len(others) >= 2 {
+		return s.selectExporter(others)
+	}
+	return s.selectExporter(s.exporters)
 }
 
 // selectExporter returns the usable one of exporters with the fewest unfinished exports, the earliest

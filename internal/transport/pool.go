@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	bulkConnectionCount = 4
+	bulkConnectionCount = 2
 	bulkReadBufferBytes = 256 << 10
 	// connectTimeout bounds the dial and the HTTP/2 handshake, during which calls wait.
 	connectTimeout = 3 * time.Second
