@@ -70,6 +70,7 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	background.Go(func() { n.movers.Run(ctx) })
 	background.Go(func() { n.load.run(ctx) })
 	background.Go(func() { tuneHeap(ctx) })
+	background.Go(func() { tuneCores(ctx) })
 	background.Go(func() { n.publishHealth(ctx, healthServer) })
 	if n.control != nil {
 		background.Go(func() { n.control.Run(ctx) })

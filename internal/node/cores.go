@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/notify"
+)
+
+const (
+	coreTuningInterval = time.Second
+	minTunedCoreCount  = 8
+)
+
+// tuneCores keeps GOMAXPROCS near the number of cores that the node uses, unless $GOMAXPROCS is set. A garbage
+// collection runs on all of them, and contention among 32 makes it longer than on 8 (journal/store-speed.md).
+func tuneCores(ctx context.Context) {
+	availableCount := runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") != "" || availableCount <= minTunedCoreCount {
+		return
+	}
+	defer runtime.GOMAXPROCS(availableCount)
+	var previousCPUTime time.Duration
+	_ = notify.RunPeriodically(ctx, coreTuningInterval, func() error {
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			return err
+		}
+		cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		usedCount := float64(cpuTime-previousCPUTime) / float64(coreTuningInterval)
+		previousCPUTime = cpuTime
+		// A change stops the world, so the thresholds are more than a factor of two apart.
+		if count := runtime.GOMAXPROCS(0); usedCount > 0.8*float64(count) {
+			runtime.GOMAXPROCS(min(2*count, availableCount))
+		} else if usedCount < 0.35*float64(count) {
+			runtime.GOMAXPROCS(max(count/2, minTunedCoreCount))
+		}
+		return nil
+	})
+}
