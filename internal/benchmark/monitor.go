@@ -50,7 +50,7 @@ type nodeSample struct {
 	receivedMoveBytes, receivedRepairBytes counter
 	sentBytes, receivedBytes               counter
 	cacheHitCount, cacheMissCount          counter
-	cacheBytes                             uint64
+	peakCacheBytes                         uint64
 	// logGrowthBytes sums the increases of logBytes, so it omits a sample period with a truncation.
 	logBytes, logGrowthBytes uint64
 	peakResidentBytes        float64 // since the previous snapshot
@@ -102,7 +102,7 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 			sample.receivedBytes.update(float64(node.NetworkReceivedBytes))
 			sample.cacheHitCount.update(float64(node.CacheHitCount))
 			sample.cacheMissCount.update(float64(node.CacheMissCount))
-			sample.cacheBytes = node.CacheBytes
+			sample.peakCacheBytes = max(sample.peakCacheBytes, node.CacheBytes)
 			m.nodes[node.Id] = sample
 		}
 	}
@@ -171,7 +171,8 @@ func (u *usagePeriods) summarizeNodes(result *RunResult) []NodeResult {
 			ReceivedRepairBytes:  uint64(last.receivedRepairBytes.total - first.receivedRepairBytes.total),
 			NetworkSentBytes:     uint64(last.sentBytes.total - first.sentBytes.total),
 			NetworkReceivedBytes: uint64(last.receivedBytes.total - first.receivedBytes.total),
-			CacheBytes:           last.cacheBytes,
+			PeakCacheBytes:       last.peakCacheBytes,
+			AddedCacheBytes:      last.peakCacheBytes - first.peakCacheBytes,
 			CacheHitRate:         Number(hitCount / (hitCount + missCount)),
 		}
 		var storedBytes, logicalBytes float64

@@ -156,9 +156,10 @@ type NodeResult struct {
 	// Network bytes are those of all gRPC messages, without framing or TLS.
 	NetworkSentBytes     uint64 `json:"network_sent_bytes"`
 	NetworkReceivedBytes uint64 `json:"network_received_bytes"`
-	// CacheBytes is the block cache's final size. The hit rate includes the lookups of exports and compactions.
-	CacheBytes   uint64 `json:"cache_bytes"`
-	CacheHitRate Number `json:"cache_hit_rate"`
+	// These describe the block cache, which exports and compactions use too.
+	PeakCacheBytes  uint64 `json:"peak_cache_bytes"`
+	AddedCacheBytes uint64 `json:"added_cache_bytes"`
+	CacheHitRate    Number `json:"cache_hit_rate"`
 	// Process is set for a local cluster.
 	Process *ProcessResult `json:"process,omitempty"`
 }

@@ -112,15 +112,16 @@ func (b *textBuilder) addLatencies(run *RunResult) {
 }
 
 func (b *textBuilder) addNodes(run *RunResult) {
-	b.addLine("\nnode\tgroup\tmove MB in\trepair MB in\tlog growth kB\tnetwork MB in/out\tcache MiB (hit rate)\tread MB\twritten/stored (added)\tCPU s/GB (added)\tpeak RSS MiB (added)")
+	b.addLine("\nnode\tgroup\tmove MB in\trepair MB in\tlog growth kB\tnetwork MB in/out\tcache MiB (added)\thit rate\tread MB\twritten/stored (added)\tCPU s/GB (added)\tpeak RSS MiB (added)")
 	for _, node := range run.Nodes {
 		process := "-\t-\t-\t-"
 		if p := node.Process; p != nil {
 			process = fmt.Sprintf("%.0f\t%v (%v)\t%v (%v)\t%d (%d)", float64(p.DiskReadBytes)/1e6, p.WrittenPerStoredByte, p.AddedWrittenPerStoredByte,
 				p.CPUSecondsPerGB, p.AddedCPUSecondsPerGB, p.PeakRSSBytes>>20, p.AddedRSSBytes>>20)
 		}
-		b.addLine("%d\t%d\t%.0f\t%.0f\t%.0f\t%d/%d\t%d (%v)\t%s", node.ID, node.Group, float64(node.ReceivedMoveBytes)/1e6, float64(node.ReceivedRepairBytes)/1e6,
-			float64(node.LogGrowthBytes)/1e3, node.NetworkReceivedBytes/1e6, node.NetworkSentBytes/1e6, node.CacheBytes>>20, node.CacheHitRate, process)
+		b.addLine("%d\t%d\t%.0f\t%.0f\t%.0f\t%d/%d\t%d (%d)\t%v\t%s", node.ID, node.Group, float64(node.ReceivedMoveBytes)/1e6, float64(node.ReceivedRepairBytes)/1e6,
+			float64(node.LogGrowthBytes)/1e3, node.NetworkReceivedBytes/1e6, node.NetworkSentBytes/1e6,
+			node.PeakCacheBytes>>20, node.AddedCacheBytes>>20, node.CacheHitRate, process)
 	}
 }
 
