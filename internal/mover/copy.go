@@ -99,7 +99,7 @@ func (m *Mover) spareLimitedLeader() {
 }
 
 func (m *Mover) abortForMismatch(source, destination *clusterpb.Summary) {
-	m.abort("digest mismatch: the source has %d keys with digest %s and the destination has %d keys with digest %s",
+	m.abortMove("digest mismatch: the source has %d keys with digest %s and the destination has %d keys with digest %s",
 		source.KeyCount, source.FormatDigest(), destination.KeyCount, destination.FormatDigest())
 }
 
@@ -140,8 +140,8 @@ func (m *Mover) listReceivers() []string {
 	return addresses
 }
 
-// isComplete reports whether replica holds every proposed file, staged or applied.
-func (m *Mover) isComplete(replica *transfer.WatchedReplica) bool {
+// hasEveryProposedFile reports whether replica holds every proposed file, staged or applied.
+func (m *Mover) hasEveryProposedFile(replica *transfer.WatchedReplica) bool {
 	if !m.destination.hasApplied(replica, max(m.destination.resumeIndex, m.copy.incompleteUntil[replica.NodeID])) {
 		return false
 	}
@@ -163,7 +163,7 @@ func (m *Mover) abandonIfUnusable(item *transfer.Item) {
 // isProposable reports whether one majority of replicas each hold the items and all earlier files.
 func (m *Mover) isProposable(items ...*transfer.Item) bool {
 	return m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool {
-		return m.isComplete(replica) && !slices.ContainsFunc(items, func(item *transfer.Item) bool { return !item.IsHeldBy(replica.Address) })
+		return m.hasEveryProposedFile(replica) && !slices.ContainsFunc(items, func(item *transfer.Item) bool { return !item.IsHeldBy(replica.Address) })
 	})
 }
 

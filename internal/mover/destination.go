@@ -53,7 +53,7 @@ func (d *destination) step(group *clusterpb.GroupAddress) {
 	}
 	d.watcher.Step(nodes)
 	if leader := d.getLeader(); leader != nil && leader.Address != d.proposer.address {
-		d.proposer.fail(errLeaderChanged)
+		d.proposer.failProposal(errLeaderChanged)
 	}
 }
 
@@ -89,9 +89,9 @@ func (d *destination) getLeader() *transfer.WatchedReplica {
 	return leader
 }
 
-func (d *destination) propose(command *clusterpb.Command, handle proposalHandler) bool {
+func (d *destination) proposeCommand(command *clusterpb.Command, handle proposalHandler) bool {
 	leader := d.getLeader()
-	return leader != nil && d.proposer.propose(leader.Address, command, handle)
+	return leader != nil && d.proposer.proposeCommand(leader.Address, command, handle)
 }
 
 // hasMajority reports whether isCounted holds for a majority of the destination's voters.

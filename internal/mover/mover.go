@@ -107,25 +107,25 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 	default:
 		m.stepCopy()
 	}
-	m.meter.update(m)
+	m.meter.recordSample(m)
 	return false
 }
 
-func (m *Mover) abort(format string, arguments ...any) {
+func (m *Mover) abortMove(format string, arguments ...any) {
 	if m.abortReason == "" {
 		m.abortReason = fmt.Sprintf(format, arguments...)
 	}
 }
 
 func (m *Mover) proposeAtSource(command *clusterpb.Command, handle proposalHandler) bool {
-	return m.sourceProposer.propose(m.config.Address, command, handle)
+	return m.sourceProposer.proposeCommand(m.config.Address, command, handle)
 }
 
 // proposeAtDestination aborts the move if the destination's catalog rejects command.
 func (m *Mover) proposeAtDestination(command *clusterpb.Command, handle proposalHandler) bool {
-	return m.destination.propose(command, func(response *clusterpb.ProposeResponse, err error) {
+	return m.destination.proposeCommand(command, func(response *clusterpb.ProposeResponse, err error) {
 		if isRejection(err) {
-			m.abort("%s", getErrorMessage(err))
+			m.abortMove("%s", getErrorMessage(err))
 		}
 		handle(response, err)
 	})
@@ -178,7 +178,7 @@ func (m *Mover) beginIncoming() {
 	if m.destination.latest.Partition.GetHighestId() < spec.Id {
 		for _, replica := range m.destination.watcher.Replicas {
 			if replica.IsLive && replica.Report.AvailableDiskBytes < requiredBytes {
-				m.abort("the partition needs %d bytes and node %d has %d available", requiredBytes, replica.NodeID, replica.Report.AvailableDiskBytes)
+				m.abortMove("the partition needs %d bytes and node %d has %d available", requiredBytes, replica.NodeID, replica.Report.AvailableDiskBytes)
 				return
 			}
 		}
@@ -223,7 +223,7 @@ func (m *Mover) stepDecided() {
 	moveID := m.move.Spec.Id
 	switch {
 	case !m.move.Delivered && m.destination.deliveredAt.IsZero():
-		m.destination.propose(newDecisionCommand(m.move), func(_ *clusterpb.ProposeResponse, err error) {
+		m.destination.proposeCommand(newDecisionCommand(m.move), func(_ *clusterpb.ProposeResponse, err error) {
 			if err == nil {
 				m.destination.deliveredAt = m.calls.Now
 			}

@@ -37,7 +37,7 @@ type meter struct {
 	changesThrough, sentChangeBytes uint64
 }
 
-func (t *meter) update(m *Mover) {
+func (t *meter) recordSample(m *Mover) {
 	now, state := m.calls.Now, m.destination.state
 	if state == nil {
 		return

@@ -34,19 +34,19 @@ func (p *proposer) isIdle() bool {
 	return !p.calls.IsOutstanding(p.callID) && !p.calls.Now.Before(p.retryAt)
 }
 
-// propose sends command to address and returns true, unless the proposer is busy. If handle is nil, the
+// proposeCommand sends command to address and returns true, unless the proposer is busy. If handle is nil, the
 // caller watches its catalog for the effect, and a decided command is not sent again: a caller
 // whose catalog is stale would fill the log with it.
-func (p *proposer) propose(address string, command *clusterpb.Command, handle proposalHandler) bool {
+func (p *proposer) proposeCommand(address string, command *clusterpb.Command, handle proposalHandler) bool {
 	if !p.isIdle() || p.handle == nil && p.isDecided && proto.Equal(command, p.command) {
 		return false
 	}
 	p.address, p.command, p.handle = address, command, handle
-	p.callID = transfer.StartCall(p.calls, address, command, proposalTimeout, p.complete)
+	p.callID = transfer.StartCall(p.calls, address, command, proposalTimeout, p.completeProposal)
 	return true
 }
 
-func (p *proposer) complete(response *clusterpb.ProposeResponse, err error) {
+func (p *proposer) completeProposal(response *clusterpb.ProposeResponse, err error) {
 	if p.isDecided = err == nil || isRejection(err); err != nil {
 		p.retryAt = p.calls.Now.Add(proposalBackoff)
 	}
@@ -55,11 +55,11 @@ func (p *proposer) complete(response *clusterpb.ProposeResponse, err error) {
 	}
 }
 
-// fail ends the outstanding command, if any, with err. The command may still take effect.
-func (p *proposer) fail(err error) {
+// failProposal ends the outstanding command, if any, with err. The command may still take effect.
+func (p *proposer) failProposal(err error) {
 	if p.calls.IsOutstanding(p.callID) {
 		p.calls.Cancel(p.callID)
-		p.complete(nil, err)
+		p.completeProposal(nil, err)
 	}
 }
 

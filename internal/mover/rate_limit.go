@@ -31,7 +31,7 @@ func (m *Mover) startChunks() {
 	chunkDuration := getDuration(min(maxBytes, transfer.ChunkBytes), maxRate)
 	for _, item := range m.session.Items {
 		if item.IsChunk() && item.Phase == transfer.Exporting {
-			nextStartAt = getLater(nextStartAt, item.StartedAt).Add(chunkDuration)
+			nextStartAt = getLaterTime(nextStartAt, item.StartedAt).Add(chunkDuration)
 		}
 	}
 	// A move that starts each chunk on time is limited by its rate in the step that starts one too.
@@ -46,7 +46,7 @@ func (m *Mover) startChunks() {
 func (m *Mover) chargeRateLimit(item *transfer.Item) {
 	if maxRate := m.move.Spec.Options.GetMaxRate(); maxRate > 0 && item.IsChunk() {
 		// The limit may be exceeded by one step's worth, so that step delays do not lower the rate.
-		from := getLater(m.copy.rateLimitedUntil, item.StartedAt.Add(-transfer.StepInterval))
+		from := getLaterTime(m.copy.rateLimitedUntil, item.StartedAt.Add(-transfer.StepInterval))
 		m.copy.rateLimitedUntil = from.Add(getDuration(item.Transfer.Chunks[0].Summary.GetLogicalBytes(), maxRate))
 	}
 }
@@ -55,7 +55,7 @@ func getDuration(byteCount, bytesPerSecond uint64) time.Duration {
 	return time.Duration(float64(byteCount) / float64(bytesPerSecond) * float64(time.Second))
 }
 
-func getLater(a, b time.Time) time.Time {
+func getLaterTime(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a
 	}

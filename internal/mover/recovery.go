@@ -33,7 +33,7 @@ func (m *Mover) recoverLostChanges() bool {
 	isDown := func(replica *transfer.WatchedReplica) bool { return !replica.IsLive }
 	switch source := m.getSourceReport(); {
 	case slices.ContainsFunc(m.sources.Replicas, hasFullChangeIndex):
-		m.abort("the source's change index no longer reaches back to index %d: the move was paused too long, or writes are faster than it",
+		m.abortMove("the source's change index no longer reaches back to index %d: the move was paused too long, or writes are faster than it",
 			m.destination.state.Move.GetChangesThrough())
 	case slices.ContainsFunc(m.sources.Replicas, isDown) && m.calls.Now.Sub(m.copy.changesLostAt) < restartDelay:
 		m.waitReason = "waiting for a source replica that has the older changes"
@@ -62,7 +62,7 @@ func (m *Mover) isStoreReplaced() bool {
 // detectLostFile aborts the move if the destination has given it up, or if no replica can apply it.
 func (m *Mover) detectLostFile() {
 	if incoming := m.destination.latest.Partition.GetIncoming(); incoming.GetId() == m.move.Spec.Id && incoming.Failure != "" {
-		m.abort("the destination gave the move up: %s", incoming.Failure)
+		m.abortMove("the destination gave the move up: %s", incoming.Failure)
 	}
 	// A replica that is down is not waited for: one that was wiped cannot rejoin while the others lag.
 	canApply := func(replica *transfer.WatchedReplica) bool {
@@ -75,6 +75,6 @@ func (m *Mover) detectLostFile() {
 	case m.copy.allBlockedSince.IsZero():
 		m.copy.allBlockedSince = m.calls.Now
 	case m.calls.Now.Sub(m.copy.allBlockedSince) > lostFileTimeout:
-		m.abort("no replica of group %d has been able to apply the move for %s: a staged file is lost", m.move.Spec.Destination.Id, lostFileTimeout)
+		m.abortMove("no replica of group %d has been able to apply the move for %s: a staged file is lost", m.move.Spec.Destination.Id, lostFileTimeout)
 	}
 }

@@ -41,7 +41,7 @@ func (r *Resolver) Step(record *clusterpb.PartitionRecord) (isDone bool) {
 		return true
 	}
 	if r.outcome != nil {
-		r.proposer.propose(r.address, r.outcome, nil)
+		r.proposer.proposeCommand(r.address, r.outcome, nil)
 	}
 	isPrepared, interval := record.Incoming.PreparedAttempt != 0, unpreparedPollInterval
 	if isPrepared {

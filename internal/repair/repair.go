@@ -111,7 +111,7 @@ func (r *Repair) Step(local Local) (isDone bool) {
 	case r.calls.Now.Before(r.applyRetryAt):
 	case isApplying && len(r.session.Items) == 0:
 	case !isApplying && r.canFinish(local):
-		r.apply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Finish{Finish: r.finishState}}, func(err error) {
+		r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Finish{Finish: r.finishState}}, func(err error) {
 			r.isFinished, r.finishState = err == nil, nil
 		})
 	case len(exporters) == 0:
@@ -119,7 +119,7 @@ func (r *Repair) Step(local Local) (isDone bool) {
 		// The old copy is deleted only now that a peer is known to have a usable one.
 		r.session.AbandonAll()
 		if !isApplying {
-			r.apply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_RestartIndex{RestartIndex: r.peerState.AppliedIndex}}, func(error) {
+			r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_RestartIndex{RestartIndex: r.peerState.AppliedIndex}}, func(error) {
 				r.session = transfer.NewSession(r.calls, r.session.GetConfig())
 			})
 		}
@@ -175,7 +175,7 @@ func (r *Repair) canFinish(local Local) bool {
 		keyrange.Contains(local.State.Coverage, peer.Coverage...)
 }
 
-func (r *Repair) apply(request *clusterpb.ApplyRepairRequest, handle func(error)) {
+func (r *Repair) startApply(request *clusterpb.ApplyRepairRequest, handle func(error)) {
 	r.applyCallID = transfer.StartCall(r.calls, r.config.Address, request, 0, func(_ proto.Message, err error) {
 		if err != nil {
 			r.applyRetryAt = r.calls.Now.Add(applyBackoff)
@@ -206,7 +206,7 @@ func (r *Repair) applyStagedItems() {
 		item.Phase = transfer.Applying
 		r.observePeerState(item.ExporterState)
 	}
-	r.apply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Transfer{Transfer: combined}}, func(err error) {
+	r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Transfer{Transfer: combined}}, func(err error) {
 		r.finishState = nil
 		for _, item := range items {
 			item.Phase = transfer.Done

@@ -123,10 +123,10 @@ func (n *node) runWhen(timeout time.Duration, isReady func() bool, run func()) {
 	}
 	added := &waiter{isReady, run}
 	n.waiters = append(n.waiters, added)
-	n.runAfter(timeout, added.fire)
+	n.runAfter(timeout, added.runOnce)
 }
 
-func (w *waiter) fire() {
+func (w *waiter) runOnce() {
 	if run := w.run; run != nil {
 		w.isReady, w.run = nil, nil
 		run()
@@ -137,7 +137,7 @@ func (w *waiter) fire() {
 func (n *node) notifyWaiters() {
 	n.waiters = slices.DeleteFunc(n.waiters, func(w *waiter) bool {
 		if w.run != nil && w.isReady() {
-			n.runAfter(0, w.fire)
+			n.runAfter(0, w.runOnce)
 			return true
 		}
 		return w.run == nil

@@ -152,9 +152,9 @@ func (c *Copy) OpenView(ctx context.Context, index uint64) (*partition.View, err
 	return view, err
 }
 
-// flush makes the copy durable through index, at which its last command was lastIndex. It does
+// flushThrough makes the copy durable through index, at which its last command was lastIndex. It does
 // nothing if the copy is lagging.
-func (c *Copy) flush(ctx context.Context, index, lastIndex uint64) error {
+func (c *Copy) flushThrough(ctx context.Context, index, lastIndex uint64) error {
 	err := c.Read(ctx, lastIndex, func(store *partition.Store) error {
 		if store.GetDurableIndex() >= lastIndex {
 			return nil
@@ -208,7 +208,7 @@ func (c *Copy) step() error {
 		c.isDamaged.Store(true)
 	}
 	if c.isDamaged.Load() || store.GetState().Repair != nil || store.GetState().AppliedIndex < c.getRequiredIndex() {
-		return c.repair()
+		return c.runRepair()
 	}
 	if c.usable.Load() == nil {
 		c.usable.Store(&usablePeriod{store})

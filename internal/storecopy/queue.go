@@ -41,7 +41,7 @@ func (e *Entry) getMemoryBytes() int64 {
 	return int64(e.SizeBytes) + entryOverheadBytes
 }
 
-func (c *Copy) enqueue(entry Entry) {
+func (c *Copy) enqueueEntry(entry Entry) {
 	c.mutex.Lock()
 	if c.set.queuedBytes.Load() > maxQueuedBytes || c.IsLagging() && c.queuedBytes > maxLaggingQueuedBytes {
 		entry.Command = nil

@@ -18,8 +18,8 @@ import (
 // A repair that gains nothing for this long gives its slot to another, and resumes later.
 const repairStallTimeout = 30 * time.Second
 
-// repair runs until the store has adopted a peer's snapshot, or has stalled.
-func (c *Copy) repair() error {
+// runRepair runs until the store has adopted a peer's snapshot, or has stalled.
+func (c *Copy) runRepair() error {
 	c.isRepairing.Store(true)
 	c.isWaitingForFile.Store(false)
 	c.usable.Store(nil)

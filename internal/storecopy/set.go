@@ -107,8 +107,8 @@ func (s *Set) listCopies() []*Copy {
 	return slices.Collect(maps.Values(s.copies))
 }
 
-// getOrStart returns the copy of store id. A new one needs no command up to lastIndex from the log.
-func (s *Set) getOrStart(id, lastIndex uint64) *Copy {
+// getOrStartCopy returns the copy of store id. A new one needs no command up to lastIndex from the log.
+func (s *Set) getOrStartCopy(id, lastIndex uint64) *Copy {
 	if existing := s.Get(id); existing != nil {
 		return existing
 	}
@@ -125,7 +125,7 @@ func (s *Set) getOrStart(id, lastIndex uint64) *Copy {
 }
 
 // Enqueue appends a committed command to the queue of store id, which it creates if necessary.
-func (s *Set) Enqueue(id uint64, entry Entry) { s.getOrStart(id, 0).enqueue(entry) }
+func (s *Set) Enqueue(id uint64, entry Entry) { s.getOrStartCopy(id, 0).enqueueEntry(entry) }
 
 // Restore makes the set match a catalog snapshot, given the last index of each of its stores.
 func (s *Set) Restore(lastIndexes map[uint64]uint64) {
@@ -135,7 +135,7 @@ func (s *Set) Restore(lastIndexes map[uint64]uint64) {
 		}
 	}
 	for id, lastIndex := range lastIndexes {
-		s.getOrStart(id, lastIndex).skipMissedCommands(lastIndex)
+		s.getOrStartCopy(id, lastIndex).skipMissedCommands(lastIndex)
 	}
 }
 
@@ -238,7 +238,7 @@ func (s *Set) Flush(ctx context.Context, index uint64, lastIndexes map[uint64]ui
 	flushes.SetLimit(maxConcurrentFlushes)
 	for id, lastIndex := range lastIndexes {
 		if existing := s.Get(id); existing != nil {
-			flushes.Go(func() error { return existing.flush(ctx, index, lastIndex) })
+			flushes.Go(func() error { return existing.flushThrough(ctx, index, lastIndex) })
 		}
 	}
 	return flushes.Wait()
