@@ -91,7 +91,7 @@ partition after the load and five full scans, one run each:
 | `MALLOC_ARENA_MAX=1` | 1,060, 865, 922 |
 | `mallopt(M_ARENA_MAX, 1)` at start (chosen) | 1,195, 931, 937 |
 
-One arena means one lock per cache miss. Its cost was not measured; the environment variable overrides the choice.
+One arena means one lock per cache miss. [store-speed.md](store-speed.md) has its cost; the environment variable overrides the choice.
 
 **Staging.** It reached 751 and 899 MB against 512 MiB of applied files and a window of 27 MB. The first guess was that paced deletion
 had fallen behind, but goroutine dumps showed no collection waiting. A restart forgets which files were applied, so the earlier

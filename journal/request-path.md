@@ -65,8 +65,8 @@ threads mattered more: with 32, the generator's first stop-the-world pause took 
 | `GOMAXPROCS=8` in the generator | 35 ms | 11, 20 ms |
 | `GOMAXPROCS=8` in every process | 8.6 ms (and 9.9 over 6 s) | 9.2, 8.5 ms; writes 9.1, 9.0 |
 
-So the goal is met, narrowly, when the four busy processes divide the cores, and missed when each assumes that it has all 32. Nodes do not limit
-`GOMAXPROCS` themselves, because the effect on moves and imports has not been measured.
+So the goal is met, narrowly, when the four busy processes divide the cores, and missed when each assumes that it has all 32.
+[store-speed.md](store-speed.md) has the cause and the present defaults.
 
 ## Limits
 
