@@ -36,7 +36,7 @@ func (f *planFlags) measureCluster(in *invocation) (*rebalance.Cluster, error) {
 	}
 	if f.metric == rebalance.Size {
 		window = 0
-	} else if window >= rebalance.SampleInterval {
+	} else if window >= bulkmoverpb.LoadInterval {
 		fmt.Fprintf(in.stderr, "Measuring the load for %v\n", window)
 	}
 	cluster, err := rebalance.Measure(in.ctx, in.client.Admin(), f.metric, window)

@@ -65,7 +65,7 @@ partitions are chosen among the 32 of each group that have the most requests.`,
 			if !isWatching || err != nil && in.ctx.Err() == nil {
 				return err
 			}
-			if notify.Sleep(in.ctx, rebalance.SampleInterval) != nil {
+			if notify.Sleep(in.ctx, bulkmoverpb.LoadInterval) != nil {
 				return nil
 			}
 		}

@@ -8,15 +8,11 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
-const (
-	// historyInterval is the period over which a node measures its load.
-	historyInterval   = 2 * time.Second
-	maxHistorySamples = 900
-)
+const maxHistorySamples = 900
 
 // recordHistory samples each data group from the polls that the session makes anyway.
 func (s *session) recordHistory() {
-	for notify.Sleep(s.ctx, historyInterval) == nil {
+	for notify.Sleep(s.ctx, bulkmoverpb.LoadInterval) == nil {
 		s.sampleGroups(time.Now())
 	}
 }

@@ -11,8 +11,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
 
-const loadInterval = 2 * time.Second
-
 // requestCounts describes the successful requests of an interval, indexed by pacing.Signal.
 type requestCounts struct {
 	latencies  [2]histogram.Histogram
@@ -74,7 +72,7 @@ func (t *loadTracker) getLoads() (total *bulkmoverpb.Load, partitions map[string
 }
 
 func (t *loadTracker) run(ctx context.Context) {
-	for startedAt := time.Now(); notify.Sleep(ctx, loadInterval) == nil; {
+	for startedAt := time.Now(); notify.Sleep(ctx, bulkmoverpb.LoadInterval) == nil; {
 		t.mutex.Lock()
 		ended, duration := t.current, time.Since(startedAt)
 		t.current, startedAt = map[string]*requestCounts{}, time.Now()

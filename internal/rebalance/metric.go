@@ -12,9 +12,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/textformat"
 )
 
-// SampleInterval is the period over which a node measures its load.
-const SampleInterval = 2 * time.Second
-
 // Metric is the quantity that counts as load. A pointer to one is a command-line flag.
 type Metric string
 
@@ -75,7 +72,7 @@ func (m Metric) FormatValue(value float64) string {
 // Measure samples every partition for window, and returns the cluster at its end with each partition's
 // mean load. It fails if a group that owns a partition is unavailable.
 func Measure(ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, window time.Duration) (*Cluster, error) {
-	sampleCount := 1 + int(window/SampleInterval)
+	sampleCount := 1 + int(window/bulkmoverpb.LoadInterval)
 	meanLoads := map[string]float64{}
 	for index := 1; ; index++ {
 		// A move that ends between these calls is in status, so its partition is never planned twice.
@@ -93,7 +90,7 @@ func Measure(ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, 
 		if index >= sampleCount {
 			return newCluster(metric, status, listed.Partitions, meanLoads), nil
 		}
-		if err := notify.Sleep(ctx, SampleInterval); err != nil {
+		if err := notify.Sleep(ctx, bulkmoverpb.LoadInterval); err != nil {
 			return nil, err
 		}
 	}
