@@ -185,7 +185,9 @@ func (m *Mover) findCutoverWaitReason() string {
 	// A follower that answers but has stalled, as on a hung disk, counts as one that is down.
 	canCommit := isCurrent(m.destination.getLeader()) && m.destination.hasMajority(isCurrent)
 	for _, replica := range m.destination.listLiveMembers() {
-		if !isCurrent(replica) && (!canCommit || !m.cutover.hasStalled(replica, m.calls.Now)) {
+		if isCurrent(replica) {
+			delete(m.cutover.lagging, replica.NodeID)
+		} else if !canCommit || !m.cutover.hasStalled(replica, m.calls.Now) {
 			return fmt.Sprintf("node %d: catching up", replica.NodeID)
 		}
 	}

@@ -175,15 +175,26 @@ func (m *Mover) beginIncoming() {
 	if spec.ReversesMoveId != 0 {
 		requiredBytes = 0
 	}
-	if m.destination.latest.Partition.GetHighestId() < spec.Id {
-		for _, replica := range m.destination.watcher.Replicas {
-			if replica.IsLive && replica.Report.AvailableDiskBytes < requiredBytes {
-				m.abortMove("the partition needs %d bytes and node %d has %d available", requiredBytes, replica.NodeID, replica.Report.AvailableDiskBytes)
-				return
-			}
-		}
+	if m.destination.latest.Partition.GetHighestId() < spec.Id && m.abortIfTooLarge(requiredBytes) {
+		return
 	}
 	m.proposeBeginIncoming(&clusterpb.BeginIncoming{StartIndex: m.move.StartIndex, ReservedBytes: requiredBytes, ReversesMoveId: spec.ReversesMoveId})
+}
+
+// abortIfTooLarge aborts the move, and returns true, if a live destination replica lacks requiredBytes. The
+// space of a store that the move already has counts as available.
+func (m *Mover) abortIfTooLarge(requiredBytes uint64) bool {
+	for _, replica := range m.destination.watcher.Replicas {
+		availableBytes := replica.Report.GetAvailableDiskBytes()
+		if incoming := replica.Report.GetPartition().GetIncoming(); incoming.GetId() == m.move.Spec.Id {
+			availableBytes += max(incoming.ReservedBytes, replica.Report.StoredBytes)
+		}
+		if replica.IsLive && availableBytes < requiredBytes {
+			m.abortMove("the partition needs %d bytes and node %d has %d available", requiredBytes, replica.NodeID, availableBytes)
+			return true
+		}
+	}
+	return false
 }
 
 func getRequiredBytes(source *clusterpb.StoreReport) uint64 {

@@ -37,6 +37,7 @@ func (m *Mover) recoverLostChanges() bool {
 			m.destination.state.Move.GetChangesThrough())
 	case slices.ContainsFunc(m.sources.Replicas, isDown) && m.calls.Now.Sub(m.copy.changesLostAt) < restartDelay:
 		m.waitReason = "waiting for a source replica that has the older changes"
+	case m.abortIfTooLarge(getRequiredBytes(source)):
 	case source.Partition.GetState() == catalog.Serving && source.Partition.OutgoingMoveId == m.move.Spec.Id:
 		m.proposeBeginIncoming(&clusterpb.BeginIncoming{
 			StartIndex: source.State.AppliedIndex, ReservedBytes: getRequiredBytes(source),

@@ -101,6 +101,9 @@ func (s *simulation) classifyAbort(move *moveRecord) string {
 	if move.isDigestCorrupted {
 		causes = []string{"digest mismatch"}
 	}
+	if move.destination.nodes[0].usedDiskBytes > 0 {
+		causes = []string{"the partition needs"}
+	}
 	for _, cause := range causes {
 		if strings.Contains(move.abortReason, cause) {
 			return cause

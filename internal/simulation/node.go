@@ -26,6 +26,7 @@ type node struct {
 
 	// hasLostPower makes calls to the stopped node fail late, as no connection is reset.
 	hasLostPower, isDiskLow bool
+	usedDiskBytes           uint64
 	// applyDelay is added to each apply step, and rateDivisor slows exports and downloads.
 	applyDelay  time.Duration
 	rateDivisor float64

@@ -36,6 +36,24 @@ func TestCopyRestartsAfterEverySourceReplicaIsRepaired(t *testing.T) {
 	})
 }
 
+// The partition has grown past the move's reservation, and the disk has no other space.
+func TestRestartThatDoesNotFitAborts(t *testing.T) {
+	runScenario(t, newConfig(1, 60), requestInterval, func(s *simulation) {
+		writeLargeRecord := func(value uint64) {
+			s.sendWrite(s.groups[0].getLeader(), s.models[0], []record{{0, value}})
+			s.runFor(time.Second)
+		}
+		writeLargeRecord(0)
+		move, leader := s.pauseAndRepairFollowers()
+		s.missTruncatedWrites(leader)
+		writeLargeRecord(s.allocateID())
+		move.destination.nodes[0].usedDiskBytes = availableDiskBytes
+		s.runFor(time.Second)
+		move.setPaused(false)
+		s.waitForAbort(move, "the partition needs")
+	})
+}
+
 func TestRestartWaitsForTheReplicaThatHasTheChanges(t *testing.T) {
 	for downtime, expectedCount := range map[time.Duration]int{30 * time.Second: 0, 70 * time.Second: 1} {
 		runScenario(t, newConfig(1, 60), time.Hour, func(s *simulation) {
