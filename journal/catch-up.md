@@ -53,7 +53,7 @@ The load was 55 to 88 in the first round and 12 to 18 in the others.
 ### A failure
 
 The first version of 6 also deferred the flush of the final batch. Simulation seed 219 then lost a committed partition's last changes: one replica
-lost its staged files and crashed just after the cutover, and another lost its disk. A Prepare now flushes at once.
+lost its staged files and crashed just after the cutover, and another lost its disk. A Prepare now starts a flush at once.
 
 ### Not built
 
@@ -84,8 +84,46 @@ the write rate. `limited_by` then names the latency.
 all nine nodes and other jobs shared (load 22 to 40), reached their timeouts of 40 and 90 s. They had no election. The destination's latency limited both, and the
 backlog stayed between 5,000 and 26,000 writes. The benchmark still has to be run on an idle machine, or on separate ones.
 
-## Open: two cores
+## Slow disks
 
-In a run of all tests on two cores, while a 5 GB benchmark used the same disk, `TestMoveCompletesUnderOverwrites` failed: the move stayed in
-`catching_up` for 90 s, 1,277 writes behind at the end, and the source changed its leader twice with no fault on it. The likely cause is
-that no change batch was short enough for the mover to freeze, but this was not confirmed. The test is unchanged and was not rerun on two cores.
+`TestMoveCompletesUnderOverwrites` once stayed in `catching_up` for 90 s on two cores beside a 5 GB benchmark. Two cores alone did not
+reproduce that, even with six busy loops on them. Adding 100 ms to every sync did: change batches took 350 to 720 ms, the mover
+froze only after one of at most 250 ms, and so it never froze. The same experiment found three more faults, all in the write gap:
+
+1. **The limits were fixed.** The batch limit now rises by an eighth with each complete batch, to 750 ms, and a backlog no longer resets it. The freeze
+   may last three times the latest batch, from 500 ms to 1 s. Past that, `limited_by` says so and the partition is never frozen.
+2. **Outside ext4, each 256 KiB of a flush was a full sync.** Pebble uses `sync_file_range` only there. Nodes now use it on every Linux file system.
+3. **The first writes at the destination waited for the Prepare's flush.** The commit never waited for it, so the flush now runs beside the writes.
+4. **The refused writes reach the destination in one burst.** Its log may be new, with small segments, and each cost two syncs in series. A burst
+   now gets one large segment, and segments are synced concurrently.
+
+The table has the test's write gap in seconds; "no" is no end within 60 s. The first four variants alternated at a load average of 36 to 196, and the last ran later, at 25.
+A draft of it gave 1.1, 1.5 and 1.7 s on ext4 at a load above 110.
+
+| Variant | Sync of 30 ms, tmpfs | 30 ms, ext4 | 100 ms | 150 ms |
+| --- | --- | --- | --- | --- |
+| Before | 4.8, 4.8, 5.1 | 0.5, 0.6, 0.7 | no, no, no | no, no, no |
+| 1 and 2 | 0.5, 0.6, 0.8 | 0.4, 0.7, 2.4 | 2.3, 2.6, 3.2 | 4.1, 4.2, 4.5 |
+| 1 and 3 | 0.5, 0.6, 0.7 | 0.5, 0.6, 0.7 | 2.8, 2.8, 2.9 | 3.9, 4.2, 4.7 |
+| 1, 2 and 3 | 0.6, 0.6, 1.4 | 0.4, 0.4, 0.6 | 1.9, 2.8, 2.9 | 3.9, 4.0, 4.2 |
+| **All** | 0.3, 0.3, 0.3 | 0.3, 0.4, 0.4 | 0.9, 1.0, 1.1 | 1.3, 1.3, 1.4 |
+
+On two cores the gap is 0.3 to 0.5 s with six busy loops, and 1.2 to 1.4 s with syncs of 100 ms (three runs each).
+
+Reading the code found another way never to freeze: a destination follower that applies change batches and always stays behind. Once it has every chunk,
+the cutover now waits 10 s for it (`simulation.TestCutoverCompletesAheadOfAFollowerThatStaysBehind`).
+
+## The write gap on fast disks
+
+These ran alternately, with data in memory, at a load average of 17 to 50. Each cell has the median and the range in milliseconds.
+
+| Variant | `reference`, `blobs`, default traffic (18 moves) | `native`, 30 MB/s of overwrites, a fixed 150 MB/s (6 moves) |
+| --- | --- | --- |
+| **The present code** | 42 (34 to 107) | 110 (39 to 279) |
+| Without 3 | 47 (31 to 73) | |
+| The batches just before the freeze are unpaced | | 92 (65 to 191) |
+| The same, without 3 | | 121 (77 to 218) |
+
+Change 3 matters only when the last batches are staged files. It then cuts the time from the activation to the first write from 42-159 ms to 10-77 ms.
+Unpaced batches were not kept: their gain is within the noise, and they would not yield to the foreground. On `reference` with the overwrites and a fixed rate, gaps of these variants
+were 157 ms to 1.4 s, and 4.7 to 7.6 s at a load of 78 to 111, although those cutovers took about 60 ms. That was not investigated.
