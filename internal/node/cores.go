@@ -12,14 +12,14 @@ import (
 
 const (
 	coreTuningInterval = time.Second
-	minTunedCoreCount  = 8
+	minProcessorCount  = 8
 )
 
 // tuneCores keeps GOMAXPROCS near the number of cores that the node uses, unless $GOMAXPROCS is set. A garbage
 // collection runs on all of them, and contention among 32 makes it longer than on 8 (journal/store-speed.md).
 func tuneCores(ctx context.Context) {
 	availableCount := runtime.GOMAXPROCS(0)
-	if os.Getenv("GOMAXPROCS") != "" || availableCount <= minTunedCoreCount {
+	if os.Getenv("GOMAXPROCS") != "" || availableCount <= minProcessorCount {
 		return
 	}
 	defer runtime.GOMAXPROCS(availableCount)
@@ -36,8 +36,16 @@ func tuneCores(ctx context.Context) {
 		if count := runtime.GOMAXPROCS(0); usedCount > 0.8*float64(count) {
 			runtime.GOMAXPROCS(min(2*count, availableCount))
 		} else if usedCount < 0.35*float64(count) {
-			runtime.GOMAXPROCS(max(count/2, minTunedCoreCount))
+			runtime.GOMAXPROCS(max(count/2, minProcessorCount))
 		}
 		return nil
 	})
+}
+
+// addSpareProcessors raises GOMAXPROCS on a small machine, unless $GOMAXPROCS or a CPU quota sets it. A
+// thread keeps its processor at the start of a disk read or sync, so a few of those would stop all requests.
+func addSpareProcessors() {
+	if coreCount := runtime.NumCPU(); os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == coreCount && coreCount < minProcessorCount {
+		runtime.GOMAXPROCS(min(2*coreCount, minProcessorCount))
+	}
 }
