@@ -84,6 +84,14 @@ the write rate. `limited_by` then names the latency.
 all nine nodes and other jobs shared (load 22 to 40), reached their timeouts of 40 and 90 s. They had no election. The destination's latency limited both, and the
 backlog stayed between 5,000 and 26,000 writes. The benchmark still has to be run on an idle machine, or on separate ones.
 
+Two exemptions from pacing were then tried with the later controller, on 300 MB in memory and 16 saturated cores (load 19 to 39). Neither was kept.
+
+| Variant | Result |
+| --- | --- |
+| No exemption | Three timeouts at 45 s |
+| 3 s of unpaced batches every 30 s, while the backlog is under 128 MiB | Four timeouts at 45 s; in one the backlog reached 1.2 GB |
+| After 5 s of catching up, at least 1.5 times the write rate, up to 64 MB/s | Complete in 35.4 and 35.6 s, but the destination's p99 rose 6.4 and 3.2 times, and the promise is 2 |
+
 ## Slow disks
 
 `TestMoveCompletesUnderOverwrites` once stayed in `catching_up` for 90 s on two cores beside a 5 GB benchmark. Two cores alone did not
