@@ -21,7 +21,7 @@ const (
 	busyBytesPerSecond = 3 * minBytesPerSecond
 	settleDuration     = 250 * time.Millisecond
 	// deletionBytesPerSecond paces the removal of files, which moves no data.
-	deletionBytesPerSecond = 1 << 30
+	deletionBytesPerSecond = 512 << 20
 	// routineCompactionBytesPerSecond spreads out the compactions that are not behind. One can rewrite
 	// hundreds of megabytes, which at the full rate raises latency as much as a move does.
 	routineCompactionBytesPerSecond = 12 << 20

@@ -144,3 +144,21 @@ func TestFollowerAdoptsOnlyRecentReportOfLeader(t *testing.T) {
 		t.Errorf("report %v; expected the probe of a silent leader to end", budget.GetReport())
 	}
 }
+
+func TestFrequentStallsFromAnotherCauseDoNotWearDownRate(t *testing.T) {
+	for seed := range uint64(5) {
+		model := newLeaderModel(deviceModels["queue"], 262*megabyte, seed)
+		var rate float64
+		const quietSteps, busySteps = 200, 1200
+		for step := range quietSteps + busySteps {
+			if model.extraLatencyMs = 0; model.random.IntN(40) == 0 {
+				model.extraLatencyMs = 50
+			}
+			_, stepRate := model.runFor(controlInterval, step >= quietSteps)
+			rate += stepRate / busySteps
+		}
+		if t.Logf("seed %d: %.0f%% of the capacity", seed, 100*rate/model.capacity); rate < 0.6*model.capacity {
+			t.Errorf("seed %d: expected at least 60%% of the capacity", seed)
+		}
+	}
+}

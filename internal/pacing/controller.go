@@ -24,7 +24,7 @@ const (
 	// The rate counts as used from usedShare of it.
 	usedShare = 0.8
 	// The rate stays within headroom of the recent usage, so that it always smooths bursts.
-	headroom          = 1.4
+	headroom          = 1.25
 	headroomDecay     = 0.3
 	usageTimeConstant = 500 * time.Millisecond
 )

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"strings"
+	"syscall"
 
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
@@ -13,6 +15,8 @@ import (
 
 // RemovedSuffix ends the name of a store directory whose removal has begun.
 const RemovedSuffix = ".removed"
+
+const truncationStepBytes = 1 << 20
 
 // Remove deletes the closed store in directory. It first renames the directory durably, so a power
 // loss leaves the whole store or a directory that ends in RemovedSuffix. Calling Remove with either
@@ -42,13 +46,7 @@ func (e *Engine) removeDirectory(ctx context.Context, directory string, pacer pa
 	}
 	meter := pacingMeter{ctx: ctx, pacer: pacer}
 	for _, name := range names {
-		path := e.fs.PathJoin(directory, name)
-		if info, err := e.fs.Stat(path); err == nil {
-			if err := meter.addBytes(int(info.Size())); err != nil {
-				return err
-			}
-		}
-		if err := ignoreNotExist(e.fs.Remove(path)); err != nil {
+		if err := ignoreNotExist(e.removeFile(e.fs.PathJoin(directory, name), &meter)); err != nil {
 			return err
 		}
 	}
@@ -56,6 +54,27 @@ func (e *Engine) removeDirectory(ctx context.Context, directory string, pacer pa
 		return err
 	}
 	return e.fs.RemoveAll(directory)
+}
+
+// removeFile frees a large file in steps, unless another link keeps its content. A file system that
+// discards freed blocks delays the log's syncs in proportion to what one call frees.
+func (e *Engine) removeFile(path string, meter *pacingMeter) error {
+	info, err := e.fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	sizeBytes := info.Size()
+	if status, isReal := info.Sys().(*syscall.Stat_t); isReal && status.Nlink == 1 {
+		for ; sizeBytes > truncationStepBytes; sizeBytes -= truncationStepBytes {
+			if err := errors.Join(meter.addBytes(truncationStepBytes), os.Truncate(path, sizeBytes-truncationStepBytes)); err != nil {
+				return err
+			}
+		}
+	}
+	if err := meter.addBytes(int(sizeBytes)); err != nil {
+		return err
+	}
+	return e.fs.Remove(path)
 }
 
 // removeFiles removes the matching files from the store's directory.
