@@ -20,13 +20,13 @@ ahead of a sync raises the sync's latency by half and a client's by a quarter, s
 arbitrary. A slow follower also harms nobody while the other is fast. The leader's own handler latency contains all of them, in the
 proportions that matter.
 
-A p99 cannot be estimated in 100 ms from 75 writes, but it can be controlled: p99 is within a factor of the baseline exactly when at
+The first controller used this argument. A p99 cannot be estimated in 100 ms from 75 writes, but it can be controlled: p99 is within a factor of the baseline exactly when at
 most 1% of requests exceed that threshold. The controller integrates the excess over that allowance into the logarithm of the rate.
 
 The leader does not see the time between the client and its handler. On the test machines that was over half of the client's p99
 (8 ms against 21 ms), which makes the controller stricter than the promise there.
 
-## Attempts
+## The first controller: attempts
 
 All on separate 4-core machines, with 250 MiB/s disks and 2.5 Gbit/s, `blobs`, 10,000 reads/s and 1,500 writes/s at the source and
 half of that at the destination. Each row is one run of 20 to 55 s. The machines' speed varied by up to 2x between runs (steal time
@@ -53,7 +53,7 @@ sync's from 1.1-2.2 ms to 2.6-5.3 ms. The network, a user-space tunnel there, is
 flow-control window, so the window is now sized from the measured round trip (256 KiB up to 4 ms). A constant small window would
 have limited a 20 ms link to about 100 MB/s.
 
-## Whole moves
+## The first controller: whole moves
 
 | Controller | Setting | MB/s | Worst ratio |
 | --- | --- | --- | --- |
@@ -63,7 +63,7 @@ have limited a 20 ms link to about 100 MB/s.
 | 1.8x, a 40 s baseline, no repayment | One machine, `native`, 5 GB | 91 | 5.9 |
 | 1.7x, a 15 s baseline, recovery to 80% at 25%/s | The same, stopped at 71% | from 110 down to 20 | not reported |
 | The same, recovery to 92% at 60%/s (`43bd387`) | Separate machines, 20 GB | 59 | 2.07 |
-| The same at 1.5x, which is the present default | Separate machines, 20 GB | 42 | 1.32 |
+| The same at 1.5x | Separate machines, 20 GB | 42 | 1.32 |
 | The same | One machine, `native`, 5 GB, a tenth of the reads and a quarter of the writes, other tests running | 66, 41 | 1.44, 1.57 |
 
 The 18 MB/s move began at 90 MB/s and was worn down: the threshold stayed near 12 ms, while the rate wandered between 11 and 82 MB/s with
@@ -73,26 +73,96 @@ put the write threshold at 33 ms on the destination, where the p99 had settled a
 
 The threshold went back to 1.5x because 1.7x broke the limit of 2, and the move is the side that must yield.
 
-**The controller is not good enough yet.** It has no evidence of whether a cut helped, so it follows the baseline's errors in both
+That controller had no evidence of whether a cut helped, so it followed the baseline's errors in both
 directions. On one machine the p99 of two consecutive baselines differs by up to 5 times, without any move. At 25 MB/s there, about 1%
 of writes still exceeded the threshold, and the cause was not found. The candidates are the log's checkpoint every 30 s, with
 its flushes and compactions, which a probe holds back; and the file system's journal commits for each chunk, which all nine nodes share.
-The next design to try compares interleaved periods at two rates, so that drift cancels and a cut is kept only if it lowers the pressure.
+Comparing interleaved periods at two rates was planned next, and not built: the second controller needs no slow periods.
 
-A source pays for one read and three sends from one bucket, so its rate must be 4/3 of the move's. At a fixed rate, a separate bucket for
-exports gave 109, 99 and 110 MB/s against 80, 94 and 73; its effect on the source's p99 was not measured, and it is not shipped.
+A source paid for one read and three sends from one bucket, so its rate had to be 4/3 of the move's. At a fixed rate, a separate bucket for
+exports gave 109, 99 and 110 MB/s against 80, 94 and 73; writes, sends and reads now have a bucket each.
+
+## The second controller
+
+A trace of each 0.2 s showed what the long p99 hid. The rate was stepped through 1, 50, 100, 150, 200 and 240 MB/s by the wall clock, 2 s
+each, so that drift cancelled. On `reference` the p99 of a typical 0.2 s was steady: 6-7 ms without bulk work, 8-9 at 150 MB/s and 10 at 180.
+The p99 of 2 s jumped to 23 ms whenever it held one stall. The controller now follows the typical value: a mean of logarithms, each bounded.
+
+The same trace found a cause of the drift. The 30 s checkpoint flushed every store, two flushes started a compaction, and that rewrote
+500 MB for 18 MB of writes, at half of the move's rate. Checkpoints are now 2 minutes apart, and routine compactions run at 12 MiB/s. At 5
+minutes the memtable's seek was 12% of a leader's CPU.
+
+A typical value is blind to a token bucket, whose excess appears as rare stalls. `ceiling.go` handles those as experiments. Its first version
+armed itself again on the same stall that had refuted it, and wore a move down from 94 to 30 MB/s on noisy machines.
+
+One machine, `reference`, `blobs`, 3 GB with the data in memory, 16 cores, other jobs on the other 16. Each change includes the earlier kept ones.
+
+| Change | MB/s | Worst ratio | Kept |
+| --- | --- | --- | --- |
+| Typical p99 at 1.6x, a bucket per resource, routine compactions spread | 145, 119, 136 | 1.53, 1.54, 1.62 | Yes |
+| Gain rises while latency is far below the target | 129, 154, 147 | 1.99, 1.74, 1.80 | Yes |
+| 1.55x; a copy's change batches are read by one goroutine, not 16 | 154, 150 | 1.61, 1.59 | Yes |
+| 512 KiB window per file, and the leader exports a full share | 126, 122 | 1.81, 1.96 | No |
+| 128 KiB window, 32 KiB frames | 135, 143 | 1.52, 1.58 | No |
+| The target falls as the tail grows; one 256 KiB write at a time; fewer collections | 126, 154 | 2.42, 1.77 | Not the write size |
+| 128 KiB writes | 140, 142 | 1.85, 1.77 | Yes, with a target 0.1 lower |
+
+With a fivefold jump of traffic the typical value was not enough: ratios were 2.15 and 2.42. With the target tied to the tail, and
+the client's batching below, it was 1.82. A leader that exported nothing left each follower at its network's limit at 200 MB/s, so a limited leader now
+keeps one chunk.
+
+## Separate machines
+
+On the 4-core virtual machines a leader was 65-80% busy with its clients alone. A third of that was the network tunnel, and steal time moved
+between 0 and 60% within minutes. At a fixed 90 MB/s, moves reached 52-71 MB/s. One plain TCP stream and one direct-I/O file at 90 MB/s, from
+another process, raised p99 only 1.2 times, with half of a source's traffic and a small data set. So the machines do not explain the whole miss.
+
+To find the rest, ten settings were switched independently by a hash of the second, over four 5 GB moves. The table has the regression of each
+second's read p99 on them, in percent; the standard error is 4.
+
+| Setting | Destination | Source | Kept |
+| --- | --- | --- | --- |
+| The client sends a message per millisecond from 8 calls in flight | -13 | -29 | Yes, as an eighth of the latency |
+| GOMAXPROCS 12 instead of 4 (source p50: -10) | +3 | -6 | Yes, as twice the cores up to 8 |
+| One bulk connection instead of four | -5 | +3 | Two |
+| One write at a time per file (destination p50: -5) | -1 | 0 | Yes; it is less code |
+| 256 KiB writes; 32 KiB frames | -2; +3 | -4; +3 | No |
+| 128 KiB window (rate: -19) | -6 | 0 | No |
+| The sender paces instead of the receiver | 0 | -7 | No |
+| No sync of staged files; no change batches (diagnosis only) | +7; -6 | -2; -8 | |
+
+No part of the bulk path stands out, and its CPU profile is flat. The cost per foreground packet did. Fewer Raft rounds in flight (two for reads and
+two for writes) gained nothing. After the kept changes a 20 GB move went from 48 MB/s at a ratio of 3.7 to 63 at 1.55, one run each. A run between them
+gave 45 MB/s at 8.2, while steal time on the destination's leader rose from 0 to 44%. The probes measured that rise as the new baseline,
+as they should, but the benchmark's baseline precedes the move. In both bad runs that leader was saturated after the cutover doubled its traffic (ratios of 30).
+
+## After the move
+
+On a real disk, write p99 stayed at 2.5 to 3 times after a move. The source's deletions were the cause: the file system discards what is freed. A
+loop of 4 KiB writes and syncs had this time-weighted p99 beside the deletion of 32 MiB files:
+
+| Freed per call | Nothing | 32 MiB at 1 GiB/s | 32 MiB at 256 MiB/s | 4 MiB at 256 MiB/s | 1 MiB at 256 MiB/s |
+| --- | --- | --- | --- | --- | --- |
+| Sync p99, ms | 0.6 | 8.0 | 7.1 | 1.7 | 1.0 |
+
+The step matters and the rate hardly does. With 1 MiB truncations the ratio after two moves was 1.9 and 1.6.
+
+## Nine nodes on one disk
+
+With `reference` on one real disk, that disk takes 600 MB/s and every node's syncs. On a quiet machine, 5 GB moves before the change to deletions gave 150 and 145 MB/s
+at ratios of 14.8 and 1.84. The first had stalls of over 100 ms on both groups; their cause was not found, and a controller cannot take back a stall.
+Unpaced it gave 205 MB/s at 2.96. On a busier machine, after that change, paced moves gave 73 and 126 MB/s at 1.93 and 1.62.
 
 ## The controller in a model
 
-`internal/pacing/budget_test.go` closes the loop around two device models, at capacities of 30, 262 and 2,000 MB/s, five seeds each.
+`internal/pacing/budget_test.go` closes the loop around two device models, at capacities of 30, 262 and 2,000 MB/s. Before the last change to the headroom, seed 0 gave:
 
 | Device | Share of capacity | p99 ratio |
 | --- | --- | --- |
-| FIFO queue | 83-85% | 1.45-1.51 |
-| Token bucket | 95-98% | 1.11-1.14; 1.55-1.77 at 30 MB/s, which is below the initial rate |
+| FIFO queue | 85-86% | 1.51-1.65 |
+| Token bucket | 89-92% | 1.01-1.03 |
 
-The gain is high (70%/s) only after seconds without pressure, and stays at 3%/s until any excess has been repaid, so the controller
-meets a token bucket's limit rarely and slowly.
+With an unrelated 50 ms stall every 4 s, the FIFO queue is still used to 80-85%.
 
 ## Order within the budget
 
