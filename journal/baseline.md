@@ -30,3 +30,42 @@ sorted input (an earlier build of the same day):
 | depends | 283,347 | 10.6 MB | 0.84 s | 0.5 s, 0.5 s | 16 ms, 16 ms |
 
 grpcurl, with reflection alone, wrote and read a key at each of 12 nodes.
+
+## Against commit `9960ee1`
+
+The two ran alternately with default settings and the full traffic, on an otherwise idle machine of the same kind. The series was cut short after three of six
+runs, with 2 GB instead of 5 and no period after the move. It is too short to give a gain.
+
+```sh
+bulkmover bench --size 2GB --other-size 100MB --warmup 3s --baseline 5s --after 0s --settle-timeout 4s --keep-data --seed "$SEED"
+```
+
+| Version | MB/s | Three-way copy | Highest p99 ratio | Write gap, ms | Written per stored byte | Highest added RSS, MiB: source, destination |
+| --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | 95.5 | 615 | 2.59 | 25 | 1.11 | 633, 171 |
+| `9960ee1` | 127.4 | 852 | 1.59 | 19 | 1.04 | 772, 182 |
+| `baseline`, moving back while the host withheld CPU time | 39.8 | 677 | 4.35 | 47 | 1.16 | 773, 393 |
+
+Only the newer version kept p99 within twice the baseline. It reached 15% of the copy's rate against a goal of 75%, limited by the destination's
+write latency in 57 of 63 samples. The copy is of 1 GB and itself ranges from 314 to 1,187 MB/s on these machines.
+
+## Without traffic
+
+Commit `e724986` with the nodes' `GOMAXPROCS` tuning, 5 GB of `blobs`; the three-way copy ran at 582 MB/s.
+
+```sh
+bulkmover bench --idle --other-size 0 --runs 3 --warmup 0s --baseline 2s --after 10s
+```
+
+| Run | MB/s | Written per stored byte: destination, source | Log bytes per bulk byte |
+| --- | --- | --- | --- |
+| 1 | 370 | 1.00, 0.00 | 0.0000062 |
+| 2 | 340 | 1.00, 0.00 | 0.0000054 |
+| 3 | 322 | 1.00, 0.00 | 0.0000054 |
+
+## The source's memory
+
+The first of those runs added 718 to 863 MiB to each source node, against a goal of 512. Wrong guess: the garbage collector's headroom on top of the
+export buffers. A smaller headroom did not help, and a trace of a smaller move showed a Go heap of 141 MB. Exports read through the block cache, which is empty after
+a restart and may grow to 768 MiB. In the four runs that report it, the cache was 102 to 575 MiB of a source node's growth, and the rest 165 to 348 MiB.
+Exports that bypass the cache have not been built.
