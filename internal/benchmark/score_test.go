@@ -234,6 +234,7 @@ func TestMergeTrafficChecksTheJointHistory(t *testing.T) {
 		t.Errorf("summary is %+v; expected %+v", merged.Summaries[0], expected)
 	}
 	for expectedText, reports := range map[string][]*TrafficReport{
+		"--clock-skew":         {writer, newShard(1, history.Operation{Kind: history.KindGet})},
 		"not linearizable":     {writer, newShard(1, history.Operation{Kind: history.KindGet})},
 		"hold shards [0]":      {writer},
 		"hold shards [0 0]":    {writer, writer},

@@ -220,6 +220,9 @@ func (r *TrafficReport) finish(clockSkew time.Duration) error {
 	r.SendDelayP99Ms = computeSendDelayP99(r.Streams)
 	if len(r.ShardIndexes) == r.Config.ShardCount {
 		if err := r.History.Check(historyCheckTimeout, clockSkew); err != nil {
+			if r.Config.ShardCount > 1 && errors.Is(err, history.ErrNotLinearizable) {
+				err = fmt.Errorf("%w; the check assumes that the shards' clocks differed by at most %v (--clock-skew)", err, clockSkew)
+			}
 			r.CheckFailure = strings.TrimSpace(r.CheckFailure + "\n" + err.Error())
 		}
 	}
