@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"net"
+	"net/netip"
 	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,10 +25,11 @@ type mockHandler func(ctx context.Context, request any) (proto.Message, error)
 
 // mockNode is a gRPC server whose behavior a test can replace at any time.
 type mockNode struct {
-	address string
-	server  *grpc.Server
-	handler atomic.Pointer[mockHandler]
-	counts  sync.Map // method name -> *atomic.Int64
+	listener net.Listener
+	address  string
+	server   *grpc.Server
+	handler  atomic.Pointer[mockHandler]
+	counts   sync.Map // method name -> *atomic.Int64
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -40,7 +43,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 
 func startMockNode(t testing.TB, handler mockHandler) *mockNode {
 	listener := listenOnLoopback(t)
-	n := &mockNode{address: listener.Addr().String()}
+	n := &mockNode{listener: listener, address: listener.Addr().String()}
 	n.setHandler(handler)
 	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall})
 	t.Cleanup(multiplexer.Close)
@@ -168,9 +171,17 @@ func (g *mockGroup) setHandler(handler mockHandler) {
 	}
 }
 
-func (g *mockGroup) stopNodes() {
+func (g *mockGroup) stopNodes(t *testing.T) {
 	for _, member := range g.nodes {
 		member.server.Stop()
+		_ = member.listener.Close() // Stop closes it only if Serve has begun.
+		// A bound socket that does not listen refuses connections, and keeps the port from other tests' servers.
+		address := netip.MustParseAddrPort(member.address)
+		socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+		requireSuccess(t, err)
+		t.Cleanup(func() { _ = syscall.Close(socket) })
+		requireSuccess(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+		requireSuccess(t, syscall.Bind(socket, &syscall.SockaddrInet4{Port: int(address.Port()), Addr: address.Addr().As4()}))
 	}
 }
 

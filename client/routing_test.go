@@ -29,7 +29,13 @@ func waitUntilDisconnected(t *testing.T, c *Client, stopped *mockNode) {
 	connections, err := c.getNodes([]string{stopped.address})[0].getConnections()
 	requireSuccess(t, err)
 	for _, connection := range connections {
-		connection.WaitForStateChange(newTestContext(t), connectivity.Ready)
+		ctx := newTestContext(t)
+		connection.WaitForStateChange(ctx, connectivity.Ready)
+		// The stream's goroutine sees the end of the connection separately.
+		for connection.multiplexer.IsOpen() {
+			requireSuccess(t, ctx.Err())
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 
@@ -103,7 +109,7 @@ func TestDroppedPartitionIsNotFound(t *testing.T) {
 func TestWarmCacheFollowsMoveWithoutControlGroup(t *testing.T) {
 	cluster := startMockCluster(t)
 	c := cluster.newWarmClient(t)
-	cluster.control.stopNodes()
+	cluster.control.stopNodes(t)
 	cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
 	cluster.destination.setLeader(0, switchAfter(2, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil), respondWith(nil)))
 	requireSuccess(t, putTestKey(t, c))
@@ -114,7 +120,7 @@ func TestColdCacheAsksEndpointsWithoutControlGroup(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startMockCluster(t)
-			cluster.control.stopNodes()
+			cluster.control.stopNodes(t)
 			redirectLookups := func(handler mockHandler) mockHandler {
 				return func(ctx context.Context, request any) (proto.Message, error) {
 					if _, isLookup := request.(*bulkmoverpb.LookupRequest); isLookup {
@@ -140,7 +146,7 @@ func TestReplacedReplicasAreLookedUpAgain(t *testing.T) {
 	t.Parallel()
 	cluster := startMockCluster(t)
 	c := cluster.newWarmClient(t)
-	cluster.source.stopNodes()
+	cluster.source.stopNodes(t)
 	waitUntilDisconnected(t, c, cluster.source.nodes[0])
 	cluster.destination.id = cluster.source.id
 	cluster.control.setLeader(0, respondWith(cluster.destination.getRoute(0, 1)))
@@ -231,7 +237,7 @@ func TestTimeoutStopsPreferringNode(t *testing.T) {
 func TestUnreachableClusterNamesEndpoints(t *testing.T) {
 	t.Parallel()
 	stopped := startMockGroup(t, 0, respondWith(nil))
-	stopped.stopNodes()
+	stopped.stopNodes(t)
 	c := newTestClient(t, stopped.getAddresses(), WithUnreachableTimeout(50*time.Millisecond))
 	_, statusError := c.Admin().GetStatus(newTestContext(t), &bulkmoverpb.GetStatusRequest{})
 	for _, err := range []error{putTestKey(t, c), statusError} {

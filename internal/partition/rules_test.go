@@ -250,11 +250,15 @@ func TestRecordsLargerThanChunkAreMoved(t *testing.T) {
 
 func TestSplitRangeGivesContiguousRangesNearTarget(t *testing.T) {
 	store, random := newSource(t), newRandom(1)
+	// A compaction could merge tables, and the expected boundaries need one table per key.
+	limiter := store.engine.compactions
+	limiter.mutex.Lock()
+	limiter.limit = 0
+	limiter.mutex.Unlock()
 	for keyIndex := range 12 {
 		store.write(newPut(formatKey(keyIndex), generateBytes(random, 100<<10)))
 		requireNoError(t, store.Flush())
 	}
-	store.waitForCompactions()
 	ranges, err := store.SplitRange(newRange("", ""), 310<<10, 100)
 	requireNoError(t, err)
 	if len(ranges) != 4 || !keyrange.IsFull(keyrange.Add(nil, ranges...)) {
