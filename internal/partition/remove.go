@@ -64,7 +64,7 @@ func (e *Engine) removeFile(path string, meter *pacingMeter) error {
 		return err
 	}
 	sizeBytes := info.Size()
-	if status, isReal := info.Sys().(*syscall.Stat_t); isReal && status.Nlink == 1 {
+	if status, isReal := info.Sys().(*syscall.Stat_t); isReal && status.Nlink == 1 && isRegularFile(path) {
 		for ; sizeBytes > truncationStepBytes; sizeBytes -= truncationStepBytes {
 			if err := errors.Join(meter.addBytes(truncationStepBytes), os.Truncate(path, sizeBytes-truncationStepBytes)); err != nil {
 				return err
@@ -75,6 +75,12 @@ func (e *Engine) removeFile(path string, meter *pacingMeter) error {
 		return err
 	}
 	return e.fs.Remove(path)
+}
+
+// isRegularFile is false for a symbolic link, whose target is not the store's to truncate.
+func isRegularFile(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // removeFiles removes the matching files from the store's directory.

@@ -29,7 +29,8 @@ func TestRemoveTruncatesInStepsAndKeepsLinkedContent(t *testing.T) {
 	directory, staged := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "staged")
 	content := make([]byte, stepCount*truncationStepBytes)
 	err := errors.Join(os.Mkdir(directory, 0o700), os.WriteFile(filepath.Join(directory, "1.sst"), content, 0o600),
-		os.WriteFile(staged, content, 0o600), os.Link(staged, filepath.Join(directory, "2.sst")))
+		os.WriteFile(staged, content, 0o600), os.Link(staged, filepath.Join(directory, "2.sst")),
+		os.WriteFile(staged+".target", content, 0o600), os.Symlink(staged+".target", filepath.Join(directory, "3.sst")))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +41,9 @@ func TestRemoveTruncatesInStepsAndKeepsLinkedContent(t *testing.T) {
 	if _, err := os.Stat(directory + RemovedSuffix); !errors.Is(err, fs.ErrNotExist) || len(observer.sizes) != stepCount {
 		t.Errorf("the directory's status is %v after file sizes %v; expected no directory after %d sizes", err, observer.sizes, stepCount)
 	}
-	if kept, err := os.ReadFile(staged); err != nil || len(kept) != len(content) {
-		t.Errorf("the other link has %d bytes and error %v; expected %d bytes", len(kept), err, len(content))
+	for _, path := range []string{staged, staged + ".target"} {
+		if kept, err := os.ReadFile(path); err != nil || len(kept) != len(content) {
+			t.Errorf("%s has %d bytes and error %v; expected %d bytes", path, len(kept), err, len(content))
+		}
 	}
 }
