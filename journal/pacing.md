@@ -153,6 +153,16 @@ With `reference` on one real disk, that disk takes 600 MB/s and every node's syn
 at ratios of 14.8 and 1.84. The first had stalls of over 100 ms on both groups; their cause was not found, and a controller cannot take back a stall.
 Unpaced it gave 205 MB/s at 2.96. On a busier machine, after that change, paced moves gave 73 and 126 MB/s at 1.93 and 1.62.
 
+## Open: the `slow` profile
+
+Three 5 GB moves had destination read ratios of 2.9 to 4.2. Most seconds had a p99 of 7 to 20 ms against a baseline of 6, and the start and one later pair of seconds had 50 to 69 ms.
+An execution trace showed two things that hold one of the two processors: a gRPC worker for 10 to 27 ms per file, probably in the
+preallocation, which zeroes pages when the files are in memory; and another goroutine for 13 ms every 2 s, probably the apply of a change batch. A third suspect is the 2 MiB window of the
+20 ms link, which is a burst of 16 ms at 1 Gbit/s.
+
+A window that follows the pacing rate (512 KiB there) was tried on a real disk, while fault tests shared it: 43 and 34 MB/s against 39 and 51, with baselines
+from 9 ms to timeouts. That shows nothing, so it was not kept. Repeat it on a quiet machine, and preallocate in steps.
+
 ## The controller in a model
 
 `internal/pacing/budget_test.go` closes the loop around two device models, at capacities of 30, 262 and 2,000 MB/s. Before the last change to the headroom, seed 0 gave:

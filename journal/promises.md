@@ -108,3 +108,5 @@ Both rounds ran about 200 commands as the docs give them, or with bad input.
 
 Not fixed: `cutover_ms` ends when the mover delivers the decision. With the leaders' link cut, it was 6,051 ms for a gap of 71 ms,
 which would fire `BulkmoverCutoverSlow`.
+
+After one more change to the removal of stores, the checker ran again on one machine at `5a5c792`: 35 moves and 222,205 acknowledged writes, with no violation.
