@@ -53,7 +53,7 @@ type Config struct {
 
 // Budget is the one limit on a node's bulk work. It is safe for concurrent use.
 //
-// A group's leader counts its slow requests and sets the rate of every member: a request waits for the
+// A group's leader measures its requests' latency and sets the rate of every member: a request waits for the
 // followers too, and a move waits for its slowest receiver.
 type Budget struct {
 	config Config

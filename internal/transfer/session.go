@@ -225,7 +225,7 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 func (s *Session) selectChunkExporter() string {
 	isSparedBusy := slices.ContainsFunc(s.Items, func(item *Item) bool { return item.exporter == s.SparedExporter })
 	others := slices.DeleteFunc(slices.Clone(s.exporters), func(address string) bool {
-		return address == s.SparedExporter && isSparedBusy || s.calls.Now.Before(s.exporterRetryAt[address])
+		return address == s.SparedExporter && isSparedBusy || s.isInBackoff(address)
 	})
 	if len(others) >= 2 {
 		return s.selectExporter(others)
@@ -238,7 +238,7 @@ func (s *Session) selectChunkExporter() string {
 func (s *Session) selectExporter(exporters []string) string {
 	selected, selectedCount := "", 0
 	for _, address := range exporters {
-		if s.calls.Now.Before(s.exporterRetryAt[address]) {
+		if s.isInBackoff(address) {
 			continue
 		}
 		count := 0
@@ -252,6 +252,10 @@ func (s *Session) selectExporter(exporters []string) string {
 		}
 	}
 	return selected
+}
+
+func (s *Session) isInBackoff(exporter string) bool {
+	return s.calls.Now.Before(s.exporterRetryAt[exporter])
 }
 
 func (s *Session) recordFailure(exporter string, err error) {
