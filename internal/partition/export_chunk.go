@@ -59,7 +59,7 @@ func (v *View) ExportChunk(
 func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, maxBytes int, meter *pacingMeter) (recordCount int, err error) {
 	// sizeBound is an upper bound on the table's size, refreshed only when it reaches maxBytes.
 	sizeBound := 0
-	err = v.scanBounds(newDataBounds(keyRange.Start, keyRange.End), func(dataKey, value []byte) (bool, error) {
+	err = v.scanUncached(newDataBounds(keyRange.Start, keyRange.End), func(dataKey, value []byte) (bool, error) {
 		recordBytes := len(dataKey) + len(value)
 		if sizeBound += recordBytes + recordOverheadBytes; sizeBound > maxBytes && recordCount > 0 {
 			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + recordOverheadBytes

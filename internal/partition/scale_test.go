@@ -60,7 +60,7 @@ func TestManyStoresLeaveBlockCacheItsSize(t *testing.T) {
 		store.write(newPut(formatKey(keyIndex), generateBytes(random, 10<<10)))
 	}
 	store.waitForCompactions()
-	store.requireIntactRecords()
+	store.requireContent(store.model)
 	if usedBytes := store.engine.blockCache.Metrics().Size; usedBytes < cacheBytes/2 || usedBytes > 2*(cacheBytes+memtableBytes) {
 		t.Errorf("the block cache holds %d bytes; CacheBytes is %d and MemtableBytes is %d", usedBytes, cacheBytes, memtableBytes)
 	}

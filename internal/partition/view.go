@@ -118,6 +118,11 @@ func (v *View) scanBounds(bounds *pebble.IterOptions, visit func(storedKey, valu
 	if err != nil {
 		return err
 	}
+	return v.drainIterator(iterator, visit)
+}
+
+// drainIterator visits the keys of iterator until visit returns false or an error, and closes it.
+func (v *View) drainIterator(iterator *pebble.Iterator, visit func(storedKey, value []byte) (bool, error)) (err error) {
 	for hasMore := iterator.First(); hasMore; hasMore = hasMore && err == nil && iterator.Next() {
 		var value []byte
 		if value, err = iterator.ValueAndErr(); err == nil {
@@ -136,7 +141,7 @@ func (v *View) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*cluster
 	summary := &clusterpb.Summary{Version: v.state.Summary.Version}
 	meter := pacingMeter{ctx: ctx, pacer: pacer}
 	var hasher recordHasher
-	err := v.scanBounds(newDataBounds(nil, nil), func(dataKey, value []byte) (bool, error) {
+	err := v.scanUncached(newDataBounds(nil, nil), func(dataKey, value []byte) (bool, error) {
 		hasher.computeDigest(decodeDataKey(dataKey), value).addTo(summary)
 		return true, meter.addBytes(len(dataKey) + len(value))
 	})

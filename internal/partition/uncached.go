@@ -1,0 +1,49 @@
+package partition
+
+import (
+	"reflect"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// scanBufferCount covers an index block, a data block and a compressed block in each level.
+const scanBufferCount = 3 * (bottomLevel + 1)
+
+// scanUncached is scanBounds for bulk work: it uses the blocks that are cached, and adds none.
+//
+// Pebble reads that way if the ReadEnv has a BufferPool, but sets one only for compactions. This wraps
+// the private function with which an iterator opens tables. TestBulkScansDoNotFillBlockCache fails if
+// another version of Pebble changes it. journal/export-speed.md has the alternatives.
+func (v *View) scanUncached(bounds *pebble.IterOptions, visit func(storedKey, value []byte) (bool, error)) error {
+	if v.iterator == nil {
+		return ErrClosed
+	}
+	var pool sstable.BufferPool
+	pool.Init(scanBufferCount)
+	field := getPrivateField(reflect.ValueOf(v.iterator).Elem(), "newIters")
+	openTable := reflect.ValueOf(field.Interface())
+	field.Set(reflect.MakeFunc(field.Type(), func(arguments []reflect.Value) []reflect.Value {
+		const optionsIndex = 3
+		options := reflect.New(arguments[optionsIndex].Type()).Elem()
+		options.Set(arguments[optionsIndex])
+		getPrivateField(options, "readEnv").Addr().Interface().(*sstable.ReadEnv).Block.BufferPool = &pool
+		arguments[optionsIndex] = options
+		return openTable.Call(arguments)
+	}))
+	// The clone copies the field.
+	iterator, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: bounds})
+	field.Set(openTable)
+	if err != nil {
+		return err
+	}
+	err = v.drainIterator(iterator, visit)
+	pool.Release() // Not deferred: it panics unless the iterator is closed.
+	return err
+}
+
+// getPrivateField returns a settable value for a field of an addressable struct.
+func getPrivateField(structure reflect.Value, name string) reflect.Value {
+	field := structure.FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
+}
