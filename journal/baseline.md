@@ -68,4 +68,4 @@ bulkmover bench --idle --other-size 0 --runs 3 --warmup 0s --baseline 2s --after
 The first of those runs added 718 to 863 MiB to each source node, against a goal of 512. Wrong guess: the garbage collector's headroom on top of the
 export buffers. A smaller headroom did not help, and a trace of a smaller move showed a Go heap of 141 MB. Exports read through the block cache, which is empty after
 a restart and may grow to 768 MiB. In the four runs that report it, the cache was 102 to 575 MiB of a source node's growth, and the rest 158 to 348 MiB.
-Exports that bypass the cache have not been built.
+Exports now bypass the cache; see [export-speed.md](export-speed.md).

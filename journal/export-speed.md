@@ -67,8 +67,26 @@ The baseline is high and uneven because the disk was shared. The export's CPU is
 I expected exports to evict the foreground's blocks, because a Pebble iterator cannot bypass the cache, and
 planned a merging reader of our own. The measurement says otherwise: Pebble's CLOCK-Pro policy keeps blocks
 that are read again. In `BenchmarkCacheHitsDuringExport`, Zipfian reads miss 0.215 blocks each without an
-export, and 0.218 while 3 GB pass through a cache of 320 MiB. Nothing was built. Eviction from the kernel's
+export, and 0.218 while 3 GB pass through a cache of 320 MiB. Eviction from the kernel's
 page cache was not measured: this machine has too much memory for it.
+
+Exports did fill a cache that had room, which was up to 575 MiB of the RSS that a move added to a source node. Pebble 2.1 reads without
+filling the cache only if a read has a buffer pool, and no public option gives one to a database's iterator. Only the last option was built:
+
+1. `NewExternalIter` has a pool, but reads neither memtables nor tables with sequence numbers.
+2. `Cache.Reserve` can stop the cache from growing during a scan, but stops it for the foreground too.
+3. A fork of Pebble needs a few lines, and a merge for each upgrade.
+4. `scanUncached` sets the pool by reflection on two private fields. The version is pinned, and a test fails if an upgrade changes them.
+
+Chunk exports and verification use it. They also save the allocation and eviction of each block. `BenchmarkExportChunk` on 600 MB, in three alternating rounds:
+
+| Shape | CPU s/GB through the cache | With a buffer pool | MB/s through the cache | With a buffer pool |
+| --- | --- | --- | --- | --- |
+| `blobs` | 4.9, 4.4, 3.8 | 2.5, 2.6, 2.9 | 273, 299, 350 | 504, 495, 439 |
+| `edges` | 10.7, 10.3, 12.1 | 9.6, 8.8, 8.3 | 114, 122, 103 | 126, 143, 149 |
+| `mixed` | 3.1, 2.9, 2.8 | 2.2, 2.0, 2.6 | 416, 428, 441 | 577, 635, 490 |
+
+Change batches still read through the cache.
 
 ## File reuse
 
