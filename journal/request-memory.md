@@ -36,4 +36,5 @@ One group on a busy machine, with 128 concurrent calls of 16 MB each. Each peak 
 - A value's size is known only once it is read, so each running read holds one value before its refusal. A forwarded response
   counts only once it has arrived.
 - A message is counted once, but is briefly held in several encodings.
-- A `Multiplex` stream has its own limits, but the number of streams has none.
+- A node accepts 1,024 `Multiplex` streams, and their running calls and unsent results each share a budget. What a stream is still
+  receiving counts against neither: gRPC can hold a window of 16 MiB and one message for each. The Go client's messages are about 256 KiB.

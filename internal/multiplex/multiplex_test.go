@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -312,15 +313,7 @@ func TestUnreceivedResultsAreBounded(t *testing.T) {
 	waitUntil(t, "every Get has returned", func() bool {
 		return callCount.Load() == bulkmoverpb.MaxMultiplexedCalls && server.runningBytes.Load() == 0
 	})
-	responseBytes := 0
-	for resultCount := 0; resultCount < bulkmoverpb.MaxMultiplexedCalls; {
-		batch, err := stream.Recv()
-		requireNoError(t, err)
-		for _, result := range batch.Results {
-			resultCount, responseBytes = resultCount+1, responseBytes+len(result.Response)
-		}
-	}
-	if responseBytes > 2*maxQueuedResultBytes {
+	if responseBytes := receiveResponseBytes(t, stream, bulkmoverpb.MaxMultiplexedCalls); responseBytes > 2*maxQueuedResultBytes {
 		t.Fatalf("the server held %d bytes of responses, expected at most %d", responseBytes, 2*maxQueuedResultBytes)
 	}
 }
@@ -336,4 +329,71 @@ func TestServerChecksMessageLimits(t *testing.T) {
 	if _, err := stream.Recv(); status.Code(err) != codes.InvalidArgument || putCount.Load() != 0 {
 		t.Fatalf("too many calls gave %v and %d handler calls; expected InvalidArgument and none", err, putCount.Load())
 	}
+}
+
+func TestServerRefusesStreamsOverItsLimit(t *testing.T) {
+	server := newTestServer(t, echoGetAndBlockPut(new(atomic.Int64)))
+	service := bulkmoverpb.NewKVClient(connectToService(t, server.Serve))
+	callOnNewStream := func() (bulkmoverpb.KV_MultiplexClient, error) {
+		stream, err := service.Multiplex(t.Context())
+		requireNoError(t, err)
+		_ = stream.Send(newBatch(1, methodGet, nil)) // Recv returns the status.
+		_, err = stream.Recv()
+		return stream, err
+	}
+	var stream bulkmoverpb.KV_MultiplexClient
+	var err error
+	for range maxStreamCount {
+		stream, err = callOnNewStream()
+		requireNoError(t, err)
+	}
+	if _, err := callOnNewStream(); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
+		t.Fatalf("stream %d has error %v, expected REASON_OVERLOADED", maxStreamCount+1, err)
+	}
+	requireNoError(t, stream.CloseSend())
+	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
+		t.Fatalf("the closed stream has error %v, expected EOF", err)
+	}
+	_, err = callOnNewStream()
+	requireNoError(t, err)
+}
+
+func TestUnreceivedResultsOfAllStreamsAreBounded(t *testing.T) {
+	const streamCount, callsPerStream = 3 * maxBacklogBytes / maxQueuedResultBytes, maxQueuedResultBytes / MaxPayloadBytes
+	var callCount atomic.Int64
+	response := &bulkmoverpb.Record{Value: make([]byte, MaxPayloadBytes)}
+	server := newTestServer(t, func(context.Context, Method, []byte) (proto.Message, error) {
+		callCount.Add(1)
+		return response, nil
+	})
+	streams := make([]bulkmoverpb.KV_MultiplexClient, streamCount)
+	for index := range streams {
+		streams[index] = openStream(t, server)
+		requireNoError(t, streams[index].Send(newBatch(callsPerStream, methodGet, nil)))
+	}
+	waitUntil(t, "every Get has returned", func() bool {
+		return callCount.Load() == streamCount*callsPerStream && server.runningBytes.Load() == 0
+	})
+	if _, err := invokeWithValue(t.Context(), openClient(t, server.Serve), methodGet, nil); err != nil {
+		t.Errorf("a client that receives its results got %v", err)
+	}
+	responseBytes := 0
+	for _, stream := range streams {
+		responseBytes += receiveResponseBytes(t, stream, callsPerStream)
+	}
+	// The clients' receive windows hold some of the responses.
+	if responseBytes > 2*maxBacklogBytes || server.backlogBytes.Load() != 0 {
+		t.Fatalf("%d bytes of responses were held and %d are still counted; expected at most %d and 0", responseBytes, server.backlogBytes.Load(), 2*maxBacklogBytes)
+	}
+}
+
+func receiveResponseBytes(t *testing.T, stream bulkmoverpb.KV_MultiplexClient, resultCount int) (responseBytes int) {
+	for resultCount > 0 {
+		batch, err := stream.Recv()
+		requireNoError(t, err)
+		for _, result := range batch.Results {
+			resultCount, responseBytes = resultCount-1, responseBytes+len(result.Response)
+		}
+	}
+	return responseBytes
 }

@@ -21,6 +21,10 @@ const (
 	// maxRunningBytes bounds the calls in progress on all streams, each counted with workerBytes for its stack.
 	maxRunningBytes = 128 << 20
 	workerBytes     = 8 << 10
+	// maxStreamCount bounds the open streams. A client that is refused one makes unary calls.
+	maxStreamCount = 1024
+	// maxBacklogBytes bounds the unsent results of all streams, not counting one message of each.
+	maxBacklogBytes = 128 << 20
 )
 
 // The statuses of an overloaded node are encoded once, so that a refusal costs less than a call.
@@ -28,7 +32,9 @@ var (
 	tooManyCallsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 		"the node has %d bytes of calls in progress", maxRunningBytes))
 	tooManyResultsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-		"the stream has %d bytes of results that the client has not received", maxQueuedResultBytes))
+		"results that clients have not received are at the limit of %d bytes per stream or %d per node", maxQueuedResultBytes, maxBacklogBytes))
+	errTooManyStreams = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+		"the node is at its limit of %d Multiplex streams; use unary calls", maxStreamCount)
 )
 
 // Handler serves the calls.
@@ -44,6 +50,9 @@ type Server struct {
 	handler      Handler
 	workers      *workerpool.Pool[task]
 	runningBytes atomic.Int64
+	streamCount  atomic.Int64
+	// backlogBytes is the sum of the streams' backlogBytes.
+	backlogBytes atomic.Int64
 }
 
 // NewServer returns a server that passes each call to handler.
@@ -58,10 +67,14 @@ func (s *Server) Close() { s.workers.Close() }
 
 // Serve implements KV.Multiplex. It returns after the handlers of the stream's calls have.
 func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
+	defer s.streamCount.Add(-1)
+	if s.streamCount.Add(1) > maxStreamCount {
+		return errTooManyStreams
+	}
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}
-	accepted := &serverStream{stream: stream}
+	accepted := &serverStream{server: s, stream: stream}
 	accepted.hasResults.L, accepted.hasSpace.L = &accepted.mutex, &accepted.mutex
 	var sender sync.WaitGroup
 	sender.Go(accepted.sendResults)
@@ -108,6 +121,7 @@ func encodeStatus(err error) []byte {
 }
 
 type serverStream struct {
+	server *Server
 	stream bulkmoverpb.KV_MultiplexServer
 	// groups counts the call groups that have a call in progress.
 	groups sync.WaitGroup
@@ -115,25 +129,40 @@ type serverStream struct {
 	mutex                sync.Mutex
 	hasResults, hasSpace sync.Cond
 	// unsent exceeds its limit only by results without a value, of calls that began before it was full.
-	unsent   queue[*bulkmoverpb.ResultBatch_Result]
-	isClosed bool
+	unsent queue[*bulkmoverpb.ResultBatch_Result]
+	// backlogBytes is what unsent holds beyond one message.
+	backlogBytes int
+	isClosed     bool
+}
+
+// isFullLocked is false for a stream without a backlog, so stalled clients do not stop the others.
+func (s *serverStream) isFullLocked() bool {
+	return s.unsent.byteCount >= maxQueuedResultBytes || s.backlogBytes > 0 && s.server.backlogBytes.Load() >= maxBacklogBytes
+}
+
+func (s *serverStream) updateBacklogLocked() {
+	if addedBytes := max(s.unsent.byteCount-targetBatchBytes, 0) - s.backlogBytes; addedBytes != 0 {
+		s.backlogBytes += addedBytes
+		s.server.backlogBytes.Add(int64(addedBytes))
+	}
 }
 
 // waitForSpace stops the calls of a client that does not receive its results.
 func (s *serverStream) waitForSpace() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.unsent.byteCount >= maxQueuedResultBytes {
+	for s.isFullLocked() {
 		s.hasSpace.Wait()
 	}
 }
 
 func (s *serverStream) enqueueResult(result *bulkmoverpb.ResultBatch_Result, isRead bool) {
 	s.mutex.Lock()
-	if isRead && s.unsent.byteCount >= maxQueuedResultBytes {
+	if isRead && s.isFullLocked() {
 		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, Status: tooManyResultsStatus}
 	}
 	s.unsent.push(result, len(result.Response)+len(result.Status))
+	s.updateBacklogLocked()
 	s.mutex.Unlock()
 	s.hasResults.Signal()
 }
@@ -154,6 +183,7 @@ func (s *serverStream) sendResults() {
 			s.hasResults.Wait()
 		}
 		results := s.unsent.popBatch(make([]*bulkmoverpb.ResultBatch_Result, 0, min(len(s.unsent.items), bulkmoverpb.MaxMultiplexedCalls)))
+		s.updateBacklogLocked()
 		s.mutex.Unlock()
 		if len(results) == 0 {
 			return
