@@ -738,9 +738,10 @@ type OutgoingMove struct {
 	Attempt     uint64                `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Decision    OutgoingMove_Decision `protobuf:"varint,6,opt,name=decision,proto3,enum=bulkmover.cluster.v1.OutgoingMove_Decision" json:"decision,omitempty"`
 	AbortReason string                `protobuf:"bytes,7,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
-	// The summary that both groups held at the commit.
-	Summary      *Summary `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
-	FrozenUnixMs int64    `protobuf:"varint,9,opt,name=frozen_unix_ms,json=frozenUnixMs,proto3" json:"frozen_unix_ms,omitempty"`
+	// The summaries of CommitMove.
+	Summary            *Summary `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
+	DestinationSummary *Summary `protobuf:"bytes,13,opt,name=destination_summary,json=destinationSummary,proto3" json:"destination_summary,omitempty"`
+	FrozenUnixMs       int64    `protobuf:"varint,9,opt,name=frozen_unix_ms,json=frozenUnixMs,proto3" json:"frozen_unix_ms,omitempty"`
 	// Whether the destination has applied the decision.
 	Delivered bool    `protobuf:"varint,10,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	CutoverMs float64 `protobuf:"fixed64,11,opt,name=cutover_ms,json=cutoverMs,proto3" json:"cutover_ms,omitempty"`
@@ -832,6 +833,13 @@ func (x *OutgoingMove) GetAbortReason() string {
 func (x *OutgoingMove) GetSummary() *Summary {
 	if x != nil {
 		return x.Summary
+	}
+	return nil
+}
+
+func (x *OutgoingMove) GetDestinationSummary() *Summary {
+	if x != nil {
+		return x.DestinationSummary
 	}
 	return nil
 }
@@ -1446,12 +1454,14 @@ func (x *Unfreeze) GetAttempt() uint64 {
 }
 
 type CommitMove struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MoveId        uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
-	Attempt       uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Summary       *Summary               `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	MoveId  uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	Attempt uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// What the frozen source and the destination's leader each reported.
+	Summary            *Summary `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	DestinationSummary *Summary `protobuf:"bytes,4,opt,name=destination_summary,json=destinationSummary,proto3" json:"destination_summary,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CommitMove) Reset() {
@@ -1501,6 +1511,13 @@ func (x *CommitMove) GetAttempt() uint64 {
 func (x *CommitMove) GetSummary() *Summary {
 	if x != nil {
 		return x.Summary
+	}
+	return nil
+}
+
+func (x *CommitMove) GetDestinationSummary() *Summary {
+	if x != nil {
+		return x.DestinationSummary
 	}
 	return nil
 }
@@ -2146,7 +2163,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vdestination\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\vdestination\x123\n" +
 	"\aoptions\x18\x04 \x01(\v2\x19.bulkmover.v1.MoveOptionsR\aoptions\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12(\n" +
-	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\x9f\x04\n" +
+	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\xef\x04\n" +
 	"\fOutgoingMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2156,7 +2173,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\aattempt\x18\x05 \x01(\x04R\aattempt\x12G\n" +
 	"\bdecision\x18\x06 \x01(\x0e2+.bulkmover.cluster.v1.OutgoingMove.DecisionR\bdecision\x12!\n" +
 	"\fabort_reason\x18\a \x01(\tR\vabortReason\x127\n" +
-	"\asummary\x18\b \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12$\n" +
+	"\asummary\x18\b \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12N\n" +
+	"\x13destination_summary\x18\r \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x12destinationSummary\x12$\n" +
 	"\x0efrozen_unix_ms\x18\t \x01(\x03R\ffrozenUnixMs\x12\x1c\n" +
 	"\tdelivered\x18\n" +
 	" \x01(\bR\tdelivered\x12\x1d\n" +
@@ -2202,12 +2220,13 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"=\n" +
 	"\bUnfreeze\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\x04R\aattempt\"x\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\"\xc8\x01\n" +
 	"\n" +
 	"CommitMove\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x127\n" +
-	"\asummary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\"W\n" +
+	"\asummary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12N\n" +
+	"\x13destination_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x12destinationSummary\"W\n" +
 	"\tAbortMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"G\n" +
@@ -2323,37 +2342,39 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	9,  // 11: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 12: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
 	32, // 13: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	33, // 14: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	12, // 15: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	13, // 16: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	14, // 17: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	9,  // 18: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	15, // 19: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	16, // 20: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	17, // 21: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	18, // 22: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	19, // 23: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	20, // 24: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	21, // 25: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	22, // 26: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	23, // 27: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	24, // 28: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	25, // 29: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	26, // 30: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	32, // 31: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 32: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 33: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	34, // 34: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	30, // 35: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 36: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	6,  // 37: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 38: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 39: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	32, // 14: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	33, // 15: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	12, // 16: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	13, // 17: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	14, // 18: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	9,  // 19: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	15, // 20: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	16, // 21: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	17, // 22: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	18, // 23: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	19, // 24: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	20, // 25: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	21, // 26: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	22, // 27: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	23, // 28: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	24, // 29: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	25, // 30: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	26, // 31: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	32, // 32: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	32, // 33: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 34: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 35: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	34, // 36: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	30, // 37: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 38: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	6,  // 39: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 40: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 41: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }

@@ -107,7 +107,7 @@ func (c *Catalog) commitMove(command *clusterpb.CommitMove) error {
 	if record.State != Frozen {
 		return bulkmoverpb.NewInvalid("move %d is not in a cutover", command.MoveId)
 	}
-	move.Decision, move.Summary = Committed, proto.CloneOf(command.Summary)
+	move.Decision, move.Summary, move.DestinationSummary = Committed, proto.CloneOf(command.Summary), proto.CloneOf(command.DestinationSummary)
 	c.state.Partitions[move.Spec.Partition] = &clusterpb.PartitionRecord{
 		Epoch:     move.Epoch,
 		HighestId: record.HighestId,

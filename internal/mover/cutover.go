@@ -264,9 +264,12 @@ func (m *Mover) commitIfPrepared(current *attempt) {
 		}
 		return keyrange.IsFull(state.Coverage) && state.Summary.Version == current.summary.Version
 	}
-	if leader := m.destination.getLeader(); leader == nil || !isPrepared(leader) || !m.destination.hasMajority(isPrepared) {
+	leader := m.destination.getLeader()
+	if leader == nil || !isPrepared(leader) || !m.destination.hasMajority(isPrepared) {
 		return
 	}
-	commit := &clusterpb.CommitMove{MoveId: m.move.Spec.Id, Attempt: current.index, Summary: current.summary}
+	commit := &clusterpb.CommitMove{
+		MoveId: m.move.Spec.Id, Attempt: current.index, Summary: current.summary, DestinationSummary: m.destination.getState(leader).Summary,
+	}
 	m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: commit}}, nil)
 }

@@ -144,11 +144,11 @@ func DescribeMove(move *clusterpb.OutgoingMove, report *bulkmoverpb.MoveProgress
 			CopiedBytes: progress.CopiedBytes, TotalBytes: progress.TotalBytes,
 		}
 	case move.Decision == catalog.Committed:
-		// The commit was proposed only after the destination had reported this same summary.
-		digest, size := move.Summary.FormatDigest(), move.Summary.GetLogicalBytes()
+		size := move.Summary.GetLogicalBytes()
 		progress = &bulkmoverpb.MoveProgress{
 			State: bulkmoverpb.MoveState_MOVE_STATE_CUTOVER, CopiedBytes: size, TotalBytes: size, CutoverMs: move.CutoverMs,
-			SourceDigest: digest, DestinationDigest: digest, Replicas: progress.Replicas, SourceRetained: !move.Finished,
+			SourceDigest: move.Summary.FormatDigest(), DestinationDigest: move.DestinationSummary.FormatDigest(),
+			Replicas: progress.Replicas, SourceRetained: !move.Finished,
 		}
 		if move.Delivered {
 			progress.State = bulkmoverpb.MoveState_MOVE_STATE_COMPLETED

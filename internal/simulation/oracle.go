@@ -176,9 +176,10 @@ func (g *group) checkCommit(move *moveRecord, commit *clusterpb.CommitMove) {
 	}
 	source, destination := g.references[move.sourceStoreID], move.destination.references[record.StoreId]
 	destination.checkAgainstModel("at the commit", move.model.version, 0, move.model.keyCount)
-	if !source.state.Summary.HasSameRecords(destination.state.Summary) || !source.state.Summary.HasSameRecords(commit.Summary) {
+	if !source.state.Summary.HasSameRecords(destination.state.Summary) || !source.state.Summary.HasSameRecords(commit.Summary) ||
+		!destination.state.Summary.HasSameRecords(commit.DestinationSummary) {
 		g.failf("move %d commits {%v} with {%v} at the source and {%v} at the destination",
-			commit.MoveId, commit.Summary, source.state.Summary, destination.state.Summary)
+			commit.MoveId, commit, source.state.Summary, destination.state.Summary)
 	}
 	// A replica that was wiped after it reported is the loss that the majority is there to survive.
 	holders := slices.DeleteFunc(slices.Clone(move.destination.nodes), func(n *node) bool {
