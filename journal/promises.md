@@ -106,7 +106,7 @@ Both rounds ran about 200 commands as the docs give them, or with bad input.
    undocumented. docs/moves.md now says so, and the checker accepts that one reason from 1 s before the expiry.
 4. `rebalance apply` rejected a byte order mark, `80Mb/s` was read as 80 MB/s, and four errors were misleading or late (`52c45e8`).
 
-Not fixed: `cutover_ms` ends when the mover delivers the decision. With the leaders' link cut, it was 6,051 ms for a gap of 71 ms,
-which would fire `BulkmoverCutoverSlow`.
+`cutover_ms` ended when the mover delivered the decision. With the leaders' link cut, it was 6,051 ms for a gap of 71 ms,
+which would fire `BulkmoverCutoverSlow`. It now ends when any destination replica reports the activation.
 
 After one more change to the removal of stores, the checker ran again on one machine at `5a5c792`: 35 moves and 222,205 acknowledged writes, with no violation.

@@ -27,7 +27,7 @@ type destination struct {
 	// resumeIndex is the store's last index when this mover began. Older states omit work that an
 	// earlier mover finished, and this mover does not know who staged that work's files.
 	resumeIndex uint64
-	// deliveredAt is when the destination accepted the decision; zero until then.
+	// deliveredAt is when the mover learned that the destination has the decision; zero until then.
 	deliveredAt time.Time
 }
 
@@ -120,14 +120,22 @@ func (d *destination) getLagBytes(replica *transfer.WatchedReplica) uint64 {
 	return total - min(total, replica.Report.CopiedBytes)
 }
 
+func (d *destination) recordDelivery(now time.Time) {
+	if d.deliveredAt.IsZero() {
+		d.deliveredAt = now
+	}
+}
+
+// isActivated reports whether a replica has applied the activation of the move, which must be committed.
+func (d *destination) isActivated() bool {
+	record := d.latest.GetPartition()
+	return record.GetIncoming().GetId() == d.moveID && record.State != catalog.Incoming
+}
+
 // isHeldByEveryReplica reports whether each member has a copy that includes all of the move.
 func (d *destination) isHeldByEveryReplica() bool {
-	record := d.latest.GetPartition()
-	if record.GetIncoming().GetId() != d.moveID || record.State == catalog.Incoming {
-		return false
-	}
-	return !slices.ContainsFunc(d.latest.Members, func(member *clusterpb.Member) bool {
-		return !d.hasApplied(d.watcher.Find(member.NodeId), record.Incoming.ActivatedIndex)
+	return d.isActivated() && !slices.ContainsFunc(d.latest.Members, func(member *clusterpb.Member) bool {
+		return !d.hasApplied(d.watcher.Find(member.NodeId), d.latest.Partition.Incoming.ActivatedIndex)
 	})
 }
 

@@ -232,11 +232,15 @@ func (m *Mover) endSession() {
 func (m *Mover) stepDecided() {
 	m.endSession()
 	moveID := m.move.Spec.Id
+	// The destination's resolver also activates, and its followers report that if its leader is unreachable.
+	if m.move.Decision == catalog.Committed && m.destination.isActivated() {
+		m.destination.recordDelivery(m.calls.Now)
+	}
 	switch {
 	case !m.move.Delivered && m.destination.deliveredAt.IsZero():
 		m.destination.proposeCommand(newDecisionCommand(m.move), func(_ *clusterpb.ProposeResponse, err error) {
 			if err == nil {
-				m.destination.deliveredAt = m.calls.Now
+				m.destination.recordDelivery(m.calls.Now)
 			}
 		})
 	case !m.move.Delivered:

@@ -26,3 +26,18 @@ func TestCompletedMoveReportsTheDigestOfEachSide(t *testing.T) {
 		}
 	})
 }
+
+// The destination learns the decision from a source follower, and the mover's Activate never arrives.
+func TestCutoverDurationEndsAtTheActivationWithoutTheLeadersLink(t *testing.T) {
+	runScenario(t, newConfig(1, 2), requestInterval, func(s *simulation) {
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.waitForCommand(&s.onAppend, cutoverCommands["Commit"])
+		defer s.cutLinks([]*node{move.source.getLeader()}, []*node{move.destination.getLeader()}, true)()
+		s.waitForCommand(&s.onCommit, cutoverCommands["Activate"])
+		expectedMs := (s.now - move.frozenAt).Seconds() * 1000
+		s.waitForCommit(move, time.Minute)
+		if cutoverMs := move.source.reference.GetMove(move.spec.Id).CutoverMs; cutoverMs < expectedMs || cutoverMs > expectedMs+50 {
+			s.failf("cutover_ms is %.1f, and the activation was committed %.1f ms after the freeze", cutoverMs, expectedMs)
+		}
+	})
+}
