@@ -102,6 +102,7 @@ Both rounds ran about 200 commands as the docs give them, or with bad input.
    - Relay commands through a follower. That is not enough, since the cutover also needs the leader's own report.
    - Change the source's leader. That repeats without progress if no source node reaches the destination's leader.
    - Ask a destination follower to lead after 5 s. Twelve of twelve moves then completed, each within 10 s.
+     Two movers with no reachable node in common then changed the leader 118 times in 10 simulated minutes, so the wait now doubles after each change.
 3. A reverse move that was accepted about 0.1 s before the kept copy expired aborted, with the partition intact. That is correct but was
    undocumented. docs/moves.md now says so, and the checker accepts that one reason from 1 s before the expiry.
 4. `rebalance apply` rejected a byte order mark, `80Mb/s` was read as 80 MB/s, and four errors were misleading or late (`52c45e8`).

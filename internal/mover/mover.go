@@ -87,9 +87,7 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 	}
 	m.move, m.sourceGroup, m.waitReason = move, sourceGroup, ""
 	m.destination.step(move.Spec.Destination)
-	if !move.Delivered {
-		m.leaderRequests.sendIfDue(m.calls, &m.destination)
-	}
+	m.leaderRequests.sendIfDue(m.calls, &m.destination, move)
 	if move.Decision != catalog.Undecided {
 		m.stepDecided()
 		return false

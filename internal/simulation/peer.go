@@ -45,9 +45,9 @@ func (n *node) handleRequest(c *call, respond responder) {
 			respondWithMove(nil)
 		}
 	case *bulkmoverpb.TransferLeaderRequest:
-		if leader := n.leader; leader != nil && leader != n && n.canReach(leader) && leader.isLeader() {
+		if leader := n.leader; leader != nil && leader != n && leader.isLeader() && leader.isCurrent(n) {
 			n.counts["transfer from a leader that the mover cannot reach"]++
-			leader.transferLeadership()
+			n.runElection(true)
 		}
 		respond(&bulkmoverpb.Empty{}, nil)
 	case *clusterpb.WatchStoreRequest:
