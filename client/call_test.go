@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -310,5 +312,22 @@ func BenchmarkGet(b *testing.B) {
 			})
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
 		})
+	}
+}
+
+func TestInterceptorFromDialOptionsSeesOnlyUnaryCalls(t *testing.T) {
+	var putCount atomic.Int64
+	countPuts := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if method == bulkmoverpb.KV_Put_FullMethodName {
+			putCount.Add(1)
+		}
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	c := startMockCluster(t).newWarmClient(t, WithDialOptions(grpc.WithChainUnaryInterceptor(countPuts)))
+	for expectedCount, valueBytes := range []int{0, multiplex.MaxPayloadBytes} {
+		requireSuccess(t, c.Put(newTestContext(t), testPartition, testKey, make([]byte, valueBytes)))
+		if count := putCount.Load(); count != int64(expectedCount) {
+			t.Errorf("the interceptor saw %d calls after a Put of %d bytes, expected %d", count, valueBytes, expectedCount)
+		}
 	}
 }

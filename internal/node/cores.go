@@ -32,14 +32,20 @@ func tuneCores(ctx context.Context) {
 		cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 		usedCount := float64(cpuTime-previousCPUTime) / float64(coreTuningInterval)
 		previousCPUTime = cpuTime
-		// A change stops the world, so the thresholds are more than a factor of two apart.
-		if count := runtime.GOMAXPROCS(0); usedCount > 0.8*float64(count) {
-			runtime.GOMAXPROCS(min(2*count, availableCount))
-		} else if usedCount < 0.35*float64(count) {
-			runtime.GOMAXPROCS(max(count/2, minProcessorCount))
-		}
+		runtime.GOMAXPROCS(selectProcessorCount(runtime.GOMAXPROCS(0), availableCount, usedCount))
 		return nil
 	})
+}
+
+// selectProcessorCount has thresholds more than a factor of two apart, because a change stops the world.
+func selectProcessorCount(currentCount, availableCount int, usedCount float64) int {
+	switch {
+	case usedCount > 0.8*float64(currentCount):
+		return min(2*currentCount, availableCount)
+	case usedCount < 0.35*float64(currentCount):
+		return max(currentCount/2, minProcessorCount)
+	}
+	return currentCount
 }
 
 // addSpareProcessors raises GOMAXPROCS on a small machine, unless $GOMAXPROCS or a CPU quota sets it. A
