@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
-# Runs a soak test on an existing cluster; see docs/benchmarking.md. It needs Linux and jq.
+# Runs a soak test on an existing cluster; see docs/benchmarking.md. It needs Linux, curl and jq.
 # Usage: scripts/soak.sh run OUTPUT_DIRECTORY [BENCH_TRAFFIC_FLAG...]
-#        scripts/soak.sh sample PID DATA_DIRECTORY > NODE.samples.jsonl
+#        scripts/soak.sh sample PID DATA_DIRECTORY METRICS_URL > NODE.samples.jsonl
 #        scripts/soak.sh report OUTPUT_DIRECTORY [INTERVAL_SECONDS]
 set -euo pipefail
 
 bulkmover=${BULKMOVER:-bulkmover}
 
-# Moves the partition that starts in a group between groups 1 and 2, for as long as its traffic runs.
+# Moves the partition that starts in a group between the groups of its pair (1 and 2, 3 and 4, ...), for as long as its traffic runs.
 soak_partition() {
   local output_directory=$1 group=$2 seed=$((6 + $2)) exit_code=0
   local partition=traffic-$seed-group-$group-1 log=$output_directory/traffic-$group.log
@@ -34,16 +34,18 @@ soak_partition() {
 move_to_other_group() {
   local group
   group=$("$bulkmover" partition show "$1" --json | jq -r .group) &&
-    "$bulkmover" move start "$1" --to $((3 - group)) --json | jq -c .
+    "$bulkmover" move start "$1" --to $((group % 2 ? group + 1 : group - 1)) --json | jq -c .
 }
 
 run_soak() {
   : "${BULKMOVER_ENDPOINTS:?must list the control nodes}"
   mkdir "$1"
-  local pids=() exit_code=0
+  local pids=() exit_code=0 pair_count
+  pair_count=$("$bulkmover" status --json | jq '(.groups | length - 1) / 2 | floor')
+  ((pair_count > 0)) || { echo "the cluster has fewer than 2 data groups" >&2; return 1; }
   # Each job gets a process group, so that a signal ends its children too.
   set -m
-  for group in 1 2; do
+  for group in $(seq $((2 * pair_count))); do
     soak_partition "$1" "$group" "${@:2}" </dev/null &
     pids+=($!)
   done
@@ -54,14 +56,30 @@ run_soak() {
   return "$exit_code"
 }
 
+# Prints the machine's stolen and total CPU ticks since its boot.
+read_cpu_ticks() {
+  awk '/^cpu / {printf "%.0f %.0f\n", $9, $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9}' /proc/stat
+}
+
+# Prints a node's Go runtime metrics as JSON fields, or nothing if it does not answer.
+fetch_runtime_fields() {
+  local certs=${BULKMOVER_CERTS:-}
+  curl --silent --show-error --max-time 3 ${certs:+--cacert "$certs/ca.crt" --cert "$certs/tls.crt" --key "$certs/tls.key"} "$1" | awk '
+    /^go_memstats_heap_inuse_bytes/ {printf ",\"heap_kib\":%d", $NF / 1024}
+    /^go_goroutines/ {printf ",\"goroutine_count\":%d", $NF}'
+}
+
 sample_node() {
-  local pid=$1 data_directory=$2 rss_kib descriptors
-  while rss_kib=$(awk '/^VmRSS/ {print $2}' "/proc/$pid/status" 2>/dev/null) && [[ $rss_kib ]]; do
+  local pid=$1 data_directory=$2 metrics_url=$3 rss_kib descriptors steal_ticks total_ticks previous_steal_ticks previous_total_ticks
+  read -r previous_steal_ticks previous_total_ticks < <(read_cpu_ticks)
+  while sleep 5 && rss_kib=$(awk '/^VmRSS/ {print $2}' "/proc/$pid/status" 2>/dev/null) && [[ $rss_kib ]]; do
     descriptors=("/proc/$pid/fd"/*)
+    read -r steal_ticks total_ticks < <(read_cpu_ticks)
     # du fails on the files that the node deletes meanwhile, and still prints a total.
-    printf '{"node":"%s","unix_second":%d,"rss_kib":%d,"descriptor_count":%d,"disk_kib":%d}\n' \
-      "$(basename "$data_directory")" "$(date +%s)" "$rss_kib" "${#descriptors[@]}" "$(du -sk "$data_directory" 2>/dev/null | cut -f1)"
-    sleep 5
+    printf '{"node":"%s","unix_second":%d,"rss_kib":%d,"descriptor_count":%d,"disk_kib":%d,"steal_permille":%d%s}\n' \
+      "$(basename "$data_directory")" "$(date +%s)" "$rss_kib" "${#descriptors[@]}" "$(du -sk "$data_directory" 2>/dev/null | cut -f1)" \
+      $((1000 * (steal_ticks - previous_steal_ticks) / (total_ticks - previous_total_ticks))) "$(fetch_runtime_fields "$metrics_url")"
+    previous_steal_ticks=$steal_ticks previous_total_ticks=$total_ticks
   done
 }
 
@@ -86,20 +104,21 @@ print_report() {
     | ($moves | map(.started_unix_ms) | min / 1000) as $start | ($moves | map(.ended_unix_ms) | max / 1000 - $start) as $duration
     | ($moves | map(.total_bytes) | add) as $bytes
     | "\($moves | length) completed moves, \($bytes / 1e9 | round) GB in \($duration | round) s, \($bytes / 1e6 / $duration | round) MB/s. Pairs are median / maximum.\n",
-      "| From second | Moves | GB | RSS, MB | Descriptors | Disk, MB | Write gap at cutovers, ms | Longest gap, ms |",
-      "| --- | --- | --- | --- | --- | --- | --- | --- |",
+      "| From second | Moves | GB | RSS, MB | Go heap, MB | Goroutines | Descriptors | Disk, MB | Steal, % | Write gap at cutovers, ms | Longest gap, ms |",
+      "| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |",
       (map(.offset = (.unix_second // .ended_unix_ms / 1000) - $start | select(.offset >= 0 and .offset <= $duration)
           | .offset |= (. / $interval | floor) * $interval) | group_by(.offset)[]
         | map(select(.state == "completed").total_bytes) as $sizes
-        | [.[0].offset, ($sizes | length), (($sizes | add // 0) / 1e9 | round), summarize(.rss_kib | to_megabytes), summarize(.descriptor_count),
-            summarize(.disk_kib | to_megabytes), summarize(.cutover_gap_ms), (map(.gap_ms) | max // 0 | round)]
+        | [.[0].offset, ($sizes | length), (($sizes | add // 0) / 1e9 | round), summarize(.rss_kib | to_megabytes), summarize(.heap_kib | to_megabytes),
+            summarize(.goroutine_count), summarize(.descriptor_count), summarize(.disk_kib | to_megabytes), summarize(.steal_permille | numbers / 10),
+            summarize(.cutover_gap_ms), (map(.gap_ms) | max // 0 | round)]
         | "| \(map(tostring) | join(" | ")) |")'
 }
 
 case ${1:-}:$# in
 run:1 | report:1) ;;
 run:*) run_soak "${@:2}"; exit ;;
-sample:3) sample_node "$2" "$3"; exit ;;
+sample:4) sample_node "${@:2}"; exit ;;
 report:*) print_report "${@:2}"; exit ;;
 esac
 sed -n '3,5s/^# //p' "$0" >&2
