@@ -52,9 +52,31 @@ func newGenerator(ctx context.Context, e *environment, seed uint64) *generator {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxGeneratorCores {
 		g.previousCoreCount = runtime.GOMAXPROCS(maxGeneratorCores)
 	}
+	prefaultHeap()
 	runtime.GC()
 	g.group.Go(g.collectGarbageEarly)
 	return g
+}
+
+// prefaultHeap touches the memory that the requests allocate between two collections. On a virtual
+// machine, first page faults can be slower than those allocations.
+func prefaultHeap() {
+	garbage := make([]byte, ballastBytes*3/4)
+	for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
+		garbage[offset] = 1
+	}
+}
+
+// newWarmupRamp returns a rate factor that rises to 1 through the first half of warmup. The full rate would overload
+// cold processes, and the goroutines of that backlog would slow every later garbage collection (journal/store-speed.md).
+func newWarmupRamp(warmup time.Duration) func(now time.Time) float64 {
+	rampStart := time.Now()
+	return func(now time.Time) float64 {
+		if elapsed := now.Sub(rampStart); elapsed < warmup/2 {
+			return max(2*elapsed.Seconds()/warmup.Seconds(), 0.05)
+		}
+		return 1
+	}
 }
 
 // collectGarbageEarly starts each collection halfway to the heap's goal. With a ballast the runtime starts

@@ -92,11 +92,11 @@ func (r *run) startTraffic(traffic *generator) error {
 	if err := errors.Join(otherError, movingError, overwriteError, historyError); err != nil {
 		return err
 	}
-	shares := computeShares(len(r.GroupIDs), r.Skew)
+	shares, getRampFactor := computeShares(len(r.GroupIDs), r.Skew), newWarmupRamp(r.Warmup)
 	for index, p := range r.others {
-		template := workload.Stream{Store: otherStore, Model: p.Model}
+		template := workload.Stream{Store: otherStore, Model: p.Model, GetRateFactor: getRampFactor}
 		if _, incoming := r.result.listMovesOfGroup(p.initialGroup); len(incoming) > 0 && r.hasJump() {
-			template.GetRateFactor = r.getJumpFactor
+			template.GetRateFactor = func(now time.Time) float64 { return getRampFactor(now) * r.getJumpFactor(now) }
 		}
 		factor := shares[index/otherPartitionCount] * float64(len(r.GroupIDs)) / otherPartitionCount
 		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template, r.OtherRates.scale(factor))
@@ -104,7 +104,8 @@ func (r *run) startTraffic(traffic *generator) error {
 	for moveIndex, p := range r.moving {
 		name := formatMovingStream(moveIndex)
 		outgoing, _ := r.result.listMovesOfGroup(r.result.Moves[moveIndex].SourceGroup)
-		traffic.addReadsAndWrites(name, workload.Stream{Store: movingStore, Model: p.Model}, r.MovingRates.scale(1/float64(len(outgoing))))
+		template := workload.Stream{Store: movingStore, Model: p.Model, GetRateFactor: getRampFactor}
+		traffic.addReadsAndWrites(name, template, r.MovingRates.scale(1/float64(len(outgoing))))
 		traffic.addStream(name+"/probe", workload.NewProbe(movingStore, p.Model, 0))
 		traffic.addStream(name+"/overwrite", workload.Stream{
 			Store: overwriteStore, Model: p.Model, IsWrite: true, IsUniform: true, Rate: float64(r.OverwriteRate) / r.Shape.GetMeanRecordBytes(),

@@ -166,15 +166,7 @@ func startSkewedTraffic(traffic *generator, config TrafficConfig, partitions []p
 	if err := errors.Join(storeError, historyError); err != nil {
 		return err
 	}
-	// The rate rises through the first half of the warm-up. The full rate would overload cold processes, and
-	// the goroutines of that backlog would slow every later garbage collection (journal/store-speed.md).
-	rampStart := time.Now()
-	getRateFactor := func(now time.Time) float64 {
-		if elapsed := now.Sub(rampStart); elapsed < config.Warmup/2 {
-			return max(2*elapsed.Seconds()/config.Warmup.Seconds(), 0.05)
-		}
-		return 1
-	}
+	getRateFactor := newWarmupRamp(config.Warmup)
 	for index, share := range computeShares(len(partitions), config.Skew) {
 		p := partitions[index]
 		template := workload.Stream{Store: store, Model: p.Model, GetRateFactor: getRateFactor}
