@@ -19,8 +19,10 @@ import (
 
 const (
 	historyCheckTimeout = 2 * time.Minute
-	// ballastBytes of untouched heap make the generator's garbage collections seconds apart.
-	ballastBytes      = 512 << 20
+	// A ballast of untouched heap makes the generator's garbage collections seconds apart. If they delayed
+	// 1% of the requests, they would set the baseline's p99 and hide a move's effect (journal/scale.md).
+	minBallastBytes   = 512 << 20
+	maxBallastFactor  = 3
 	heapCheckInterval = 100 * time.Millisecond
 	// With more threads, contention makes a garbage collection longer (journal/store-speed.md).
 	maxGeneratorCores = 8
@@ -43,7 +45,7 @@ type generator struct {
 	history history.History
 }
 
-func newGenerator(ctx context.Context, e *environment, seed uint64) *generator {
+func newGenerator(ctx context.Context, e *environment, seed uint64, ballastBytes int) *generator {
 	g := &generator{
 		environment: e, seed: seed, ballast: make([]byte, ballastBytes),
 		results: map[string]*workload.StreamResult{}, history: history.History{Version: history.FormatVersion},
@@ -52,7 +54,7 @@ func newGenerator(ctx context.Context, e *environment, seed uint64) *generator {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxGeneratorCores {
 		g.previousCoreCount = runtime.GOMAXPROCS(maxGeneratorCores)
 	}
-	prefaultHeap()
+	prefaultHeap(ballastBytes / 4 * 3)
 	runtime.GC()
 	g.group.Go(g.collectGarbageEarly)
 	return g
@@ -60,8 +62,8 @@ func newGenerator(ctx context.Context, e *environment, seed uint64) *generator {
 
 // prefaultHeap touches the memory that the requests allocate between two collections. On a virtual
 // machine, first page faults can be slower than those allocations.
-func prefaultHeap() {
-	garbage := make([]byte, ballastBytes*3/4)
+func prefaultHeap(byteCount int) {
+	garbage := make([]byte, byteCount)
 	for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
 		garbage[offset] = 1
 	}
@@ -84,7 +86,7 @@ func newWarmupRamp(warmup time.Duration) func(now time.Time) float64 {
 func (g *generator) collectGarbageEarly() error {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	for notify.Sleep(g.ctx, heapCheckInterval) == nil {
-		if metrics.Read(samples); samples[0].Value.Uint64() > samples[1].Value.Uint64()+ballastBytes/2 {
+		if metrics.Read(samples); samples[0].Value.Uint64() > samples[1].Value.Uint64()+uint64(len(g.ballast))/2 {
 			runtime.GC()
 		}
 	}

@@ -57,7 +57,8 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 			Partition: p.Partition, SourceGroup: source, DestinationGroup: destination, SourceStoredBytes: reported.StoredBytes,
 		})
 	}
-	traffic := newGenerator(ctx, b.environment, workload.DeriveSeed(^b.Seed, uint64(index)))
+	ballastBytes := minBallastBytes * min(len(b.GroupIDs)-1, maxBallastFactor)
+	traffic := newGenerator(ctx, b.environment, workload.DeriveSeed(^b.Seed, uint64(index)), ballastBytes)
 	r.moveStart = getNextSecond().Add(b.Warmup + 2*b.Baseline)
 	err := r.startTraffic(traffic)
 	if err == nil {

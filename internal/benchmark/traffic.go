@@ -134,7 +134,7 @@ func RunTraffic(ctx context.Context, config TrafficConfig) (report *TrafficRepor
 }
 
 func measureTraffic(ctx context.Context, e *environment, config TrafficConfig, partitions []partition) (*TrafficReport, error) {
-	traffic := newGenerator(ctx, e, ^config.getShardSeed())
+	traffic := newGenerator(ctx, e, ^config.getShardSeed(), minBallastBytes)
 	defer func() { _ = traffic.stop() }()
 	start := getNextSecond().Add(config.Warmup)
 	if config.StartSecond != 0 {
