@@ -36,7 +36,7 @@ func (a *Area) writeContent(
 	ctx context.Context, output vfs.File, id fileID, open func() (io.ReadCloser, error), pacer pacing.Pacer,
 ) (time.Time, error) {
 	// Preallocation is optional, but it detects a full disk before any byte is transferred.
-	if err := output.Preallocate(0, int64(id.size)); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if err := preallocateFile(output, id.size); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return time.Time{}, fmt.Errorf("preallocate %d bytes: %w", id.size, err)
 	}
 	input, err := open()
