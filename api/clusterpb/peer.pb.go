@@ -32,6 +32,8 @@ const (
 	Priority_PRIORITY_CUTOVER Priority = 2
 	// A move's change batches. They rank with PRIORITY_MOVE, but do not queue behind its chunks.
 	Priority_PRIORITY_MOVE_CHANGES Priority = 3
+	// Change batches of a move that is not gaining on the writes to its partition. They have a minimum rate.
+	Priority_PRIORITY_CATCH_UP Priority = 4
 )
 
 // Enum value maps for Priority.
@@ -41,12 +43,14 @@ var (
 		1: "PRIORITY_REPAIR",
 		2: "PRIORITY_CUTOVER",
 		3: "PRIORITY_MOVE_CHANGES",
+		4: "PRIORITY_CATCH_UP",
 	}
 	Priority_value = map[string]int32{
 		"PRIORITY_MOVE":         0,
 		"PRIORITY_REPAIR":       1,
 		"PRIORITY_CUTOVER":      2,
 		"PRIORITY_MOVE_CHANGES": 3,
+		"PRIORITY_CATCH_UP":     4,
 	}
 )
 
@@ -1926,12 +1930,13 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rrestart_index\x18\x01 \x01(\x04H\x00R\frestartIndex\x12<\n" +
 	"\btransfer\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.TransferH\x00R\btransfer\x12:\n" +
 	"\x06finish\x18\x03 \x01(\v2 .bulkmover.cluster.v1.StoreStateH\x00R\x06finishB\x06\n" +
-	"\x04kind*c\n" +
+	"\x04kind*z\n" +
 	"\bPriority\x12\x11\n" +
 	"\rPRIORITY_MOVE\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_REPAIR\x10\x01\x12\x14\n" +
 	"\x10PRIORITY_CUTOVER\x10\x02\x12\x19\n" +
-	"\x15PRIORITY_MOVE_CHANGES\x10\x032O\n" +
+	"\x15PRIORITY_MOVE_CHANGES\x10\x03\x12\x15\n" +
+	"\x11PRIORITY_CATCH_UP\x10\x042O\n" +
 	"\rRaftTransport\x12>\n" +
 	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x13.bulkmover.v1.Empty(\x012\\\n" +
 	"\x04Bulk\x12T\n" +

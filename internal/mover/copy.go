@@ -71,12 +71,14 @@ func (m *Mover) stepCopy() {
 		return
 	}
 	if m.move.Spec.Options.GetPaused() {
+		m.cutover.catchUpOrigin = catchUpOrigin{}
 		return
 	}
 	if m.recoverLostChanges() {
 		return
 	}
 	if m.waitReason = m.findCopyWaitReason(); m.waitReason != "" {
+		m.cutover.catchUpOrigin = catchUpOrigin{}
 		return
 	}
 	if !hasChunksLeft {
@@ -289,7 +291,7 @@ func (m *Mover) startChanges(interval time.Duration) {
 			return
 		}
 	}
-	if m.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
+	if m.session.StartChanges(0, m.selectChangesPriority()) != nil {
 		m.copy.lastChangesAt = m.calls.Now
 	}
 }

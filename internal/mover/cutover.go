@@ -38,7 +38,8 @@ type cutoverState struct {
 	// batchLimitIncrease is what the batches so far have added to initialBatchLimit.
 	batchLimitIncrease time.Duration
 	// lagging holds, by node ID, the latest progress of each replica that has delayed the cutover.
-	lagging map[uint64]replicaProgress
+	lagging       map[uint64]replicaProgress
+	catchUpOrigin catchUpOrigin
 
 	retryAt      time.Time
 	retryBackoff time.Duration

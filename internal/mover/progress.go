@@ -24,6 +24,7 @@ const (
 type sample struct {
 	at                            time.Time
 	copiedBytes, changeIndexBytes uint64
+	sourceIndex, sourceVersion    uint64
 }
 
 // meter derives rates from the recent states of both ends.
@@ -51,7 +52,7 @@ func (t *meter) recordSample(m *Mover) {
 		if through := state.Move.GetChangesThrough(); len(t.samples) == 0 || through != t.changesThrough {
 			t.changesThrough, t.sentChangeBytes = through, indexBytes
 		}
-		t.samples = append(t.samples[max(0, len(t.samples)-sampleCount+1):], sample{now, state.Summary.GetLogicalBytes(), indexBytes})
+		t.samples = append(t.samples[max(0, len(t.samples)-sampleCount+1):], sample{now, state.Summary.GetLogicalBytes(), indexBytes, source.AppliedIndex, source.Summary.GetVersion()})
 	}
 }
 
@@ -61,8 +62,29 @@ func (t *meter) getRates() (copyRate, changeIndexRate float64) {
 		return 0, 0
 	}
 	first, last := t.samples[0], t.samples[len(t.samples)-1]
-	getRate := func(from, to uint64) float64 { return float64(to-min(from, to)) / last.at.Sub(first.at).Seconds() }
+	getRate := func(from, to uint64) float64 { return float64(getIncrease(from, to)) / last.at.Sub(first.at).Seconds() }
 	return getRate(first.copiedBytes, last.copiedBytes), getRate(first.changeIndexBytes, last.changeIndexBytes)
+}
+
+// getWritesPerEntry returns the partition's recent share of the source's log.
+func (t *meter) getWritesPerEntry() float64 {
+	if len(t.samples) == 0 {
+		return 0
+	}
+	first, last := t.samples[0], t.samples[len(t.samples)-1]
+	return float64(getIncrease(first.sourceVersion, last.sourceVersion)) / float64(max(getIncrease(first.sourceIndex, last.sourceIndex), 1))
+}
+
+func getIncrease(from, to uint64) uint64 { return to - min(from, to) }
+
+// estimateLagWrites is exact if the latest change batch reached its snapshot. Otherwise the destination has
+// that snapshot's version, but not all of its writes.
+func estimateLagWrites(source, destination *clusterpb.StoreState, writesPerEntry float64) uint64 {
+	lagWrites := getIncrease(destination.Summary.GetVersion(), source.GetSummary().GetVersion())
+	if destination.Move.GetExporterSummary() != nil {
+		return lagWrites
+	}
+	return max(lagWrites, uint64(writesPerEntry*float64(getIncrease(destination.Move.GetChangesThrough(), source.GetAppliedIndex()))))
 }
 
 // GetProgress reports the state of the copy. DescribeMove adds what the catalog has decided.
@@ -74,8 +96,8 @@ func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 		TotalBytes:  max(source.GetLogicalBytes(), state.GetSummary().GetLogicalBytes()),
 		LimitedBy:   m.findLimit(),
 	}
-	if version := state.GetSummary().GetVersion(); version > 0 {
-		progress.LagWrites = source.GetVersion() - min(version, source.GetVersion())
+	if state.GetSummary().GetVersion() > 0 {
+		progress.LagWrites = estimateLagWrites(m.getSourceReport().GetState(), state, m.meter.getWritesPerEntry())
 	}
 	var changeIndexRate float64
 	if progress.Rate, changeIndexRate = m.meter.getRates(); changeIndexRate > 0 {

@@ -120,7 +120,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	}
 	engine := partition.NewEngine(partition.EngineConfig{
 		FS: fs, CacheBytes: int64(config.CacheBytes), Logger: n.logger,
-		CompactionPacer: n.budget.NewCompactionPacer(), RoutineCompactionPacer: n.budget.NewRoutineCompactionPacer(),
+		CompactionPacer: n.budget.NewCompactionPacer(),
 	})
 	defer engine.Close()
 	n.replica, err = replica.Open(replica.Config{

@@ -31,15 +31,9 @@ type bucket struct {
 	// the last takeUsage to its latest admission.
 	lastSequence uint64
 	turns        map[uint64]uint64
-	// admitted counts since the last takeUsage.
-	admitted usage
+	// admittedBytes counts since the last takeUsage.
+	admittedBytes int
 }
-
-// usage is the bytes of one interval. jobBytes is totalBytes without compactions.
-type usage struct{ totalBytes, jobBytes int }
-
-// compactionJobID is no store's ID.
-const compactionJobID = 0
 
 // stream is the Pacer of one file, export or scan.
 type stream struct {
@@ -70,7 +64,7 @@ func (b *bucket) newPacer(jobID uint64, priority clusterpb.Priority) Pacer {
 	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
 		return Unlimited{}
 	}
-	if priority == clusterpb.Priority_PRIORITY_MOVE_CHANGES {
+	if priority.IsForMoveChanges() {
 		// As a job of their own, change batches alternate with the move's chunks.
 		jobID, priority = ^jobID, clusterpb.Priority_PRIORITY_MOVE
 	}
@@ -124,12 +118,16 @@ func (b *bucket) admitWaitersLocked() {
 		b.nextAt = b.nextAt.Add(time.Duration(float64(next.byteCount) / b.bytesPerSecond * float64(time.Second)))
 		b.lastSequence++
 		b.turns[next.jobID] = b.lastSequence
-		if b.admitted.totalBytes += next.byteCount; next.jobID != compactionJobID {
-			b.admitted.jobBytes += next.byteCount
-		}
+		b.admittedBytes += next.byteCount
 		b.removeWaiterLocked(next)
 		close(next.admitted)
 	}
+}
+
+func (b *bucket) getRate() float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.bytesPerSecond
 }
 
 func (b *bucket) setRate(bytesPerSecond float64) {
@@ -144,13 +142,13 @@ func (b *bucket) setRate(bytesPerSecond float64) {
 }
 
 // takeUsage returns the bytes admitted since the previous call.
-func (b *bucket) takeUsage() usage {
+func (b *bucket) takeUsage() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	admitted := b.admitted
-	b.admitted = usage{}
+	admittedBytes := b.admittedBytes
+	b.admittedBytes = 0
 	if len(b.waiters) == 0 {
 		clear(b.turns)
 	}
-	return admitted
+	return admittedBytes
 }

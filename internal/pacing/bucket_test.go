@@ -67,7 +67,7 @@ func TestCancelledWaiterLeavesQueue(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		first, second := pacer.Wait(ctx, 100), pacer.Wait(ctx, 100)
-		if first != nil || !errors.Is(second, context.DeadlineExceeded) || len(b.waiters) > 0 || b.takeUsage().totalBytes != 100 {
+		if first != nil || !errors.Is(second, context.DeadlineExceeded) || len(b.waiters) > 0 || b.takeUsage() != 100 {
 			t.Errorf("errors %v and %v with %d waiters; expected one admission and one timeout", first, second, len(b.waiters))
 		}
 	})

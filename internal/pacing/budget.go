@@ -22,12 +22,13 @@ const (
 	settleDuration     = 250 * time.Millisecond
 	// deletionBytesPerSecond paces the removal of files, which moves no data.
 	deletionBytesPerSecond = 512 << 20
-	// routineCompactionBytesPerSecond spreads out the compactions that are not behind. One can rewrite
+	// compactionBytesPerSecond spreads out the compactions of stores that are not behind. One can rewrite
 	// hundreds of megabytes, which at the full rate raises latency as much as a move does.
-	routineCompactionBytesPerSecond = 12 << 20
-	// Reads get readShare of the rate. A move sends each file three times, so its exports need only a third,
-	// but a slow export holds its slot in the window.
-	readShare = 0.7
+	compactionBytesPerSecond = 12 << 20
+	// minCatchUpBytesPerSecond holds through probes and high latency; see journal/catch-up.md.
+	minCatchUpBytesPerSecond = 56 << 20
+	// cutoverBytesPerSecond stands for the rate of unpaced work.
+	cutoverBytesPerSecond = 256 << 20
 )
 
 // Signal is a kind of foreground request.
@@ -57,10 +58,10 @@ type Config struct {
 // followers too, and a move waits for its slowest receiver.
 type Budget struct {
 	config Config
-	// Disk writes, network sends and disk reads are separate resources, so the rate applies to each.
-	writes, sends, reads *bucket
+	// catchUp admits PRIORITY_CATCH_UP, and shared all other priorities.
+	shared, catchUp resources
 	// These have constant rates.
-	deletion, routineCompaction *bucket
+	deletion, compaction *bucket
 
 	latencyMutex sync.Mutex
 	// latencies holds the current interval.
@@ -87,37 +88,57 @@ type peerReport struct {
 // NewBudget returns a budget whose rate is constant until Run is called.
 func NewBudget(config Config) *Budget {
 	rate := cmp.Or(float64(config.FixedBytesPerSecond), initialBytesPerSecond)
-	return &Budget{
-		config: config, writes: newBucket(rate), sends: newBucket(rate), reads: newBucket(readShare * rate),
-		deletion: newBucket(deletionBytesPerSecond), routineCompaction: newBucket(routineCompactionBytesPerSecond),
+	b := &Budget{
+		config: config, shared: newResources(), catchUp: newResources(),
+		deletion: newBucket(deletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
 		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(initialBytesPerSecond),
 		report: &clusterpb.PacingReport{BytesPerSecond: rate}, peers: map[uint64]peerReport{},
 	}
+	b.setRate(rate)
+	return b
+}
+
+func (b *Budget) setRate(bytesPerSecond float64) {
+	b.shared.setRates(bytesPerSecond, bytesPerSecond)
+	// One exporter may send a change batch to every receiver.
+	b.catchUp.setRates(max(bytesPerSecond, minCatchUpBytesPerSecond), max(bytesPerSecond, 3*minCatchUpBytesPerSecond))
+}
+
+func (b *Budget) selectResources(priority clusterpb.Priority) resources {
+	if priority == clusterpb.Priority_PRIORITY_CATCH_UP && b.config.FixedBytesPerSecond == 0 {
+		return b.catchUp
+	}
+	return b.shared
+}
+
+// GetWriteRate returns the bytes per second at which files of priority can be expected to be staged.
+func (b *Budget) GetWriteRate(priority clusterpb.Priority) float64 {
+	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
+		return cutoverBytesPerSecond
+	}
+	// A bucket's rate is low during a probe, which a file outlasts.
+	return max(b.GetRate(), b.selectResources(priority).writes.getRate())
 }
 
 // NewWritePacer returns the pacer for one file that the job with jobID stages.
 func (b *Budget) NewWritePacer(jobID uint64, priority clusterpb.Priority) Pacer {
-	return b.writes.newPacer(jobID, priority)
+	return b.selectResources(priority).writes.newPacer(jobID, priority)
 }
 
 // NewSendPacer returns the pacer for one file that the job with jobID sends.
 func (b *Budget) NewSendPacer(jobID uint64, priority clusterpb.Priority) Pacer {
-	return b.sends.newPacer(jobID, priority)
+	return b.selectResources(priority).sends.newPacer(jobID, priority)
 }
 
 // NewReadPacer returns the pacer for one export or scan of the job with jobID.
 func (b *Budget) NewReadPacer(jobID uint64, priority clusterpb.Priority) Pacer {
-	return b.reads.newPacer(jobID, priority)
+	return b.selectResources(priority).reads.newPacer(jobID, priority)
 }
 
-// NewRoutineCompactionPacer returns the pacer for compactions while no store is behind.
-func (b *Budget) NewRoutineCompactionPacer() Pacer {
-	return b.routineCompaction.newStream(compactionJobID, clusterpb.Priority_PRIORITY_MOVE)
-}
-
-// NewCompactionPacer returns the pacer for compactions while a store is behind.
+// NewCompactionPacer returns the pacer for compactions. They belong to the baseline: the foreground causes
+// them with or without a move, and its reads slow down if they are held back.
 func (b *Budget) NewCompactionPacer() Pacer {
-	return b.writes.newStream(compactionJobID, clusterpb.Priority_PRIORITY_MOVE)
+	return b.compaction.newStream(0, clusterpb.Priority_PRIORITY_MOVE)
 }
 
 // NewDeletionPacer returns the pacer for the removal of files.
@@ -158,14 +179,12 @@ func (b *Budget) Run(ctx context.Context) {
 		return
 	}
 	_ = notify.RunPeriodically(ctx, controlInterval, func() error {
-		used := b.writes.takeUsage()
-		otherBytes := max(b.sends.takeUsage().totalBytes, int(float64(b.reads.takeUsage().totalBytes)/readShare))
-		b.step(time.Now(), usage{totalBytes: max(used.totalBytes, otherBytes), jobBytes: max(used.jobBytes, otherBytes)})
+		b.step(time.Now(), b.shared.takeUsage()+b.catchUp.takeUsage())
 		return nil
 	})
 }
 
-func (b *Budget) step(now time.Time, used usage) {
+func (b *Budget) step(now time.Time, usedBytes int) {
 	b.latencyMutex.Lock()
 	intervals := b.latencies
 	b.latencies = [signalCount]*histogram.Histogram{{}, {}}
@@ -173,11 +192,8 @@ func (b *Budget) step(now time.Time, used usage) {
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	// Compactions belong to the baseline: the foreground causes them with or without a move.
-	report := &clusterpb.PacingReport{
-		UsedBytesPerSecond: float64(used.totalBytes) / controlInterval.Seconds(),
-		Busy:               float64(used.jobBytes)/controlInterval.Seconds() > busyBytesPerSecond,
-	}
+	usedBytesPerSecond := float64(usedBytes) / controlInterval.Seconds()
+	report := &clusterpb.PacingReport{UsedBytesPerSecond: usedBytesPerSecond, Busy: usedBytesPerSecond > busyBytesPerSecond}
 	highestUsage, isGroupBusy := report.UsedBytesPerSecond, report.Busy
 	var leader *clusterpb.PacingReport
 	maps.DeleteFunc(b.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receivedAt) > reportLifetime })
@@ -202,9 +218,7 @@ func (b *Budget) step(now time.Time, used usage) {
 	if report.Probing {
 		rate = minBytesPerSecond
 	}
-	b.writes.setRate(rate)
-	b.sends.setRate(rate)
-	b.reads.setRate(readShare * rate)
+	b.setRate(rate)
 }
 
 // control advances the controller by one interval, and returns the limit.

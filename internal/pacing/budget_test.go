@@ -53,7 +53,7 @@ func (m *leaderModel) runFor(duration time.Duration, hasBulkWork bool) (p99, byt
 	for range intervalCount {
 		requested := 0.0
 		if hasBulkWork {
-			requested = m.budget.writes.bytesPerSecond
+			requested = m.budget.shared.writes.bytesPerSecond
 		}
 		for range int(m.writesPerSecond * controlInterval.Seconds()) {
 			latency := time.Duration((m.device(m.random, requested/m.capacity) + m.extraLatencyMs) * float64(time.Millisecond))
@@ -62,7 +62,7 @@ func (m *leaderModel) runFor(duration time.Duration, hasBulkWork bool) (p99, byt
 		}
 		m.now = m.now.Add(controlInterval)
 		usedBytes := int(min(requested, m.capacity) * controlInterval.Seconds())
-		m.budget.step(m.now, usage{totalBytes: usedBytes, jobBytes: usedBytes})
+		m.budget.step(m.now, usedBytes)
 		bytesPerSecond += min(requested, m.capacity) / float64(intervalCount)
 	}
 	return latencies.GetQuantile(0.99), bytesPerSecond
@@ -135,12 +135,12 @@ func TestFollowerAdoptsOnlyRecentReportOfLeader(t *testing.T) {
 	budget.ObservePeer(2, false, &clusterpb.PacingReport{BytesPerSecond: 1 * megabyte, Limit: "follower"})
 	budget.ObservePeer(3, true, &clusterpb.PacingReport{BytesPerSecond: 9 * megabyte, Limit: "leader", Probing: true})
 	receivedAt := budget.peers[2].receivedAt
-	budget.step(receivedAt, usage{})
-	if budget.GetRate() != 9*megabyte || budget.GetLimit() != "leader" || budget.writes.bytesPerSecond != minBytesPerSecond {
-		t.Errorf("report %v at rate %.0f; expected the leader's, held for its probe", budget.GetReport(), budget.writes.bytesPerSecond)
+	budget.step(receivedAt, 0)
+	if budget.GetRate() != 9*megabyte || budget.GetLimit() != "leader" || budget.shared.writes.bytesPerSecond != minBytesPerSecond {
+		t.Errorf("report %v at rate %.0f; expected the leader's, held for its probe", budget.GetReport(), budget.shared.writes.bytesPerSecond)
 	}
-	budget.step(receivedAt.Add(time.Hour), usage{})
-	if budget.GetReport().Probing || budget.writes.bytesPerSecond < 9*megabyte {
+	budget.step(receivedAt.Add(time.Hour), 0)
+	if budget.GetReport().Probing || budget.shared.writes.bytesPerSecond < 9*megabyte {
 		t.Errorf("report %v; expected the probe of a silent leader to end", budget.GetReport())
 	}
 }
@@ -160,5 +160,29 @@ func TestFrequentStallsFromAnotherCauseDoNotWearDownRate(t *testing.T) {
 		if t.Logf("seed %d: %.0f%% of the capacity", seed, 100*rate/model.capacity); rate < 0.6*model.capacity {
 			t.Errorf("seed %d: expected at least 60%% of the capacity", seed)
 		}
+	}
+}
+
+func TestProbeHoldsMovesButNotCatchUp(t *testing.T) {
+	budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)})
+	budget.ObservePeer(3, true, &clusterpb.PacingReport{BytesPerSecond: 9 * megabyte, Probing: true})
+	budget.step(time.Now(), 0)
+	for priority, expected := range map[clusterpb.Priority]float64{
+		clusterpb.Priority_PRIORITY_MOVE_CHANGES: minBytesPerSecond, clusterpb.Priority_PRIORITY_CATCH_UP: minCatchUpBytesPerSecond,
+	} {
+		if actual := budget.selectResources(priority).writes.getRate(); actual != expected {
+			t.Errorf("%s is written at %.0f bytes per second; expected %.0f", priority, actual, expected)
+		}
+	}
+}
+
+// At the minimum rate only some intervals admit a block. Each of those discards the pending sample.
+func TestExcessExpiresWhenNoSampleEnds(t *testing.T) {
+	monitor := monitor{excess: maxExcess}
+	for index := range 3 * int(maxSampleDuration/controlInterval) {
+		monitor.addInterval(&histogram.Histogram{}, index%5 != 0)
+	}
+	if monitor.excess != minExcess {
+		t.Errorf("3 s after the last request, the excess is %.2f; expected %.2f", monitor.excess, minExcess)
 	}
 }

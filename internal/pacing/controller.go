@@ -15,12 +15,9 @@ const (
 	calmExcess         = -0.25
 	excessTimeConstant = time.Second
 	overloadDelay      = 800 * time.Millisecond
-	// The target is higher by up to lowRateAllowance as the rate falls from highBytesPerSecond to
-	// lowBytesPerSecond: a slow move may use more of the margin below a p99 ratio of 2.
-	lowRateAllowance                      = 0.12
-	lowBytesPerSecond, highBytesPerSecond = 100e6, 160e6
 	// The rate counts as cut below cutShare of its peak since the last probe.
-	cutShare = 0.6
+	cutShare              = 0.6
+	sustainedTimeConstant = 4 * time.Second
 	// The rate counts as used from usedShare of it.
 	usedShare = 0.8
 	// The rate stays within headroom of the recent usage, so that it always smooths bursts.
@@ -33,9 +30,12 @@ const (
 // rate, so at a steady rate the typical p99 equals its target. It reads no clock: each step is one
 // controlInterval.
 type controller struct {
-	// bytesPerSecond is the rate before ceiling applies, and peakBytesPerSecond the most of it used since the last probe.
-	bytesPerSecond, peakBytesPerSecond float64
-	ceiling                            ceiling
+	// bytesPerSecond is the rate before ceiling applies.
+	bytesPerSecond float64
+	// sustainedBytesPerSecond is a moving average of the rate's used part, which omits the overshoot of a
+	// start. peakBytesPerSecond is its highest value since the last probe, or 0 before the first.
+	sustainedBytesPerSecond, peakBytesPerSecond float64
+	ceiling                                     ceiling
 	// usage, in bytes per second, and meanExcess are moving averages.
 	usage, meanExcess float64
 	// overDuration is the time for which the excess has been positive.
@@ -70,7 +70,6 @@ func (c *controller) isLimiting() bool {
 func (c *controller) isRateUsed() bool { return c.usage > usedShare*c.getRate() }
 
 func (c *controller) step(usedBytesPerSecond, excess float64) {
-	excess -= lowRateAllowance * min(max((highBytesPerSecond-c.getRate())/(highBytesPerSecond-lowBytesPerSecond), 0), 1)
 	updateAverage(&c.usage, usedBytesPerSecond, usageTimeConstant)
 	updateAverage(&c.meanExcess, boundExcess(excess), excessTimeConstant)
 	c.ceiling.step(c.usage, excess, c.isRateUsed())
@@ -91,5 +90,9 @@ func (c *controller) step(usedBytesPerSecond, excess float64) {
 		growth = min(growth, -headroomDecay)
 	}
 	c.bytesPerSecond = max(c.bytesPerSecond*math.Exp(growth*controlInterval.Seconds()), minBytesPerSecond)
-	c.peakBytesPerSecond = max(c.peakBytesPerSecond, min(c.bytesPerSecond, c.usage))
+	if c.peakBytesPerSecond == 0 {
+		c.sustainedBytesPerSecond = min(c.bytesPerSecond, max(c.usage, initialBytesPerSecond))
+	}
+	updateAverage(&c.sustainedBytesPerSecond, min(c.bytesPerSecond, c.usage), sustainedTimeConstant)
+	c.peakBytesPerSecond = max(c.peakBytesPerSecond, c.sustainedBytesPerSecond)
 }

@@ -60,8 +60,9 @@ type monitor struct {
 	// quietSampleCount counts every sample ever added to baseline.
 	quietSampleCount int
 
-	// excess compares the latest sample with the target, and is not bounded.
-	excess float64
+	// excess compares the latest sample, which ended sampleAge ago, with the target. It is not bounded.
+	excess    float64
+	sampleAge time.Duration
 	// These are moving averages.
 	meanExcess, slowShare, requestRate float64
 }
@@ -98,13 +99,17 @@ func (m *monitor) addInterval(interval *histogram.Histogram, isQuiet bool) {
 		m.addPendingSample()
 		m.pending, m.pendingDuration = histogram.Histogram{}, 0
 	}
+	// No sample ends while quiet and busy intervals alternate.
+	if m.sampleAge += controlInterval; m.sampleAge > 2*maxSampleDuration {
+		m.excess = minExcess
+	}
 	updateAverage(&m.meanExcess, boundExcess(m.excess), signalTimeConstant)
 }
 
 func (m *monitor) addPendingSample() {
 	requestCount := float64(m.pending.GetCount())
 	p99Ms, requestRate := m.pending.GetQuantile(0.99), requestCount/m.pendingDuration.Seconds()
-	m.excess = minExcess
+	m.excess, m.sampleAge = minExcess, 0
 	switch {
 	case requestRate < minRequestsPerSecond:
 	case m.isPendingQuiet:

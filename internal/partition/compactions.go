@@ -18,9 +18,9 @@ const maxPacingDelay = time.Second
 // compactionLimiter bounds the concurrent compactions of all stores, and grants free slots to the
 // waiting stores in round-robin order. Its mutex is ordered after the mutex of a database.
 type compactionLimiter struct {
-	limit               int
-	pacer, routinePacer pacing.Pacer
-	wakeup              chan struct{}
+	limit  int
+	pacer  pacing.Pacer
+	wakeup chan struct{}
 
 	mutex        sync.Mutex
 	runningCount int
@@ -28,8 +28,8 @@ type compactionLimiter struct {
 	waiting []*compactionScheduler
 }
 
-func newCompactionLimiter(limit int, pacer, routinePacer pacing.Pacer) *compactionLimiter {
-	return &compactionLimiter{limit: limit, pacer: pacer, routinePacer: routinePacer, wakeup: make(chan struct{}, 1)}
+func newCompactionLimiter(limit int, pacer pacing.Pacer) *compactionLimiter {
+	return &compactionLimiter{limit: limit, pacer: pacer, wakeup: make(chan struct{}, 1)}
 }
 
 func (l *compactionLimiter) wakeDispatcher() { notify.Wake(l.wakeup) }
@@ -41,28 +41,27 @@ func (l *compactionLimiter) runDispatcher(ctx context.Context) {
 			return
 		case <-l.wakeup:
 		}
-		for scheduler := l.reserveNextSlot(); scheduler != nil; scheduler = l.reserveNextSlot() {
-			scheduler.offerSlot()
+		for slot := l.reserveNextSlot(); slot != nil; slot = l.reserveNextSlot() {
+			slot.scheduler.offerSlot(slot)
 		}
 	}
 }
 
 // reserveNextSlot reserves a slot for the first waiting scheduler that may use one, if any.
-func (l *compactionLimiter) reserveNextSlot() *compactionScheduler {
+func (l *compactionLimiter) reserveNextSlot() *compactionSlot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for index, scheduler := range l.waiting {
-		if scheduler.tryReserveLocked() {
+		if slot := scheduler.reserveSlotLocked(); slot != nil {
 			l.waiting = slices.Delete(l.waiting, index, index+1)
 			scheduler.offers.Add(1)
-			return scheduler
+			return slot
 		}
 	}
 	return nil
 }
 
-// compactionScheduler connects one database to the limiter. It implements
-// pebble.CompactionScheduler, and pebble.CompactionGrantHandle for each of its slots.
+// compactionScheduler connects one database to the limiter. It implements pebble.CompactionScheduler.
 type compactionScheduler struct {
 	limiter *compactionLimiter
 	// ctx is cancelled, under the limiter's mutex, when the database closes.
@@ -72,10 +71,8 @@ type compactionScheduler struct {
 	offers sync.WaitGroup
 
 	// The limiter's mutex guards these fields.
-	database     pebble.DBForCompaction
-	runningCount int
-	// hasBacklog stays set until no compaction runs: Pebble's measure omits the running ones' inputs.
-	hasBacklog bool
+	database pebble.DBForCompaction
+	slots    []*compactionSlot
 }
 
 func (l *compactionLimiter) newScheduler() *compactionScheduler {
@@ -83,45 +80,45 @@ func (l *compactionLimiter) newScheduler() *compactionScheduler {
 	return &compactionScheduler{limiter: l, ctx: ctx, cancel: cancel}
 }
 
-// paceWrite waits for the pacer, unless this database or one that waits for a slot has a backlog.
+// paceWrite waits for the pacer. Each level of urgency, of this database or of one that waits for a slot,
+// doubles the rate, so compactions settle at the slowest rate that keeps up. maxUrgency is not paced.
 func (s *compactionScheduler) paceWrite(byteCount int) {
 	s.limiter.mutex.Lock()
-	isUrgent := s.checkBacklogLocked() || slices.ContainsFunc(s.limiter.waiting, (*compactionScheduler).checkBacklogLocked)
-	isRoutine := !s.isBehindLocked() && !slices.ContainsFunc(s.limiter.waiting, (*compactionScheduler).isBehindLocked)
+	urgency := s.updateUrgencyLocked()
+	for _, waiting := range s.limiter.waiting {
+		urgency = max(urgency, waiting.updateUrgencyLocked())
+	}
 	s.limiter.mutex.Unlock()
-	if isUrgent {
+	if urgency == maxUrgency {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, maxPacingDelay)
 	defer cancel()
-	pacer := s.limiter.pacer
-	if isRoutine {
-		pacer = s.limiter.routinePacer
+	_ = s.limiter.pacer.Wait(ctx, byteCount>>urgency) // The write proceeds after a timeout too.
+}
+
+// updateUrgencyLocked returns the highest urgency of the database and of its running compactions.
+func (s *compactionScheduler) updateUrgencyLocked() int {
+	current := s.database.GetAllowedWithoutPermission() - 1
+	highest := current
+	for _, slot := range s.slots {
+		slot.urgency = max(slot.urgency, current)
+		highest = max(highest, slot.urgency)
 	}
-	_ = pacer.Wait(ctx, byteCount) // The write proceeds after a timeout too.
+	return highest
 }
 
-// isBehindLocked reports whether Pebble asks for a second compaction, at 4 sublevels of L0 or 1 GiB of compaction debt.
-func (s *compactionScheduler) isBehindLocked() bool {
-	return s.database.GetAllowedWithoutPermission() > 1
-}
-
-// checkBacklogLocked updates and returns hasBacklog. A backlog begins when Pebble asks for its
-// highest concurrency, at 12 sublevels of L0 or 3 GiB of compaction debt, long before writes stall.
-func (s *compactionScheduler) checkBacklogLocked() bool {
-	s.hasBacklog = s.hasBacklog && s.runningCount > 0 || s.database.GetAllowedWithoutPermission() >= maxStoreCompactions
-	return s.hasBacklog
-}
-
-func (s *compactionScheduler) tryReserveLocked() bool {
+// reserveSlotLocked returns nil if no slot is free.
+func (s *compactionScheduler) reserveSlotLocked() *compactionSlot {
 	if s.ctx.Err() != nil || s.limiter.runningCount >= s.limiter.limit ||
-		s.runningCount >= s.database.GetAllowedWithoutPermission() {
-		return false
+		len(s.slots) >= min(s.database.GetAllowedWithoutPermission(), maxStoreCompactions) {
+		return nil
 	}
-	s.checkBacklogLocked()
-	s.runningCount++
+	slot := &compactionSlot{scheduler: s}
+	s.slots = append(s.slots, slot)
+	s.updateUrgencyLocked()
 	s.limiter.runningCount++
-	return true
+	return slot
 }
 
 func (s *compactionScheduler) enqueueLocked() {
@@ -131,10 +128,10 @@ func (s *compactionScheduler) enqueueLocked() {
 }
 
 // offerSlot passes a reserved slot to the database, or frees it.
-func (s *compactionScheduler) offerSlot() {
+func (s *compactionScheduler) offerSlot(slot *compactionSlot) {
 	defer s.offers.Done()
-	if isWaiting, _ := s.database.GetWaitingCompaction(); !isWaiting || !s.database.Schedule(s) {
-		s.Done()
+	if isWaiting, _ := s.database.GetWaitingCompaction(); !isWaiting || !s.database.Schedule(slot) {
+		slot.Done()
 		return
 	}
 	// The database does not call TrySchedule again until it has declined a slot.
@@ -160,8 +157,10 @@ func (s *compactionScheduler) Unregister() {
 func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	s.limiter.mutex.Lock()
 	defer s.limiter.mutex.Unlock()
-	if len(s.limiter.waiting) == 0 && s.tryReserveLocked() {
-		return true, s
+	if len(s.limiter.waiting) == 0 {
+		if slot := s.reserveSlotLocked(); slot != nil {
+			return true, slot
+		}
 	}
 	s.enqueueLocked()
 	s.limiter.wakeDispatcher()
@@ -170,14 +169,23 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 
 func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { s.limiter.wakeDispatcher() }
 
-func (s *compactionScheduler) Done() {
+// compactionSlot is the permission to run one compaction. It implements pebble.CompactionGrantHandle.
+type compactionSlot struct {
+	scheduler *compactionScheduler
+	// urgency is the database's highest since the slot was reserved: Pebble's measure omits the inputs of
+	// running compactions. The limiter's mutex guards it.
+	urgency int
+}
+
+func (c *compactionSlot) Done() {
+	s := c.scheduler
 	s.limiter.mutex.Lock()
 	defer s.limiter.mutex.Unlock()
-	s.runningCount--
+	s.slots = slices.DeleteFunc(s.slots, func(other *compactionSlot) bool { return other == c })
 	s.limiter.runningCount--
 	s.limiter.wakeDispatcher()
 }
 
-func (*compactionScheduler) Started()                                          {}
-func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
-func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+func (*compactionSlot) Started()                                          {}
+func (*compactionSlot) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactionSlot) CumulativeStats(pebble.CompactionGrantHandleStats) {}

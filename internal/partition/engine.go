@@ -30,11 +30,9 @@ type EngineConfig struct {
 	CacheBytes int64
 	// MemtableBytes is the target for the memtables of all stores; see reclaimMemtables.
 	MemtableBytes int64
-	// CompactionPacer admits the writes of compactions, except while a store has a backlog.
+	// CompactionPacer admits the writes of compactions, and is charged less for them as a store falls behind.
 	CompactionPacer pacing.Pacer
-	// RoutineCompactionPacer, if set, replaces it while no store needs more than one compaction.
-	RoutineCompactionPacer pacing.Pacer
-	Logger                 *slog.Logger
+	Logger          *slog.Logger
 }
 
 // Engine holds the caches and limits that the stores of one node share.
@@ -70,7 +68,7 @@ func NewEngine(config EngineConfig) *Engine {
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
 		fileCache:          pebble.NewFileCache(min(coreCount, 8), maxOpenTables),
-		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8), compactionPacer, cmp.Or(config.RoutineCompactionPacer, compactionPacer)),
+		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8), compactionPacer),
 		stores:             make(map[*Store]struct{}),
 		releaseUnusedCache: func() {},
 	}

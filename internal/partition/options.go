@@ -20,6 +20,10 @@ const (
 	maxMemtableBytes = 32 << 20
 	// maxStoreCompactions bounds the concurrent compactions of one store.
 	maxStoreCompactions = 4
+	// The urgency of a store's compactions rises by one with each step of L0 sublevels or of compaction debt.
+	// It reaches maxUrgency long before writes stall.
+	urgencyStepSublevels, urgencyStepDebtBytes = 2, 512 << 20
+	maxUrgency                                 = 6
 )
 
 // newBaseOptions returns the options that are equal for every store of the engine.
@@ -38,7 +42,7 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              256 << 20,
 		MaxManifestFileSize:        16 << 20,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, maxStoreCompactions },
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 1 + maxUrgency },
 	}
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
@@ -55,7 +59,8 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.IngestSplit = func() bool { return true }
 	options.Experimental.EnableValueBlocks = func() bool { return false }
-	options.Experimental.L0CompactionConcurrency = 4
+	options.Experimental.L0CompactionConcurrency = urgencyStepSublevels
+	options.Experimental.CompactionDebtConcurrency = urgencyStepDebtBytes
 	// Exports read every key once, which must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.SpanPolicyFunc = splitTablesAtData

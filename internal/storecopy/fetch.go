@@ -31,7 +31,7 @@ func (s *Set) StageFile(ctx context.Context, request *clusterpb.StageFileRequest
 		defer reader.idleTimer.Stop()
 		var err error
 		reader.ReadCloser, err = s.config.Pool.OpenFile(ctx, request.Address,
-			&clusterpb.ReadFileRequest{StoreId: request.StoreId, File: request.File, Priority: request.Priority})
+			&clusterpb.ReadFileRequest{StoreId: request.StoreId, File: request.File, Priority: request.Priority}, s.config.Budget.GetWriteRate(request.Priority))
 		return reader, err
 	}
 	return s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request.StoreId, request.Priority))

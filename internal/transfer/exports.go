@@ -157,7 +157,7 @@ func (e *Exports) reserveBytes(ctx context.Context, budget *exportBudget, byteCo
 	if e.isClosed() {
 		return errExportsClosed
 	}
-	if priority == clusterpb.Priority_PRIORITY_MOVE_CHANGES {
+	if priority.IsForMoveChanges() {
 		priority = clusterpb.Priority_PRIORITY_MOVE
 	}
 	waiter := &exportWaiter{byteCount: byteCount, priority: priority, admitted: make(chan struct{})}

@@ -58,11 +58,14 @@ func (f *outgoingFrame) encode() mem.BufferSlice {
 	return mem.BufferSlice{mem.NewBuffer(buffer, buffers)}
 }
 
-// OpenFile streams a file from the node at address. An error of the source, such as an unknown
-// file, is returned by Read. The reader is for one goroutine; cancel ctx to interrupt it.
-func (p *Pool) OpenFile(ctx context.Context, address string, request *clusterpb.ReadFileRequest) (io.ReadCloser, error) {
-	p.measureRoundTrip(ctx, address)
-	connection, err := p.Get(address, ClassBulk)
+// OpenFile streams a file from the node at address, for a receiver whose files share bytesPerSecond. An error of
+// the source, such as an unknown file, is returned by Read. The reader is for one goroutine; cancel ctx to interrupt it.
+func (p *Pool) OpenFile(ctx context.Context, address string, request *clusterpb.ReadFileRequest, bytesPerSecond float64) (io.ReadCloser, error) {
+	if request.Priority != clusterpb.Priority_PRIORITY_CUTOVER {
+		p.measureRoundTrip(ctx, address)
+	}
+	key := p.selectBulkConnection(address, bytesPerSecond)
+	connection, err := p.getConnection(key)
 	if err != nil {
 		return nil, err
 	}

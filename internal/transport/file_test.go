@@ -29,7 +29,7 @@ func startFileServer(t testing.TB, source func(send func([]byte) error) error) (
 }
 
 func readFile(ctx context.Context, pool *Pool, address string) ([]byte, error) {
-	reader, err := pool.OpenFile(ctx, address, &clusterpb.ReadFileRequest{})
+	reader, err := pool.OpenFile(ctx, address, &clusterpb.ReadFileRequest{}, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -78,11 +78,11 @@ func TestWindowBoundsSenderAndCloseEndsIt(t *testing.T) {
 		}
 	})
 	pool := newTestPool(t, testConfig)
-	reader, err := pool.OpenFile(t.Context(), address, &clusterpb.ReadFileRequest{})
+	reader, err := pool.OpenFile(t.Context(), address, &clusterpb.ReadFileRequest{}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	windowBytes := int64(getBulkWindow(pool.roundTrips[address]))
+	windowBytes := int64(minBulkWindowBytes)
 	for readBytes := int64(maxFrameBytes); readBytes <= 16<<20; readBytes += maxFrameBytes {
 		if _, err := io.CopyN(io.Discard, reader, maxFrameBytes); err != nil {
 			t.Fatal(err)
@@ -165,7 +165,7 @@ func measureOpenFile(b *testing.B, config Config) {
 	b.ReportAllocs()
 	startSeconds := getCPUSeconds()
 	for b.Loop() {
-		reader, err := pool.OpenFile(b.Context(), address, &clusterpb.ReadFileRequest{})
+		reader, err := pool.OpenFile(b.Context(), address, &clusterpb.ReadFileRequest{}, 0)
 		for err == nil {
 			_, err = reader.Read(destination)
 		}
@@ -183,10 +183,30 @@ func getCPUSeconds() float64 {
 	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
 }
 
-func TestWindowGrowsWithRoundTrip(t *testing.T) {
-	for roundTrip, expected := range map[time.Duration]int32{0: 256 << 10, 2 * time.Millisecond: 256 << 10, 20 * time.Millisecond: 2 << 20, time.Second: 8 << 20} {
-		if actual := getBulkWindow(roundTrip); actual != expected {
-			t.Errorf("the window for a round trip of %v is %d bytes; expected %d", roundTrip, actual, expected)
+func TestWindowGrowsWithRoundTripAndRate(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip      time.Duration
+		bytesPerSecond float64
+		expected       int32
+	}{
+		{0, 1e9, 256 << 10},
+		{2 * time.Millisecond, 250e6, 256 << 10},
+		{20 * time.Millisecond, 80e6, 512 << 10},
+		{20 * time.Millisecond, 400e6, 2 << 20},
+		{time.Second, 80e6, 8 << 20},
+	} {
+		if actual := getBulkWindow(test.roundTrip, test.bytesPerSecond); actual != test.expected {
+			t.Errorf("the window for %+v is %d bytes", test, actual)
 		}
+	}
+}
+
+func TestAverageRoundTripIgnoresDialAndStall(t *testing.T) {
+	var average time.Duration
+	for _, measuredMs := range []time.Duration{300, 20, 20, 20, 900, 20} {
+		average = averageRoundTrip(average, measuredMs*time.Millisecond)
+	}
+	if average < 20*time.Millisecond || average > 35*time.Millisecond {
+		t.Errorf("the average is %v; expected 20 to 35 ms", average)
 	}
 }

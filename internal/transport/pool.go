@@ -20,8 +20,8 @@ const (
 	ClassRaft Class = iota
 	// ClassControl carries unary peer calls.
 	ClassControl
-	// ClassBulk carries file contents.
-	ClassBulk
+	// classBulk carries file contents.
+	classBulk
 	// classRaftAppend carries log entries and snapshots.
 	classRaftAppend
 )
@@ -48,16 +48,16 @@ type Pool struct {
 	mutex sync.Mutex
 	// connections is nil after Close.
 	connections map[connectionKey]*grpc.ClientConn
-	// nextBulkIndex is, by address, the index of the bulk connection that Get returns next.
+	// nextBulkIndex is, by address, the index of the bulk connection that OpenFile uses next.
 	nextBulkIndex map[string]int
-	// roundTrips holds, by address, the shortest round trip that OpenFile has measured.
+	// roundTrips holds, by address, the average round trip that OpenFile has measured.
 	roundTrips map[string]time.Duration
 }
 
 type connectionKey struct {
 	address string
 	class   Class
-	// index and windowBytes are set for ClassBulk.
+	// index and windowBytes are set for classBulk.
 	index       int
 	windowBytes int32
 }
@@ -68,25 +68,24 @@ func NewPool(config Config) *Pool {
 }
 
 // Get returns a connection without dialing; the first call on it dials. While the peer is down,
-// calls fail at once with codes.Unavailable. ClassBulk rotates over several connections.
+// calls fail at once with codes.Unavailable.
 func (p *Pool) Get(address string, class Class) (*grpc.ClientConn, error) {
+	return p.getConnection(connectionKey{address: address, class: class})
+}
+
+func (p *Pool) getConnection(key connectionKey) (*grpc.ClientConn, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connections == nil {
 		return nil, ErrClosed
 	}
-	key := connectionKey{address: address, class: class}
-	if class == ClassBulk {
-		key.index, key.windowBytes = p.nextBulkIndex[address], getBulkWindow(p.roundTrips[address])
-		p.nextBulkIndex[address] = (key.index + 1) % bulkConnectionCount
-	}
 	if connection := p.connections[key]; connection != nil {
 		return connection, nil
 	}
 	// The passthrough resolver leaves name resolution to each dial.
-	connection, err := grpc.NewClient("passthrough:///"+address, p.getDialOptions(key)...)
+	connection, err := grpc.NewClient("passthrough:///"+key.address, p.getDialOptions(key)...)
 	if err != nil {
-		return nil, fmt.Errorf("create a connection to %q: %w", address, err)
+		return nil, fmt.Errorf("create a connection to %q: %w", key.address, err)
 	}
 	p.connections[key] = connection
 	return connection, nil
@@ -105,7 +104,7 @@ func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 	}
-	if key.class == ClassBulk {
+	if key.class == classBulk {
 		options = append(options, grpc.WithStaticStreamWindowSize(key.windowBytes), grpc.WithReadBufferSize(bulkReadBufferBytes))
 	} else {
 		options = append(options, grpc.WithStaticStreamWindowSize(streamWindowBytes))

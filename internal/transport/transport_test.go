@@ -108,8 +108,8 @@ func TestPoolSeparatesClasses(t *testing.T) {
 	pool, address := newTestPool(t, testConfig), startFailingServer(t)
 	connections := map[*grpc.ClientConn]bool{}
 	for range 3 * bulkConnectionCount {
-		for _, class := range []Class{ClassRaft, ClassControl, ClassBulk} {
-			connection, err := pool.Get(address, class)
+		for _, key := range []connectionKey{{address: address, class: ClassRaft}, {address: address, class: ClassControl}, pool.selectBulkConnection(address, 0)} {
+			connection, err := pool.getConnection(key)
 			if err != nil {
 				t.Fatal(err)
 			}
