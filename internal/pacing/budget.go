@@ -228,7 +228,7 @@ func (b *Budget) control(measured reading, usedBytesPerSecond float64) (limit st
 		b.config.Logger.Debug("pacing probe")
 		return "measuring baseline latency"
 	case measured.hasProbeEnded:
-		b.controller.resumeAfterProbe(measured.hasNewBaseline)
+		b.controller.resumeAfterProbe(measured)
 		b.idleDuration = 0
 	}
 	// A short pause, such as a probe of the move's other group, leaves the rate as it is.

@@ -186,3 +186,26 @@ func TestExcessExpiresWhenNoSampleEnds(t *testing.T) {
 		t.Errorf("3 s after the last request, the excess is %.2f; expected %.2f", monitor.excess, minExcess)
 	}
 }
+
+func TestBaselineFromASlowPeriodIsMeasuredAgain(t *testing.T) {
+	model := newLeaderModel(deviceModels["queue"], 262*megabyte, 1)
+	baseline, _ := model.runFor(10*time.Second, false)
+	model.extraLatencyMs = 15
+	model.runFor(15*time.Second, false)
+	model.extraLatencyMs = 0
+	model.runFor(10*time.Second, true)
+	if p99, _ := model.runFor(30*time.Second, true); p99 > 2*baseline {
+		t.Errorf("p99 is %.1f ms; expected at most twice %.1f ms", p99, baseline)
+	}
+}
+
+func TestRateRestartsAfterTrafficRises(t *testing.T) {
+	model := newLeaderModel(deviceModels["queue"], 2000*megabyte, 1)
+	model.runFor(20*time.Second, false)
+	model.runFor(20*time.Second, true)
+	model.writesPerSecond *= 5
+	model.runFor(time.Second, true)
+	if _, rate := model.runFor(1500*time.Millisecond, true); rate > 2*initialBytesPerSecond {
+		t.Errorf("after the rise, the rate is %.0f bytes per second; expected about %d", rate, initialBytesPerSecond)
+	}
+}

@@ -54,8 +54,12 @@ func (c *controller) isRateCut() bool {
 	return c.isLimiting() && c.bytesPerSecond < cutShare*c.peakBytesPerSecond
 }
 
-func (c *controller) resumeAfterProbe(hasNewBaseline bool) {
-	if hasNewBaseline {
+func (c *controller) resumeAfterProbe(measured reading) {
+	if measured.hasTrafficRisen {
+		// The rate that suits the new traffic is approached from below, as at the start of a move.
+		c.bytesPerSecond = min(c.bytesPerSecond, initialBytesPerSecond)
+	}
+	if measured.hasNewBaseline {
 		c.bytesPerSecond, c.meanExcess = max(c.bytesPerSecond, min(initialBytesPerSecond, c.peakBytesPerSecond/2)), minExcess
 		c.ceiling = ceiling{}
 	}

@@ -36,6 +36,8 @@ const (
 	tailSamples        = 25
 	// The baseline is obsolete once the request rate differs from its rate by this factor.
 	trafficChangeFactor = 2.5
+	// It is also obsolete once meanRise is below minRise: bulk work does not make requests faster.
+	minRise             = -0.12
 	trafficTimeConstant = time.Second
 	signalTimeConstant  = 2 * time.Second
 )
@@ -65,6 +67,8 @@ type monitor struct {
 	sampleAge time.Duration
 	// These are moving averages.
 	meanExcess, slowShare, requestRate float64
+	// meanRise is the moving average of the excess over baselineMs, since the last quiet sample.
+	meanRise float64
 }
 
 func boundExcess(excess float64) float64 { return min(max(excess, minExcess), maxExcess) }
@@ -114,7 +118,7 @@ func (m *monitor) addPendingSample() {
 	case requestRate < minRequestsPerSecond:
 	case m.isPendingQuiet:
 		m.baseline, m.baselineRate = append(m.baseline, p99Ms), requestRate
-		m.quietSampleCount++
+		m.quietSampleCount, m.meanRise = m.quietSampleCount+1, 0
 		m.keepLatest(maxBaselineSamples)
 		if m.quietRequests.Merge(&m.pending); m.quietSampleCount%tailSamples == 0 {
 			m.tailFactor, m.quietRequests = min(m.quietRequests.GetQuantile(0.99)/m.baselineMs, maxTailFactor), histogram.Histogram{}
@@ -122,6 +126,7 @@ func (m *monitor) addPendingSample() {
 	case m.baselineMs > 0:
 		slowShare := float64(m.pending.CountAbove(slowFactor*max(m.tailFactor, 1)*m.baselineMs)) / requestCount
 		m.slowShare += (min(slowShare, maxSampleSlowShare) - m.slowShare) * m.pendingDuration.Seconds() / slowShareTimeConstant.Seconds()
+		m.meanRise += (boundExcess(math.Log(p99Ms/m.baselineMs)) - m.meanRise) * m.pendingDuration.Seconds() / signalTimeConstant.Seconds()
 		targetFactor := maxTargetFactor - (maxTargetFactor-minTargetFactor)*min(m.slowShare/maxSlowShare, 1)
 		m.excess = math.Log(p99Ms / max(m.baselineMs*targetFactor, m.baselineMs+minTargetMarginMs))
 	}
@@ -131,7 +136,7 @@ func (m *monitor) hasTraffic() bool { return m.requestRate >= minRequestsPerSeco
 
 // isBaselineObsolete reports whether there is traffic that the baseline does not describe.
 func (m *monitor) isBaselineObsolete() bool {
-	return m.hasTraffic() && (m.baselineMs == 0 || !isWithinFactor(m.requestRate, m.baselineRate, trafficChangeFactor))
+	return m.hasTraffic() && (m.baselineMs == 0 || m.meanRise < minRise || !isWithinFactor(m.requestRate, m.baselineRate, trafficChangeFactor))
 }
 
 func isWithinFactor(first, second, factor float64) bool {

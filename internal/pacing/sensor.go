@@ -32,7 +32,8 @@ type sensor struct {
 }
 
 type probe struct {
-	duration time.Duration
+	duration        time.Duration
+	hasTrafficRisen bool
 	// These describe each baseline before the probe.
 	isObsolete       [signalCount]bool
 	baselineMs       [signalCount]float64
@@ -49,6 +50,8 @@ type reading struct {
 	// hasProbeEnded is true in a probe's last interval, and hasNewBaseline if that probe has shown that
 	// the earlier excess was not due to bulk work.
 	hasProbeEnded, hasNewBaseline bool
+	// hasTrafficRisen is true in the last interval of a probe that a rise of the request rate started.
+	hasTrafficRisen bool
 }
 
 // step takes one interval. isQuiet is true if the group did no bulk work in it, and isRateCut if the
@@ -69,6 +72,7 @@ func (s *sensor) step(intervals [signalCount]*histogram.Histogram, isQuiet, isRa
 	if s.probe == nil {
 		s.startProbeIfDue(isRateCut)
 	} else if s.probe.duration += controlInterval; s.quietDuration >= probeDuration || s.probe.duration >= probeTimeout {
+		result.hasTrafficRisen = s.probe.hasTrafficRisen
 		result.hasProbeEnded, result.hasNewBaseline = true, s.endProbe()
 	}
 	return result
@@ -80,6 +84,7 @@ func (s *sensor) startProbeIfDue(isRateCut bool) {
 		monitor := &s.monitors[signal]
 		next.isObsolete[signal] = monitor.isBaselineObsolete()
 		next.baselineMs[signal], next.quietSampleCount[signal] = monitor.baselineMs, monitor.quietSampleCount
+		next.hasTrafficRisen = next.hasTrafficRisen || next.isObsolete[signal] && monitor.requestRate >= trafficChangeFactor*monitor.baselineRate
 		isDue = isDue || next.isObsolete[signal] && s.busyDuration > minProbeSpacing || monitor.hasTraffic() && s.busyDuration > maxProbeSpacing
 	}
 	if isDue {
