@@ -75,14 +75,14 @@ goroutines. Starved of CPU (load 60 to 250), the loop sent and answered no heart
 With both fixes the stalls sampled in a run at load 80 to 105 were about 0.2 s, and that run still had two elections. A node that gets no CPU
 for an election timeout is, to its peers, a paused node. The nine runs of the previous table all had both fixes, and two of them had one election.
 
-## Limits
+## Under pacing
 
-Change batches yield to the foreground like chunks. A move cannot complete while the controller holds either group's rate, less its compactions, under
-the write rate. `limited_by` then names the latency.
+At first change batches yielded to the foreground like chunks. A move could not complete while the controller held either group's rate, less its compactions, under
+the write rate.
 
-**With the controller on, the benchmark has not completed on this machine.** Two runs with 500 MB and the full traffic, on a disk that
+Two runs with 500 MB and the full traffic, on a disk that
 all nine nodes and other jobs shared (load 22 to 40), reached their timeouts of 40 and 90 s. They had no election. The destination's latency limited both, and the
-backlog stayed between 5,000 and 26,000 writes. The benchmark still has to be run on an idle machine, or on separate ones.
+backlog stayed between 5,000 and 26,000 writes.
 
 Two exemptions from pacing were then tried with the later controller, on 300 MB in memory and 16 saturated cores (load 19 to 39). Neither was kept.
 
@@ -91,6 +91,28 @@ Two exemptions from pacing were then tried with the later controller, on 300 MB 
 | No exemption | Three timeouts at 45 s |
 | 3 s of unpaced batches every 30 s, while the backlog is under 128 MiB | Four timeouts at 45 s; in one the backlog reached 1.2 GB |
 | After 5 s of catching up, at least 1.5 times the write rate, up to 64 MB/s | Complete in 35.4 and 35.6 s, but the destination's p99 rose 6.4 and 3.2 times, and the promise is 2 |
+
+A trace of the rates then showed where the budget went. The destination used 100 to 140 MB/s, and its change batches got a third of that: compactions
+shared the bucket, in larger blocks. The source compacted at 300 to 550 MB/s, and slowed its own reads whenever the rate was cut. The partition's
+usual traffic adds to the overwrites, so the changes come to 40 MB/s.
+
+Each row is one 2 GB move on `native`, with the data in memory, and includes the rows above it. The nodes kept about 21 of 26 cores busy.
+
+| Change | Result |
+| --- | --- |
+| None | 89% copied at a timeout of 40 s |
+| A store that is behind compacts at 48 MiB/s or more, in the same bucket | Catching up at 70 s |
+| Compactions have their own rate, which doubles with each step of backlog | Catching up at 70 s; a slow period of the machine cut the rate to 5 MB/s |
+| A catch-up that advances under 1.5 times as fast as the log gets a steady 56 MiB/s | Complete in 54 and 61 s; the second had ratios of 1.84 (destination) and 2.25 (source) |
+| No controller, 200 and 250 MB/s (the first on the old code) | 99 MB/s at 1.83 and 2.94; 181 MB/s at 2.48 and 2.50 |
+
+The minimum rate was kept this time. The earlier one sent single batches unpaced, and this one is a bucket of its own. It does not apply while chunks remain,
+so the copy still yields completely.
+
+A wrong guess cost two runs: the lag stayed at 1,500 writes while 58 MB/s arrived, which looked like batches sent twice. The lag was wrong. It
+omitted what a full batch leaves out, and is now estimated from the log indexes in that case.
+
+Not built: Pebble's value separation, which should remove most compaction of 16 KiB values. It changes the stored files, and scatters an export's reads.
 
 ## Slow disks
 

@@ -153,7 +153,7 @@ With `reference` on one real disk, that disk takes 600 MB/s and every node's syn
 at ratios of 14.8 and 1.84. The first had stalls of over 100 ms on both groups; their cause was not found, and a controller cannot take back a stall.
 Unpaced it gave 205 MB/s at 2.96. On a busier machine, after that change, paced moves gave 73 and 126 MB/s at 1.93 and 1.62.
 
-## Open: the `slow` profile
+## The `slow` profile
 
 Three 5 GB moves had destination read ratios of 2.9 to 4.2. Most seconds had a p99 of 7 to 20 ms against a baseline of 6, and the start and one later pair of seconds had 50 to 69 ms.
 An execution trace showed two things that hold one of the two processors: a gRPC worker for 10 to 27 ms per file, probably in the
@@ -161,7 +161,36 @@ preallocation, which zeroes pages when the files are in memory; and another goro
 20 ms link, which is a burst of 16 ms at 1 Gbit/s.
 
 A window that follows the pacing rate (512 KiB there) was tried on a real disk, while fault tests shared it: 43 and 34 MB/s against 39 and 51, with baselines
-from 9 ms to timeouts. That shows nothing, so it was not kept. Repeat it on a quiet machine, and preallocate in steps.
+from 9 ms to timeouts. That showed nothing.
+
+The cause appeared once the emulated link logged its queue. The p99 of the wait at the destination's ingress was 2 to 14 ms, and a read crosses an ingress three times: at the leader,
+at a follower and at the leader again. Three senders' windows were arriving together. The scheduler's own p99 was 0.6 ms.
+
+All rows are 1.5 GB moves with the data in memory. The first four shared their machine with other jobs.
+
+| Variant | MB/s | Destination ratio | Source ratio | Kept |
+| --- | --- | --- | --- | --- |
+| A 2 MiB window | 59, 58 | 2.24, 3.16 | 1.45, 1.59 | |
+| Each file's first window is sent at 8 MB/s (slow start) | 56, 65, 67 | 2.94, 2.22, 2.87 | 2.55, 1.50, 1.74 | No |
+| Slow start, no preallocation | 60 | 1.96 | 1.36 | |
+| The same with a 512 KiB window; the ingress p99 fell from 4.6 to 1.9 ms | 63, 54 | 1.62, 1.43 | 2.75, 1.88 | |
+| Slow start and a window from the rate, with preallocation | 67, 67, 46 | 1.86, 1.92, 2.41 | 1.57, 1.63, 1.80 | |
+| The same, and the leader sends at 0.3 of the rate | 69, 57, 54 | 2.87, 1.71, 1.66 | 1.65, 2.13, 2.06 | No |
+| The same without slow start | 58, 57, 57 | 1.66, 1.84, 1.52 | 1.86, 1.67, 2.37 | |
+| **A window from the rate, no preallocation on tmpfs, and no higher target for slow moves** | 57, 61, 66, 67, 57, 63 | 1.56 to 1.69 | 1.45 to 1.86 | Yes |
+
+The goal of 80 MB/s is still missed, at half of the roofline. With two processors a leader is 60% busy or more, and its read latency sets the rate.
+
+On `reference` with 3 GB, the leader's lower rate also lost: 184, 135 and 149 MB/s against 170, 200 and 209.
+
+## Three faults of the controller
+
+- **A stale sample.** At the minimum rate, quiet and busy intervals alternated, so no sample ended and the last excess stayed in force. A verification ran at 2 MB/s for
+  three minutes without any traffic. An excess now expires after 2 s.
+- **An inflated baseline.** One probe during a slow second raised the baseline from 6.3 to 10.9 ms, and the rest of that move was in effect unpaced. Requests that are
+  faster than the baseline during bulk work now start another probe.
+- **The rate after a jump of traffic.** The probe held the move within a second, but the old rate then resumed: the destination's ratio was 2.36 during the jump (one run). Starting again from
+  64 MiB/s gave 1.33, 1.54 and 1.60, and the moves were no slower: 176 to 181 MB/s against 158.
 
 ## The controller in a model
 
