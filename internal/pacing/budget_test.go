@@ -209,3 +209,15 @@ func TestRateRestartsAfterTrafficRises(t *testing.T) {
 		t.Errorf("after the rise, the rate is %.0f bytes per second; expected about %d", rate, initialBytesPerSecond)
 	}
 }
+
+func TestOnlyLargeExcessCutsRateQuickly(t *testing.T) {
+	for excess, isCutExpected := range map[float64]bool{0.15: false, 0.4: true} {
+		controller := newController(initialBytesPerSecond)
+		for range 3 * time.Second / controlInterval {
+			controller.step(controller.getRate(), excess)
+		}
+		if isCut := controller.getRate() < initialBytesPerSecond/2; isCut != isCutExpected {
+			t.Errorf("after 3 s at an excess of %.2f, the rate is %.0f of %d", excess, controller.getRate(), initialBytesPerSecond)
+		}
+	}
+}

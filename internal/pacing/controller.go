@@ -9,8 +9,10 @@ const (
 	minBytesPerSecond     = 2 << 20
 	initialBytesPerSecond = 64 << 20
 	// A gain is the relative change of the rate per second and unit of excess. It rises to calmGain as
-	// the mean excess falls to minExcess. overloadGain applies once the target has been exceeded for overloadDelay.
+	// the mean excess falls to minExcess. overloadGain applies after overloadDelay above overloadExcess.
 	steadyGain, calmGain, overloadGain = 0.4, 2, 3
+	// At a steady rate half of the samples exceed the target, often for longer than overloadDelay.
+	overloadExcess = 0.2
 	// Latency is not the limit while the mean excess is below calmExcess.
 	calmExcess         = -0.25
 	excessTimeConstant = time.Second
@@ -38,7 +40,7 @@ type controller struct {
 	ceiling                                     ceiling
 	// usage, in bytes per second, and meanExcess are moving averages.
 	usage, meanExcess float64
-	// overDuration is the time for which the excess has been positive.
+	// overDuration is the time for which the excess has been above overloadExcess.
 	overDuration time.Duration
 }
 
@@ -81,7 +83,7 @@ func (c *controller) step(usedBytesPerSecond, excess float64) {
 		// A stall without bulk work says nothing about a limit.
 		c.ceiling, c.peakBytesPerSecond = ceiling{}, 0
 	}
-	if c.overDuration += controlInterval; excess <= 0 {
+	if c.overDuration += controlInterval; excess <= overloadExcess {
 		c.overDuration = 0
 	}
 	calmShare := max(c.meanExcess/minExcess, 0)
