@@ -36,6 +36,8 @@ type meter struct {
 	advancedAt   time.Time
 	// sentChangeBytes is the size of the source's change index when the destination reached changesThrough.
 	changesThrough, sentChangeBytes uint64
+	// writesPerEntry is the partition's share of the source's log in the latest samples that have a write.
+	writesPerEntry float64
 }
 
 func (t *meter) recordSample(m *Mover) {
@@ -52,7 +54,7 @@ func (t *meter) recordSample(m *Mover) {
 		if through := state.Move.GetChangesThrough(); len(t.samples) == 0 || through != t.changesThrough {
 			t.changesThrough, t.sentChangeBytes = through, indexBytes
 		}
-		t.samples = append(t.samples[max(0, len(t.samples)-sampleCount+1):], sample{now, state.Summary.GetLogicalBytes(), indexBytes, source.AppliedIndex, source.Summary.GetVersion()})
+		t.appendSample(sample{now, state.Summary.GetLogicalBytes(), indexBytes, source.AppliedIndex, source.Summary.GetVersion()})
 	}
 }
 
@@ -66,13 +68,11 @@ func (t *meter) getRates() (copyRate, changeIndexRate float64) {
 	return getRate(first.copiedBytes, last.copiedBytes), getRate(first.changeIndexBytes, last.changeIndexBytes)
 }
 
-// getWritesPerEntry returns the partition's recent share of the source's log.
-func (t *meter) getWritesPerEntry() float64 {
-	if len(t.samples) == 0 {
-		return 0
+func (t *meter) appendSample(last sample) {
+	t.samples = append(t.samples[max(0, len(t.samples)-sampleCount+1):], last)
+	if first := t.samples[0]; last.sourceVersion > first.sourceVersion {
+		t.writesPerEntry = float64(last.sourceVersion-first.sourceVersion) / float64(max(getIncrease(first.sourceIndex, last.sourceIndex), 1))
 	}
-	first, last := t.samples[0], t.samples[len(t.samples)-1]
-	return float64(getIncrease(first.sourceVersion, last.sourceVersion)) / float64(max(getIncrease(first.sourceIndex, last.sourceIndex), 1))
 }
 
 func getIncrease(from, to uint64) uint64 { return to - min(from, to) }
@@ -97,7 +97,7 @@ func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 		LimitedBy:   m.findLimit(),
 	}
 	if state.GetSummary().GetVersion() > 0 {
-		progress.LagWrites = estimateLagWrites(m.getSourceReport().GetState(), state, m.meter.getWritesPerEntry())
+		progress.LagWrites = estimateLagWrites(m.getSourceReport().GetState(), state, m.meter.writesPerEntry)
 	}
 	var changeIndexRate float64
 	if progress.Rate, changeIndexRate = m.meter.getRates(); changeIndexRate > 0 {
