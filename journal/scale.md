@@ -36,7 +36,7 @@ A node has no single memory limit. That peak is the sum of its parts' limits, wh
 1,000 partitions served 5,000 reads/s and 750 writes/s at a p99 of 178 ms. A first local attempt at twice that rate failed 78% of its requests, with
 the generator itself 7.6 s behind on the overloaded cores.
 
-## Eight moves that share four groups
+## Eight moves that share four groups, on 4-core machines
 
 Twelve 4-core machines, limited from outside to 250 MiB/s and 2.5 Gbit/s with 1 ms of delay. Each move is 2 GB. Each group serves 10,000 reads/s
 and 1,500 writes/s, half of them on 2 GB of other partitions. Every answer was correct.
@@ -56,7 +56,77 @@ and 1,500 writes/s, half of them on 2 GB of other partitions. Every answer was c
 - **The bottleneck is each leader's CPU.** Without a move it is 60-70% busy, against 20% for a follower, and the baseline p99 is 16-55 ms in run 2. The
   process's profile is flat: point reads 34%, system calls 21%. Unpaced, one replica of each group fell behind and needed a repair.
 - Every move needs the budgets of two groups, so the slowest leader limits four moves: in run 2 the four moves of one group ran at 8.6-8.8 MB/s and the others at 22-29.
-- The controller does not hold the limit here even at these rates. It acts on the typical p99 of short samples, which may be why. This is not fixed.
+- The controller does not hold the limit here even at these rates.
+
+## The same eight moves, with the tunnel on other cores
+
+Twelve 8-core machines, each node confined to four cores with `taskset`. The guest shows no hyperthread siblings. The caps were the same, with no added delay, because the round
+trip was already 2 to 4 ms. Each move is 3 GB. Leaders were put on the machines with the least steal time, which moved between 0 and 19% within minutes; a test at the start did not predict it.
+One data machine was replaced for it (17%), and one generator (56%). After the first runs, transparent huge pages were `always` instead of `madvise`.
+
+| Run | MB/s of the eight moves | Source p99 ratio | Destination p99 ratio | Worst ratio of 5 s windows | Longest write gap |
+| --- | --- | --- | --- | --- | --- |
+| `70fddac`, one generator, `madvise` | 20-35 | 1.33-1.76 | 1.10-1.54 | 3.1 | 195 ms |
+| `3c61b14`, one generator; by mistake three moves left one group | 23-38 | 1.20-1.99 | 1.20-1.98 | 2.5 | 91 ms |
+| `06e4681`, five generators, run 1 | 19-43 | 1.08-1.49 | 1.15-1.74 | 4.3 | 157 ms |
+| Run 2 | 21-65 | 1.37-1.67 | 1.29-1.92 | 3.6 | 103 ms |
+| Run 3 | 27-45 | 1.10-1.81 | 0.79-1.85 | 2.3 | 66 ms |
+
+The last three checked every answer and key. Their baseline p99 was 9-20 ms, the ratio of two baselines 0.74-1.20, the ratio in the 20 s after at most 1.5, and the generators' send delay p99 0.6-2.4 ms.
+Only run 1 began with empty page caches. The source ratio joins the histograms of `bench` and `bench traffic`.
+
+### The roofline is the tunnel's latency
+
+Every node's rate was stepped through 2, 100 and 180 MB/s by the wall clock, 3 s each. **A leader's typical p99 rose by about 80% per 100 MB/s that it received**, so a ratio of 2 permits
+about 60 MB/s per move. In a run whose client traffic had collapsed (see below), another process measured each resource. Figures are the median machine's p50 / p98 in ms.
+
+| Load on all twelve machines | UDP round trip | Direct 4 KiB read | Wake-up on the node's cores |
+| --- | --- | --- | --- |
+| None | 2.7 / 4.3 | 0.4 / 0.7 | 0.2 / 0.4 |
+| Eight moves, about 140 MB/s per node | 4.6 / 10.7 | 0.4 / 1.3 | 0.2 / 1.1 |
+| No moves; evenly paced TCP streams into direct-I/O files, at most 180 MB/s | 5.6 / 29 | 0.3 / 0.9 | 0.2 / 0.6 |
+
+Plain streams at the goal's rate thus add at least as much delay as the moves do. That test included the machine that was later replaced, and a client's scan.
+
+Changes to the bulk path hardly alter the slope. Each figure is the mean of four leaders in one 36 s run:
+
+| Change | Rise per 100 MB/s |
+| --- | --- |
+| None, first and last run | 86%, 105% |
+| CUBIC instead of BBR | 81% |
+| Window per file of 128 KiB; of 256 KiB | 79%; 77% |
+| The leader exports nothing; a full share | 77%; 87% |
+| 28 KiB sends, and a third of the bucket's burst credit | 74% |
+
+Faster switches were regressed against each 0.1 s, at 100 MB/s, over four leaders and one or two runs. Small sends changed p99 by -4%, and the shorter burst by -2%. Pacing the receiver per 32 KiB, the export per
+64 KiB, or its read-back, and omitting the staged file's sync, each changed it by 4% or less. GOMAXPROCS of 4 instead of 8 added 15%, and 16 added 5%. None was kept.
+A garbage collection adds 30 to 70% to its interval, but comes every 3 s with or without moves. With huge pages a leader without moves used 1.7-2.1 cores instead of 2.2-2.5, in a run that also had a warmer page cache.
+
+### The controller reaches half of that roofline
+
+A trace showed the rate fall from 97 to 24 MB/s within two seconds, and then take 30 s to return. The fast gain began after 0.8 s above the target, which at a steady rate happens by chance.
+Latency depends so weakly on a low rate that little pulls it back. **The fast gain now needs latency 22% above the target.** Alternating runs of 36 s gave:
+
+| Controller | Slowest move, MB/s | Mean, MB/s | Worst ratio | Kept |
+| --- | --- | --- | --- | --- |
+| `77c61b5` | 10, 14 | 18, 34 | 1.77, 1.04 | |
+| The same with `madvise` | 16, 10 | 27, 23 | 1.63, 2.21 | |
+| Small sends and bursts, and no exports by the leader | 25, 16 | 34, 24 | 1.36, 1.29 | No |
+| The threshold, and no ceiling | 19, 20 | 30, 34 | 1.55, 1.49 | No: a disk cap needs the ceiling |
+| `ef305bc` | 22, 15 | 27, 27 | 1.52, 1.53 | |
+| The threshold | 20, 24 | 30, 33 | 1.51, 1.06 | Yes |
+| Also small sends and bursts, and a target that falls only above 1% of slow requests | 26, 30 | 37, 38 | 1.32, 1.66 | No: not tried at high rates or on `slow` |
+
+Those are source ratios from one generator, whose stalls inflated several baselines, and the differences are near the noise. A model of the ring with drifting latency agreed: the threshold raised the slowest move
+by 18 to 22%, and the worst ratio by 0.06. A quick return to the rate before an overload added only 5% more, and was not kept. Without probes after a cut, the slowest move lost over a third.
+
+Not fixed:
+
+- Each move gets the lower of two groups' noisy rates, and the worst machine limits four moves.
+- The moves end at different times. Until then a group has up to 1.5 times its baseline's traffic, so the ratios do not quite compare equal traffic per group.
+- At a fixed 180 MB/s the busiest replica, which is the leader, was sometimes left behind and repaired.
+- Twice a generator on slow memory or a slow host stalled at its start, and did not recover: 14,000 goroutines waited for the client's mutexes. `bench` now ramps its traffic and touches its heap first. The mutexes remain.
+  Its collections, 15 ms every 2.6 s, also delayed nearly 1% of requests, so with four groups it now collects a third as often.
 
 ## 240 data nodes on 240 machines
 
