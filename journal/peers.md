@@ -1,6 +1,7 @@
 # The comparison with MongoDB
 
-The goal is a move five times as fast as MongoDB's `moveRange`. **It is missed: the medians are 144 and 49 MB/s, or 2.95 times.**
+The goal is a move five times as fast as MongoDB's `moveRange`. **With the files in memory it is met: the medians are 372 and 65 MB/s, or 5.7 times. With all six replicas
+on one disk it is missed: 144 and 49 MB/s, or 2.95 times.**
 
 ## Method
 
@@ -22,7 +23,7 @@ These choices favour MongoDB: its caches are 4 GB each against 768 MiB; its read
 are split before the clock starts; its source deletes nothing during the run; and only bulkmover also serves the clients of the linearizability check.
 Its move is atomic for each range, not as a whole.
 
-## Results
+## Results on one disk
 
 | Seed | System | MB/s | Read p99 ratio, source and destination | Write p99 ratio | Write gap, ms | Three-way copy, MB/s |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -35,10 +36,23 @@ Its move is atomic for each range, not as a whole.
 
 Baseline p99 was 3.2 to 3.7 ms for reads and 6.5 to 7.6 ms for writes on MongoDB, and 1.7 to 2.2 and 2.5 to 3.1 ms on bulkmover.
 
-## Why the goal is missed
+## Why the goal is missed there
 
 bulkmover yields to the foreground, and MongoDB does not. Write latency was the most frequent limit in every run, and all six replicas' bulk
 I/O shares one disk with their logs. Without traffic a move runs at 322 to 370 MB/s ([baseline.md](baseline.md)); MongoDB was not run without traffic.
+
+## Results in memory
+
+Commit `ef305bc` and MongoDB alternated with 3 GB, both with their files on tmpfs, so that replicas do not queue for one device. Warm-up and baseline were 8 s each.
+The machine was slower for both systems during seed 212, where the baselines doubled or more. bulkmover's baselines were still falling (0.65 to 0.71 of the one before) for the other two seeds, which flatters its ratios.
+
+| Seed | MongoDB, MB/s | Its highest ratio | bulkmover, MB/s | Its highest ratio | Three-way copy, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| 211 | 71.7 | 45 | 372 | 1.08 | 4,006 |
+| 212 | 47.5 | 11 | 214 | 0.78 | 4,136 |
+| 213 | 64.8 | 56 | 420 | 1.30 | 3,889 |
+
+A repeat on the disk with 4 GB gave no comparison. MongoDB's router closed the connection in both runs, probably because the disk was full. bulkmover ran at 96 and 135 MB/s there, beside copies of 419 and 375.
 
 ## Earlier runs, on other machines
 
