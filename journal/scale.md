@@ -11,9 +11,10 @@ machine. Moving partitions are `blobs`. A figure is from one run unless stated.
 
 | Goal | Result |
 | --- | --- |
-| Eight moves that share four groups: 90 MB/s each inside the p99 limit | **Missed:** slowest 9 MB/s, and the limit is exceeded |
+| Eight moves that share four groups: 90 MB/s each inside the p99 limit | Inside the limit in three runs of three; the rate is **missed:** slowest 19-27 MB/s |
 | 240 machines serve the users' traffic, lose a machine, and answer correctly | Met |
-| Eight moves there: 80 MB/s each inside the p99 limit | **Missed:** 10 of 16 reach it; some sources exceed the limit |
+| Eight moves there: 80 MB/s each inside the p99 limit | **Missed:** 19 of 24 reach it; one destination in each run exceeds the limit |
+| One move of 20 GB or more: 80 MB/s inside the p99 limit | All six reach the rate; **three exceed the limit** |
 | 1,002 nodes: 100 moves under faults complete and verify | Met, twice |
 | 80% of linear throughput on unshared machines | Met without pacing; **missed** with it (71-73%), and by the slowest move in both |
 | Control leader under one core; `status` under 1 s | Met: at most 0.96 cores and 0.81 s |
@@ -151,6 +152,47 @@ machine with an empty disk was a voter 23 s after its start, under the same traf
   subtracted that constant, and it still failed. Seven more measurements showed a steady drift of 31 ppm, so 25-37 ms during the run. With that line subtracted, all 90,079
   operations are linearizable with no tolerance at all. The merge's error now names its assumption about clocks.
 - These moves are several times as fast as the shared ones above. Each group has one move instead of four, its data fits its cache, and it has no imposed delay. Those causes were not separated.
+
+### Again, with larger moves and more cores
+
+Commit `8deeaee`, with the same traffic from 26 machines. The 16 busiest groups had a leader with 8 cores and followers with 6, all with huge pages; the others had 2, 1 and 1. Each move is 5 GB, and has its own `bench`.
+Over 480 s the cluster served 400,044 reads/s and 59,993 writes/s, at a median group's p50 of 8 ms and p99 of 23 ms. Each ratio covers its own move. Columns are in the order of groups 1 to 8.
+
+| Run | MB/s | Destination p99 ratio | Source p99 ratio | Longest write gap |
+| --- | --- | --- | --- | --- |
+| Into groups 1-8 | 135, 65, 91, 107, 90, 91, 73, 92 | 1.29, 7.54, 1.06, 1.15, 0.82, 0.91, 1.55, 2.00 | 0.54-1.27 | 107 ms |
+| Back | 108, 72, 86, 105, 106, 88, 86, 85 | 1.13, 1.00, 1.20, 1.35, 0.89, 1.27, 2.80, 1.61 | 0.67-1.52 | 128 ms |
+| Into them, with group 1's leader destroyed after 12 s | 93, 83, 98, 101, 81, 100, 65, 73 | 2.30, 1.35, 1.15, 1.08, 1.29, 1.08, 1.40, 1.29 | 0.80-1.27 | 327 ms |
+
+The only failed requests were 975 writes of group 1. All histories (4.9 million operations) were linearizable, every key matched the model, and the moved partitions' replicas verified.
+
+- The ratios of 7.5 and 2.8, and four of the five moves under 80 MB/s, involve groups 2 and 15, whose leaders had up to 21% and 33% steal time. The cause of the 7.5 was not isolated.
+- The checks took longer than I had planned. The second run's moves therefore began up to 64 s apart, and not all overlapped. Several of its source baselines, soon after those scans, are high.
+- I interrupted four scans of the second run and two early starts of the third, to start all eight together. The third run scanned the same keys. Its baseline is only 5 s, and the other traffic ended 60 s into it, before its two slowest moves.
+- `bench` does not check answers while a node is down, so the destroyed node was removed from its group first.
+
+## One large move
+
+Six 8-core machines for each shape, with nodes on four cores, the `reference` caps and traffic, 1 ms of delay and huge pages. The `blobs` machines were six of the twelve above with little steal time. One machine of each cluster was lost and
+replaced, between moves. Only the first runs began with empty page caches. All runs shared their hosts' pool with the start or the traffic of the 240 nodes.
+
+| Run | MB/s | Destination ratio | Source ratio | Minute after | Events |
+| --- | --- | --- | --- | --- | --- |
+| 20 GB of `blobs`, `2bc8577` | 115 | 1.37 | 1.85 | 1.44 | A destination follower was repaired for 48 s. |
+| Run 2 | 86 | 2.68 | 1.27 | 10.0 | Steal time on the destination's leader rose from 1% to 28%. |
+| Run 3 | 80 | 1.58 | 1.88 | 10.3 | A destination follower was repaired for the last 114 s. |
+| 25 GB of `edges`, `06e4681` | 122 | 1.16 | 2.14 | 0.79 | The source's leader had up to 19% steal time. A destination follower was repaired for the last 75 s. |
+| Run 2 | 179 | 1.86 | 1.14 | 1.39 | |
+| Run 3 | 83 | 3.06 | 1.40 | 1.60 | Steal time on the destination's leader rose from 1% to 26%, and it was repaired for the last 268 s. |
+
+The first two `edges` runs checked each read, but omitted the history and the scans; the third scanned every key. A 28 GB partition had 21.8 GB of files after its load, and its move was refused for lack of space.
+On 4-core machines, an earlier commit moved `blobs` at 101, 92 and 96 MB/s (worst ratios 1.31, 2.77 and 1.57), and 28 GB of `edges` at 130 MB/s (1.95).
+
+Not fixed:
+
+- **A replica that is left behind tends to stay in repair until the move ends**, and a leader keeps leading meanwhile. Handing over the leadership of a slow machine would address both that and its latency.
+- **Deletion is not under the controller.** For the 40 s after two `blobs` moves, which is 20 GB at 512 MiB/s, the source's p99 was 80 to 510 ms instead of about 20. After the other it was so for 9 s. A lower rate was not tried.
+- A follower that fell behind during the load of `blobs` at 67 MB/s did not catch up until minutes after the load had ended.
 
 ## 1,002 nodes
 
