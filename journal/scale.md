@@ -174,7 +174,7 @@ The only failed requests were 975 writes of group 1. All histories (4.9 million 
 ## One large move
 
 Six 8-core machines for each shape, with nodes on four cores, the `reference` caps and traffic, 1 ms of delay and huge pages. The `blobs` machines were six of the twelve above with little steal time. One machine of each cluster was lost and
-replaced, between moves. Only the first runs began with empty page caches. All runs shared their hosts' pool with the start or the traffic of the 240 nodes.
+replaced, while no move ran. Only the first runs began with empty page caches. All runs overlapped the start or the traffic of the 240 nodes, which may have shared their hosts.
 
 | Run | MB/s | Destination ratio | Source ratio | Minute after | Events |
 | --- | --- | --- | --- | --- | --- |
