@@ -6,8 +6,8 @@ The fault tests were written with the system, so they can share its wrong assump
 README, `docs/` and the two public `.proto` files, by a model that had not written the system. It is not in this repository, and
 imports only `api/bulkmoverpb` and `client`.
 
-**The last round, on `331b3cd`, found no violation. It does not cover promise 4 or any speed.** The first round found no wrong
-answer, and two faults of availability.
+**The last round, on `8deeaee`, found no wrong answer and no lost write. It had one miss: a move under 30 MB/s of overwrites
+exceeded the checker's 240 s (finding 5).** No earlier round found a wrong answer either. The first found two faults of availability.
 
 ## Method
 
@@ -44,11 +44,19 @@ On one machine, 12 nodes each had a network namespace and a tmpfs. A fault fired
 | `d29c6d2` | One, small, two runs | 34 | 44 | 528,776 | 432,764 | Findings 1 and 2 |
 | `e724986` | One, small, faults of 25 s or more | 18 | 23 | 514,797 | 440,671 | Clean |
 | `3f4791c` | One, small | 78 | 117 | 575,784 | 477,277 | Clean |
-| **`331b3cd`** | One, small | 131 | 191 | 1,078,914 | 910,377 | Clean |
-| **`331b3cd`** | One, default | 48 | 74 | 590,055 | 500,598 | Clean |
-| **`331b3cd`** | Six, small | 35 | 112 | 276,644 | 227,632 | Clean |
+| `331b3cd` | One, small | 131 | 191 | 1,078,914 | 910,377 | Clean |
+| `331b3cd` | One, default | 48 | 74 | 590,055 | 500,598 | Clean |
+| `331b3cd` | Six, small | 35 | 112 | 276,644 | 227,632 | Clean |
+| `5a5c792` | One | 21 | 35 | 222,205 | 188,124 | Clean |
+| **`8deeaee`** | One, small | 108 | 161 | 559,552 | 477,380 | Clean |
+| **`8deeaee`** | One, default | 24 | 35 | 286,246 | 242,779 | Clean |
+| **`8deeaee`** | Six, small | 35 | 160 | 286,892 | 240,631 | Clean |
+| **`8deeaee`** | Six, default, overwrites | 2 | 1 of 2 | 1,484,174 | 575,317 | Finding 5 |
 
-On `331b3cd`, `bulkmover fault-test --moves 70 --seed 270108` also passed, with 71 moves and 121 faults.
+The last 35 faults on six machines were 24 power losses and 11 pauses. Network faults ran only on one machine in that round, and clock steps not at all.
+
+On `8deeaee`, `bulkmover fault-test --moves 40 --seed 8270605` also passed, with 41 moves and 45 faults. So did
+`go test ./internal/simulation -run RandomFaults -seeds 600`.
 
 ### The checker can fail
 
@@ -61,28 +69,46 @@ On `331b3cd`, `bulkmover fault-test --moves 70 --seed 270108` also passed, with 
 
 ## The eight promises
 
-The figures are from `331b3cd` unless a row says otherwise.
+The figures are from `8deeaee` unless a row says otherwise.
 
 | Promise | Evidence | Not checked |
 | --- | --- | --- |
-| 1. Atomic moves | No read or scan saw a partial partition, and every final digest matched. Cancelled moves left no file. The omitted deletions above (`b1a9c59`) show that the digest stops a bad copy. | A completed move reports one stored digest as both source and destination, so their equality is no evidence. |
-| 2. Durable | Directly after `completed`, the whole source and the destination's leader were killed, and a full scan was right. Six power losses of a whole group lost nothing. | Torn sectors |
-| 3. No lost writes | No acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 865 ms (1,158 ms in the first round). With three 32 MiB batches at the cutover it was 1.02 s. On six machines, only the power losses of a whole group exceeded 2 s. | Distant sites, and other election timeouts |
-| 4. Foreground p99 within 2x | None here; see [docs/performance.md](../docs/performance.md). [scale.md](scale.md) has runs that **miss** it. | All of it |
-| 5. Resumable | A 1,200 MB move with default settings had two leader kills in each group. Each replica received 1,427 to 1,443 MB, and reported progress never fell. Moves completed after a kill of all nodes. | A pause that outlasts the change index |
-| 6. No amplification | For an idle 500 MB move, each destination process wrote 509 MB to disk (`/proc/PID/io`), and its log stayed under 0.01 MB. | Amplification under writes; the count of 8 chunks, which the API does not show |
-| 7. No lost work in flight | After those four kills, the export equalled the input and all replicas agreed. They cost 243 MB in all, under one window. Deleted staged files did not fail a move. | That exactly 8 chunks were in flight |
-| 8. Lagging followers | A follower that held 1,200 MB and missed 600 MB received 603 MB, with a kill halfway. The group's peaks were 280 MB of log, 705 MB of staging and 1.26 GB of RSS. | 500 GB. One size does not show that the peaks are bounded. |
+| 1. Atomic moves | No read or scan saw a partial partition, and every final digest matched. Cancelled moves left no file. In 20 of 20 moves under writes, both reported digests equalled one computed from the writes that the source had applied. The omitted deletions above (`b1a9c59`) show that the digest stops a bad copy. | That the two digests have separate origins, which a client cannot see |
+| 2. Durable | Directly after `completed`, the whole source and the destination's leader were killed, and a full scan was right (four times). Eleven power losses of a whole group lost nothing. | Torn sectors |
+| 3. No lost writes | No acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 1,129 ms. With three 32 MiB batches at the cutover it was 949 ms. On six machines, only the power losses of a whole group exceeded 2 s. | Distant sites, and other election timeouts |
+| 4. Foreground p99 within 2x | The destination's ratio was at most 1.28 in three moves, and 1.74 in four on `ef305bc`; see below. | Several moves at once, fewer cores, a jump in traffic, overwrites, an unpaced control. [scale.md](scale.md) has runs that **miss** it. |
+| 5. Resumable | A 1,200 MB move with default settings had three leader kills. Each replica received 1,260 to 1,358 MB, and reported progress never fell. Moves completed after a kill of all nodes. | A pause that outlasts the change index |
+| 6. No amplification | For an idle 500 MB move, each destination process wrote 509 MB to disk (`/proc/PID/io`), and its log stayed under 0.01 MB. | Amplification under ordinary writes (finding 5 has that of overwrites); the count of 8 chunks, which the API does not show |
+| 7. No lost work in flight | After those three kills, the export equalled the input and all replicas agreed. They cost 158 MB in all, under one window. Deleted staged files did not fail a move. | That exactly 8 chunks were in flight |
+| 8. Lagging followers | A follower that held 1,200 MB and missed 600 MB received 611 MB, with a kill halfway. The group's peaks were 277 MB of log, 603 MB of staging and 1.35 GB of RSS. | 500 GB. One size does not show that the peaks are bounded. |
+
+### Foreground latency
+
+Six 8-core virtual machines had default settings, TLS, and disks capped at 250 MiB/s. A 4 GB partition of 1 KiB values moved back and forth.
+It and one other partition per group each got 5,000 reads/s and 750 writes/s, open-loop with Poisson arrivals and skewed keys, timed from the
+scheduled send. The baseline is the 30 s before each move. Every read was checked, and no request failed.
+
+| Commit | Client | MB/s | Destination read p99, ms | Destination write p99, ms | Destination ratio | Source ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ef305bc` | Go | 106 | 10.6 to 14.8 | 11.0 to 14.7 | 1.39 | 0.13 |
+| `ef305bc` | Go | 52 | 7.7 to 9.6 | 7.3 to 9.3 | 1.27 | 1.11 |
+| `ef305bc` | Unary gRPC | 124 | 13.0 to 14.4 | 11.8 to 12.4 | 1.11 | 1.23 |
+| `ef305bc` | Unary gRPC | 79 | 9.3 to 16.2 | 8.4 to 14.1 | 1.74 | 1.11 |
+| `8deeaee` | Go | 56 | 9.8 to 12.2 | 10.5 to 13.5 | 1.28 | 1.11 |
+| `8deeaee` | Go | 114 | 17.8 to 11.7 | 17.8 to 11.8 | 0.66 | 1.05 |
+| `8deeaee` | Go | 107 | 9.9 to 12.1 | 10.1 to 12.2 | 1.22 | **2.20** |
+
+The machines are noisy: the two ratios under 1 come from slow periods in their baselines. Three of the seven moves ran under 80 MB/s.
 
 ## Other claims
 
-Both rounds ran about 200 commands as the docs give them, or with bad input.
+Each full round ran about 200 commands as the docs give them, or with bad input.
 
 | Page | Held | Not checked |
 | --- | --- | --- |
 | README | `demo`, the first steps, the size limits | Its speeds, which are those of docs/performance.md |
 | cli | Exit codes; `import` with CRLF, a byte order mark, blank lines, duplicates and invalid lines; a 16 MiB value through export and import; names such as `../../x`, with control characters, or of 255 bytes; a full output device | Shell completion, each JSON field |
-| client | Error classes; forwarding; keys, values and batches at and over their limits; a dropped and recreated partition; the digest's formula | Throughput, overload limits, reflection |
+| client | Error classes; forwarding; keys, values and batches at and over their limits; a dropped and recreated partition; the digest's formula; the limits on streams | Throughput, the limits on unary calls, reflection |
 | moves | Dry run, manual cutover, pause, cancel, reverse, request IDs; refusal without space; a pause for disk space that ends by itself | Queue limits, the bytes of a reverse move |
 | rebalancing | `top`, `group drain`, and `plan` and `apply` of an empty plan | The choice of moves |
 | deployment, membership, rolling-restart | `cluster init`, invalid topologies and settings, another node's data directory; replacing and removing nodes; adding and removing a group; restarts with SIGTERM | Release archives, ssh, systemd, groups of five, mixed versions |
@@ -90,6 +116,22 @@ Both rounds ran about 200 commands as the docs give them, or with bad input.
 | security | The client, monitor and admin roles on gRPC and HTTP; renewal without a restart | Expiry, replacing the CA, the peer services' role |
 | monitoring | `/readyz`, and every metric's name but that of hot partitions | Values, alerts, the dashboard, the page's content |
 | performance, benchmarking, architecture | | Move rates, p99 ratios, request and import rates, memory, scale, internals |
+
+| Claim | Evidence on `8deeaee` |
+| --- | --- |
+| 1,024 `Multiplex` streams | Each of nine nodes accepted exactly 1,024 and refused the next with `REASON_OVERLOADED`. The Go client then made unary calls, also through eight moves, and took a stream once one closed. Cancelled streams and closed connections freed all 1,024. |
+| Unreceived results are bounded | 1,023 streams requested 12 GB and received nothing. 919 MB was held, and each other call got one refusal. Another client was served meanwhile. The node's RSS rose from 0.3 to 2.1 GB, which docs/deployment.md now lists. |
+| `lag_writes` | Exact in a pause (1, 777 and 8,000 writes), and within 9 writes during a catch-up of 8,000. Not checked after a leader change. |
+| `cutover_ms` | Within 3.2 ms of the gap that the client saw in 20 cutovers. Twelve had a leader killed or the leaders' link cut, but only one of those faults came early enough to delay the cutover (435 ms, seen as 438). |
+
+## Changes to existing tests
+
+No change to an existing test or to `internal/simulation` between `70fddac` and `8deeaee` weakens a check.
+
+- The simulation's oracle also checks the destination's summary, and `TestManyStoresLeaveBlockCacheItsSize` also compares each record.
+- A simulated leader transfer now goes to the node that was asked, as in the product.
+- `TestWindowGrowsWithRoundTripAndRate` follows the new formula, and still has exact values and both bounds.
+- The other changes follow changed names and signatures, or extract a function, with the same limits.
 
 ## Findings
 
@@ -106,8 +148,26 @@ Both rounds ran about 200 commands as the docs give them, or with bad input.
 3. A reverse move that was accepted about 0.1 s before the kept copy expired aborted, with the partition intact. That is correct but was
    undocumented. docs/moves.md now says so, and the checker accepts that one reason from 1 s before the expiry.
 4. `rebalance apply` rejected a byte order mark, `80Mb/s` was read as 80 MB/s, and four errors were misleading or late (`52c45e8`).
+5. **A move under 30 MB/s of 16 KiB overwrites converges slowly or not at all. This is not fixed.** Every answer in these runs was right.
+
+   | Commit | Machines | Partition | Killed in the catch-up | Result |
+   | --- | --- | --- | --- | --- |
+   | `ef305bc` | Six of 8 cores, 250 MiB/s | 2 GB | None | 221 s |
+   | `8deeaee` | The same | 2 GB | The source's leader | 247 s, of which 200 s were the catch-up |
+   | `8deeaee` | The same | 2 GB | The destination's leader | **Not complete** after 240 s of catch-up; the lag fell from 71,612 to 18,030 writes |
+   | `ef305bc` | One of 8 cores, saturated | 400 MB | None | 201 s |
+   | `ef305bc` | The same | 400 MB | The source's leader | **Not complete** after 240 s of catch-up; the lag stayed between 73,000 and 113,000 |
+
+   In a sample of the first run, all six disks were at their cap, which is about 8 disk bytes per written byte. On six machines the catch-up ran at 1.1 to 1.15 times the write
+   rate. docs/guarantees.md promised 1.5 times, and now says only that pacing allows it. `limited_by` nearly always named latency, not the writes.
+
+   About 80 s after its writes had stopped, the third move had a lag of 0 but still waited for the restarted node (`node 6: catching up`).
+   The machines were released right after that sample, so the move's end was not seen.
+   Two runs on one machine, at 20 MB/s with that node down for 15 and 55 s, reached the same state once their writes stopped. They completed about 4 and 18 s later,
+   the second as the node's repair ended. So it was probably the documented wait for a replica that is catching up.
+6. `lag_writes` was 0 with 7,488 records missing, if the partition had not been written for 5 s. `2bc8577` fixed that.
 
 `cutover_ms` ended when the mover delivered the decision. With the leaders' link cut, it was 6,051 ms for a gap of 71 ms,
 which would fire `BulkmoverCutoverSlow`. It now ends when any destination replica reports the activation.
 
-After one more change to the removal of stores, the checker ran again on one machine at `5a5c792`: 35 moves and 222,205 acknowledged writes, with no violation.
+Two reports on `ef305bc` were the checker's own errors, and it was corrected: it counted an earlier run's moves as unexpected, and its short deadline expired during one replica's rescan.
