@@ -49,6 +49,25 @@ bulkmover bench --size 2GB --other-size 100MB --warmup 3s --baseline 5s --after 
 Only the newer version kept p99 within twice the baseline. It reached 15% of the copy's rate against a goal of 75%, limited by the destination's
 write latency in 57 of 63 samples. The copy is of 1 GB and itself ranges from 314 to 1,187 MB/s on these machines.
 
+## Against commit `dea46b8`
+
+Three alternating rounds had new data for every move, in memory, with the full traffic. "Withheld" is the time for which the round's 32 processors waited for the host.
+
+```sh
+bulkmover bench --dir /dev/shm --other-size 200MB --settle-timeout 3s --warmup 6s --baseline 5s --after 1s --runs 1 --profile "$PROFILE" --size "$SIZE"
+```
+
+| Version | Withheld, s | `reference`, 5 GB: MB/s (highest ratio) | `native`, 2 GB |
+| --- | --- | --- | --- |
+| `baseline` | 116 | 126 (1.86) | 239 (1.86) |
+| `dea46b8` | 688 | 165 (3.26) | 51 (1.71) |
+| `baseline` | 785 | 73 (2.94) | 330 (2.70) |
+| `dea46b8` | 361 | 130 (1.65) | 310 (1.31) |
+| `baseline` | 152 | 121 (1.57) | 120 (1.47) |
+| `dea46b8` | 11 | 220 (1.67) | 311 (1.31) |
+
+The medians rise 1.36 times on `reference`, where the ranges do not overlap. On `native` they rise 1.3 times, within the noise.
+
 ## Without traffic
 
 Commit `e724986` with the nodes' `GOMAXPROCS` tuning, 5 GB of `blobs`; the three-way copy ran at 582 MB/s.

@@ -153,6 +153,9 @@ With `reference` on one real disk, that disk takes 600 MB/s and every node's syn
 at ratios of 14.8 and 1.84. The first had stalls of over 100 ms on both groups; their cause was not found, and a controller cannot take back a stall.
 Unpaced it gave 205 MB/s at 2.96. On a busier machine, after that change, paced moves gave 73 and 126 MB/s at 1.93 and 1.62.
 
+On commit `77c61b5`, 5 GB of `blobs` gave 129 and 123 MB/s at 1.32 and 1.08, after a warm-up too short for the caches. Later, 4 GB gave 65, 38 and 71 MB/s beside other jobs, with source
+baselines of up to 187 ms; `mixed` gave 53 and 84 MB/s at a steal time of 26 to 34%. That series was stopped. Whether the product contributed to those baselines was not established.
+
 ## The `slow` profile
 
 Three 5 GB moves had destination read ratios of 2.9 to 4.2. Most seconds had a p99 of 7 to 20 ms against a baseline of 6, and the start and one later pair of seconds had 50 to 69 ms.
