@@ -147,6 +147,11 @@ loop of 4 KiB writes and syncs had this time-weighted p99 beside the deletion of
 
 The step matters and the rate hardly does. With 1 MiB truncations the ratio after two moves was 1.9 and 1.6.
 
+On separate machines with capped disks, the source's p99 still rose tenfold after some moves ([scale.md](scale.md)). A variant let the deletion follow the controller's rate. Over seven 5 GB moves,
+the source's ratio in the next 30 s was 12.2, 0.88 and 1.85 without it, and 0.47, 2.08, 0.86 and 1.50 with it. It was not kept. The 12.2 directly followed the load, and its stalls outlasted
+the deletion by 12 s; the 0.47 had an inflated baseline. Stalls came about every 2 s, which hardly moves a typical p99, so the controller soon returned to over 420 MiB/s.
+Next: a fixed low rate after a 20 GB move, which would show whether deletion is the cause at all.
+
 ## Nine nodes on one disk
 
 With `reference` on one real disk, that disk takes 600 MB/s and every node's syncs. On a quiet machine, 5 GB moves before the change to deletions gave 150 and 145 MB/s

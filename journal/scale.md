@@ -191,7 +191,7 @@ On 4-core machines, an earlier commit moved `blobs` at 101, 92 and 96 MB/s (wors
 Not fixed:
 
 - **A replica that is left behind tends to stay in repair until the move ends**, and a leader keeps leading meanwhile. Handing over the leadership of a slow machine would address both that and its latency.
-- **Deletion is not under the controller.** For the 40 s after two `blobs` moves, which is 20 GB at 512 MiB/s, the source's p99 was 80 to 510 ms instead of about 20. After the other it was so for 9 s. A lower rate was not tried.
+- **Deletion is not under the controller.** For the 40 s after two `blobs` moves, which is 20 GB at 512 MiB/s, the source's p99 was 80 to 510 ms instead of about 20. After the other it was so for 9 s. Putting it under the controller showed no gain ([pacing.md](pacing.md)).
 - A follower that fell behind during the load of `blobs` at 67 MB/s did not catch up until minutes after the load had ended.
 
 ## 1,002 nodes
