@@ -61,11 +61,11 @@ func (f *outgoingFrame) encode() mem.BufferSlice {
 // OpenFile streams a file from the node at address, for a receiver whose files share bytesPerSecond. An error of
 // the source, such as an unknown file, is returned by Read. The reader is for one goroutine; cancel ctx to interrupt it.
 func (p *Pool) OpenFile(ctx context.Context, address string, request *clusterpb.ReadFileRequest, bytesPerSecond float64) (io.ReadCloser, error) {
-	if request.Priority != clusterpb.Priority_PRIORITY_CUTOVER {
-		p.measureRoundTrip(ctx, address)
+	isCutover := request.Priority == clusterpb.Priority_PRIORITY_CUTOVER
+	if !isCutover {
+		p.measureRoundTripIfDue(ctx, address)
 	}
-	key := p.selectBulkConnection(address, bytesPerSecond)
-	connection, err := p.getConnection(key)
+	connection, err := p.getConnection(p.selectBulkConnection(address, bytesPerSecond, isCutover))
 	if err != nil {
 		return nil, err
 	}

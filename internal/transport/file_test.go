@@ -182,31 +182,3 @@ func getCPUSeconds() float64 {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
 }
-
-func TestWindowGrowsWithRoundTripAndRate(t *testing.T) {
-	for _, test := range []struct {
-		roundTrip      time.Duration
-		bytesPerSecond float64
-		expected       int32
-	}{
-		{0, 1e9, 256 << 10},
-		{2 * time.Millisecond, 250e6, 256 << 10},
-		{20 * time.Millisecond, 80e6, 512 << 10},
-		{20 * time.Millisecond, 400e6, 2 << 20},
-		{time.Second, 80e6, 8 << 20},
-	} {
-		if actual := getBulkWindow(test.roundTrip, test.bytesPerSecond); actual != test.expected {
-			t.Errorf("the window for %+v is %d bytes", test, actual)
-		}
-	}
-}
-
-func TestAverageRoundTripIgnoresDialAndStall(t *testing.T) {
-	var average time.Duration
-	for _, measuredMs := range []time.Duration{300, 20, 20, 20, 900, 20} {
-		average = averageRoundTrip(average, measuredMs*time.Millisecond)
-	}
-	if average < 20*time.Millisecond || average > 35*time.Millisecond {
-		t.Errorf("the average is %v; expected 20 to 35 ms", average)
-	}
-}

@@ -48,10 +48,8 @@ type Pool struct {
 	mutex sync.Mutex
 	// connections is nil after Close.
 	connections map[connectionKey]*grpc.ClientConn
-	// nextBulkIndex is, by address, the index of the bulk connection that OpenFile uses next.
-	nextBulkIndex map[string]int
-	// roundTrips holds, by address, the average round trip that OpenFile has measured.
-	roundTrips map[string]time.Duration
+	// bulkLinks is keyed by address.
+	bulkLinks map[string]bulkLink
 }
 
 type connectionKey struct {
@@ -64,7 +62,7 @@ type connectionKey struct {
 
 // NewPool returns an empty pool.
 func NewPool(config Config) *Pool {
-	return &Pool{config: config, connections: map[connectionKey]*grpc.ClientConn{}, nextBulkIndex: map[string]int{}, roundTrips: map[string]time.Duration{}}
+	return &Pool{config: config, connections: map[connectionKey]*grpc.ClientConn{}, bulkLinks: map[string]bulkLink{}}
 }
 
 // Get returns a connection without dialing; the first call on it dials. While the peer is down,

@@ -108,7 +108,7 @@ func TestPoolSeparatesClasses(t *testing.T) {
 	pool, address := newTestPool(t, testConfig), startFailingServer(t)
 	connections := map[*grpc.ClientConn]bool{}
 	for range 3 * bulkConnectionCount {
-		for _, key := range []connectionKey{{address: address, class: ClassRaft}, {address: address, class: ClassControl}, pool.selectBulkConnection(address, 0)} {
+		for _, key := range []connectionKey{{address: address, class: ClassRaft}, {address: address, class: ClassControl}, pool.selectBulkConnection(address, 0, false)} {
 			connection, err := pool.getConnection(key)
 			if err != nil {
 				t.Fatal(err)

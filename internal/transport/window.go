@@ -18,7 +18,18 @@ const (
 	maxBulkWindowBytes = 8 << 20
 	streamRateShare    = 0.2
 	roundTripTimeout   = time.Second
+	// A measurement delays its file by a round trip, so it is repeated only after roundTripLifetime.
+	roundTripLifetime = time.Second
 )
+
+// bulkLink is the state of the downloads from one peer.
+type bulkLink struct {
+	// roundTrip is a moving average, last updated at measuredAt.
+	roundTrip  time.Duration
+	measuredAt time.Time
+	// latestKey is the connection of the latest file, and is zero before the first.
+	latestKey connectionKey
+}
 
 // getBulkWindow returns a power of two, so that a peer has few distinct connections.
 func getBulkWindow(roundTrip time.Duration, bytesPerSecond float64) int32 {
@@ -30,16 +41,27 @@ func getBulkWindow(roundTrip time.Duration, bytesPerSecond float64) int32 {
 }
 
 // selectBulkConnection returns the next of the connections to address whose window suits bytesPerSecond.
-func (p *Pool) selectBulkConnection(address string, bytesPerSecond float64) connectionKey {
+// gRPC fixes the window at the dial, which a cutover must not wait for, so a cutover reuses the latest connection.
+func (p *Pool) selectBulkConnection(address string, bytesPerSecond float64, isCutover bool) connectionKey {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index := p.nextBulkIndex[address]
-	p.nextBulkIndex[address] = (index + 1) % bulkConnectionCount
-	return connectionKey{address: address, class: classBulk, index: index, windowBytes: getBulkWindow(p.roundTrips[address], bytesPerSecond)}
+	link := p.bulkLinks[address]
+	if !isCutover || link.latestKey == (connectionKey{}) {
+		index := (link.latestKey.index + 1) % bulkConnectionCount
+		link.latestKey = connectionKey{address: address, class: classBulk, index: index, windowBytes: getBulkWindow(link.roundTrip, bytesPerSecond)}
+		p.bulkLinks[address] = link
+	}
+	return link.latestKey
 }
 
-// measureRoundTrip times an empty call. A failure is left for the file's own call to report.
-func (p *Pool) measureRoundTrip(ctx context.Context, address string) {
+// measureRoundTripIfDue times an empty call. A failure is left for the file's own call to report.
+func (p *Pool) measureRoundTripIfDue(ctx context.Context, address string) {
+	p.mutex.Lock()
+	measuredAt := p.bulkLinks[address].measuredAt
+	p.mutex.Unlock()
+	if time.Since(measuredAt) < roundTripLifetime {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, roundTripTimeout)
 	defer cancel()
 	connection, err := p.Get(address, ClassControl)
@@ -54,7 +76,9 @@ func (p *Pool) measureRoundTrip(ctx context.Context, address string) {
 	measured := time.Since(startedAt)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.roundTrips[address] = averageRoundTrip(p.roundTrips[address], measured)
+	link := p.bulkLinks[address]
+	link.roundTrip, link.measuredAt = averageRoundTrip(link.roundTrip, measured), time.Now()
+	p.bulkLinks[address] = link
 }
 
 // averageRoundTrip advances a moving average, which is 0 at first. A stall raises it little, and a first
