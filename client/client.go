@@ -37,13 +37,12 @@ type Client struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	// Stalled and redirected calls take no mutex here, since an overload has thousands of them at once.
 	stalls     stallMonitor
 	control    *group
 	partitions sync.Map // partition name -> *partitionEntry
-
-	mutex  sync.Mutex // guards nodes and groups
-	nodes  map[string]*node
-	groups map[uint64]*group // data groups only
+	nodes      sync.Map // address -> *node
+	groups     sync.Map // data group ID -> *group
 }
 
 type settings struct {
@@ -107,8 +106,6 @@ func New(endpoints []string, options ...Option) (*Client, error) {
 	c := &Client{
 		endpoints: slices.Clone(endpoints),
 		settings:  settings{connectionCount: defaultConnectionCount},
-		nodes:     make(map[string]*node),
-		groups:    make(map[uint64]*group),
 	}
 	for _, option := range options {
 		option(&c.settings)
@@ -134,24 +131,25 @@ func New(endpoints []string, options ...Option) (*Client, error) {
 // Close closes every connection. Calls in progress fail, and later calls return ErrInvalid.
 func (c *Client) Close() {
 	c.cancel()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, node := range c.nodes {
-		node.close()
+	for _, cached := range c.nodes.Range {
+		cached.(*node).close()
 	}
+}
+
+func (c *Client) getNode(address string) *node {
+	cached, ok := c.nodes.Load(address)
+	if !ok {
+		cached, _ = c.nodes.LoadOrStore(address, newNode(c.ctx, address, &c.settings))
+	}
+	return cached.(*node)
 }
 
 // getNodes returns the one node of each distinct address, in order.
 func (c *Client) getNodes(addresses []string) []*node {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	nodes := make([]*node, 0, len(addresses))
 	for _, address := range addresses {
-		if c.nodes[address] == nil {
-			c.nodes[address] = newNode(c.ctx, address, &c.settings)
-		}
-		if !slices.Contains(nodes, c.nodes[address]) {
-			nodes = append(nodes, c.nodes[address])
+		if next := c.getNode(address); !slices.Contains(nodes, next) {
+			nodes = append(nodes, next)
 		}
 	}
 	return nodes

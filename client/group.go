@@ -76,19 +76,17 @@ func (c *Client) updateGroup(route *bulkmoverpb.Route) *group {
 		return c.control
 	}
 	nodes := c.getNodes(route.Addresses)
-	leader := c.getLeader(route)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if cached := c.groups[route.Group]; cached != nil {
-		cached.nodes.Store(&nodes)
-		return cached
+	cached, ok := c.groups.Load(route.Group)
+	if !ok {
+		created := newGroup(route.Group, nodes)
+		if leader := c.getLeader(route); leader != nil {
+			created.preferred.Store(leader)
+		}
+		cached, _ = c.groups.LoadOrStore(route.Group, created)
 	}
-	created := newGroup(route.Group, nodes)
-	if leader != nil {
-		created.preferred.Store(leader)
-	}
-	c.groups[route.Group] = created
-	return created
+	updated := cached.(*group)
+	updated.nodes.Store(&nodes)
+	return updated
 }
 
 // getLeader returns the leader that route names, or nil if it names none or a suspect node.
@@ -96,7 +94,7 @@ func (c *Client) getLeader(route *bulkmoverpb.Route) *node {
 	if route.GetLeaderAddress() == "" {
 		return nil
 	}
-	if leader := c.getNodes([]string{route.LeaderAddress})[0]; !leader.isSuspect() {
+	if leader := c.getNode(route.LeaderAddress); !leader.isSuspect() {
 		return leader
 	}
 	return nil

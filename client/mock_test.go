@@ -219,7 +219,7 @@ func newTestClient(t testing.TB, endpoints []string, options ...Option) *Client 
 // stream to the source's leader, with Delete calls.
 func (m *mockCluster) newWarmClient(t testing.TB, options ...Option) *Client {
 	c := newTestClient(t, m.control.getAddresses(), options...)
-	ctx, leader := newTestContext(t), c.getNodes([]string{m.source.nodes[0].address})[0]
+	ctx, leader := newTestContext(t), c.getNode(m.source.nodes[0].address)
 	connections, err := leader.getConnections()
 	requireSuccess(t, err)
 	for !connections[0].multiplexer.IsOpen() {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -47,14 +47,16 @@ type stallWatcher struct {
 	ctx         context.Context
 	abandon     context.CancelCauseFunc
 	nextProbeAt time.Time
+	next        *stallWatcher // in the monitor's added stack
 }
 
 // stallMonitor watches all of a client's stalled attempts on one goroutine. An overloaded node stalls
 // thousands, and a goroutine and timer for each would overload the client too.
 type stallMonitor struct {
-	mutex     sync.Mutex
-	added     []*stallWatcher
-	isRunning bool
+	// added is a stack of the watchers that run has not taken yet.
+	added atomic.Pointer[stallWatcher]
+	// watcherCount rises before a watcher is added, and falls when run drops it. The rise from 0 starts run.
+	watcherCount atomic.Int64
 }
 
 // watchAttempt calls send with a context that ends if the attempt stalls and is superseded.
@@ -80,12 +82,17 @@ func (w *stallWatcher) start() {
 		w.node.markSuspect()
 	}
 	w.probeIfDue(time.Now())
-	monitor := &w.client.stalls
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	if monitor.added = append(monitor.added, w); !monitor.isRunning {
-		monitor.isRunning = true
-		go monitor.run()
+	w.client.stalls.addWatcher(w)
+}
+
+func (m *stallMonitor) addWatcher(w *stallWatcher) {
+	if m.watcherCount.Add(1) == 1 {
+		go m.run()
+	}
+	for {
+		if w.next = m.added.Load(); m.added.CompareAndSwap(w.next, w) {
+			return
+		}
 	}
 }
 
@@ -94,12 +101,10 @@ func (m *stallMonitor) run() {
 	var watchers []*stallWatcher
 	for isRunning := true; isRunning; {
 		time.Sleep(minProbeInterval)
-		m.mutex.Lock()
-		watchers, m.added = append(watchers, m.added...), nil
-		m.isRunning = len(watchers) > 0
-		isRunning = m.isRunning
-		m.mutex.Unlock()
-		now := time.Now()
+		for w := m.added.Swap(nil); w != nil; w.next, w = nil, w.next {
+			watchers = append(watchers, w)
+		}
+		now, previousCount := time.Now(), len(watchers)
 		watchers = slices.DeleteFunc(watchers, func(w *stallWatcher) bool {
 			if w.ctx.Err() == nil && now.Sub(w.startedAt) >= w.minAge && w.isSuperseded() {
 				w.abandon(errSuperseded)
@@ -110,6 +115,7 @@ func (m *stallMonitor) run() {
 			w.probeIfDue(now)
 			return false
 		})
+		isRunning = m.watcherCount.Add(int64(len(watchers)-previousCount)) > 0
 	}
 }
 
