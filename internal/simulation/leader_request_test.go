@@ -7,8 +7,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-const leaderTransferEvent = "transfer from a leader that the mover cannot reach"
-
 func TestPausedMoveKeepsAnUnreachableDestinationLeader(t *testing.T) {
 	runScenario(t, newConfig(1, 100), requestInterval, func(s *simulation) {
 		move := s.pauseInMidCopy()

@@ -18,6 +18,8 @@ const (
 	catchUpTimeout = 2 * time.Second
 	// maxExportDuration stands for a rate that recovers in the course of an export.
 	maxExportDuration = 30 * time.Second
+
+	leaderTransferEvent = "transfer from a leader that the mover cannot reach"
 )
 
 var errCopyUnavailable = bulkmoverpb.NewUnavailable("the copy is under repair, waiting for a file or removed")
@@ -46,7 +48,7 @@ func (n *node) handleRequest(c *call, respond responder) {
 		}
 	case *bulkmoverpb.TransferLeaderRequest:
 		if leader := n.leader; leader != nil && leader != n && leader.isLeader() && leader.isCurrent(n) {
-			n.counts["transfer from a leader that the mover cannot reach"]++
+			n.counts[leaderTransferEvent]++
 			n.runElection(true)
 		}
 		respond(&bulkmoverpb.Empty{}, nil)
