@@ -3,9 +3,7 @@ package benchmark
 import (
 	"context"
 	"fmt"
-	"os"
 	"runtime"
-	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -13,19 +11,11 @@ import (
 
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/history"
-	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/workload"
 )
 
 const (
 	historyCheckTimeout = 2 * time.Minute
-	// A ballast of untouched heap makes the generator's garbage collections seconds apart. If they delayed
-	// 1% of the requests, they would set the baseline's p99 and hide a move's effect (journal/scale.md).
-	minBallastBytes   = 512 << 20
-	maxBallastFactor  = 3
-	heapCheckInterval = 100 * time.Millisecond
-	// With more threads, contention makes a garbage collection longer (journal/store-speed.md).
-	maxGeneratorCores = 8
 )
 
 // generator runs streams and history recorders from their addition until stop.
@@ -51,22 +41,8 @@ func newGenerator(ctx context.Context, e *environment, seed uint64, ballastBytes
 		results: map[string]*workload.StreamResult{}, history: history.History{Version: history.FormatVersion},
 	}
 	g.ctx, g.cancel = context.WithCancel(ctx)
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxGeneratorCores {
-		g.previousCoreCount = runtime.GOMAXPROCS(maxGeneratorCores)
-	}
-	prefaultHeap(ballastBytes / 4 * 3)
-	runtime.GC()
-	g.group.Go(g.collectGarbageEarly)
+	g.tuneRuntime()
 	return g
-}
-
-// prefaultHeap touches the memory that the requests allocate between two collections. On a virtual
-// machine, first page faults can be slower than those allocations.
-func prefaultHeap(byteCount int) {
-	garbage := make([]byte, byteCount)
-	for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
-		garbage[offset] = 1
-	}
 }
 
 // newWarmupRamp returns a rate factor that rises to 1 through the first half of warmup. The full rate would overload
@@ -79,18 +55,6 @@ func newWarmupRamp(warmup time.Duration) func(now time.Time) float64 {
 		}
 		return 1
 	}
-}
-
-// collectGarbageEarly starts each collection halfway to the heap's goal. With a ballast the runtime starts
-// it at the goal, where every request that allocates has to wait for it (journal/request-path.md).
-func (g *generator) collectGarbageEarly() error {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	for notify.Sleep(g.ctx, heapCheckInterval) == nil {
-		if metrics.Read(samples); samples[0].Value.Uint64() > samples[1].Value.Uint64()+uint64(len(g.ballast))/2 {
-			runtime.GC()
-		}
-	}
-	return nil
 }
 
 // newClient returns a client with its own connections, which stop closes.
