@@ -37,4 +37,6 @@ One group on a busy machine, with 128 concurrent calls of 16 MB each. Each peak 
   counts only once it has arrived.
 - A message is counted once, but is briefly held in several encodings.
 - A node accepts 1,024 `Multiplex` streams, and their running calls and unsent results each share a budget. What a stream is still
-  receiving counts against neither: gRPC can hold a window of 16 MiB and one message for each. The Go client's messages are about 256 KiB.
+  receiving counts against neither: gRPC can hold a window of 16 MiB and one message of 40 MiB for each (`inFlow.maybeAdjust`), 56 GiB in all.
+  The Go client's messages are about 256 KiB. The window is one setting of the whole server, which Raft's appends share, so a smaller one needs a
+  second server. A check of each length prefix would still leave 16 GiB. Neither was built.
