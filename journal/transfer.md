@@ -63,15 +63,15 @@ rate, 42 MB/s here. Without pacing, its 2.5 Gbit/s link would allow 104 MB/s.
 
 The guesses were exports that start late, excluded stragglers and waits between steps. A trace of each chunk showed
 none: the window's exports start together, each freed slot is refilled at once, no receiver
-was excluded, and the cutover follows the last chunk within 0.2 s. The causes are in the source's pacing:
+was excluded, and the cutover follows the last chunk within 0.2 s. The causes were in the source's pacing:
 
-- Reads and sends share one bucket, so three exporters move at most 3/4 of the rate, 127 MB/s.
-- The bucket serves the oldest stream first, and a send is newer than the window's exports. The first file was staged after 0.9 to 1.1 s.
+- Reads and sends shared one bucket, so three exporters moved at most 3/4 of the rate, 127 MB/s.
+- The bucket served the oldest stream first, and a send is newer than the window's exports. The first file was staged after 0.9 to 1.1 s.
 
 A temporary edit gave exports their own bucket at the same rate. An idle move of 400 MB then ran at 109, 99 and
-110 MB/s against 80, 94 and 73 MB/s (alternately, data in memory, load average 15 to 39). It is not adopted, because its effect
-on the source's p99 has not been measured.
+110 MB/s against 80, 94 and 73 MB/s (alternately, data in memory, load average 15 to 39). Writes, sends and reads now have a bucket
+each; [pacing.md](pacing.md) has the latencies measured with them.
 
-A repair shows the same start. At the same rate, on a machine with a load average near 80, a repair copied 301 MB in 3.5 s
+A repair showed the same start. At the same rate, on a machine with a load average near 80, a repair copied 301 MB in 3.5 s
 (86 MB/s) after a move at 91 MB/s. A follower that returned within the 10 s retention of staged files fetched 322 MB
 from its peers, one file at a time, in 3.2 s.
