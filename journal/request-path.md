@@ -68,6 +68,24 @@ threads mattered more: with 32, the generator's first stop-the-world pause took 
 So the goal is met, narrowly, when the four busy processes divide the cores, and missed when each assumes that it has all 32.
 [store-speed.md](store-speed.md) has the cause and the present defaults.
 
+## The backlog after a stall
+
+A stalled call took the stall monitor's mutex, and each redirect took the node cache's three times. In `client.BenchmarkRecoveryFromStall`
+(40,000 reads/s, a mock leader that stalls for 750 ms), those two caused 97% of the wait for mutexes. The second experiment stopped
+`bench traffic` for 1 s at 34,000 calls/s. Runs alternated on six shared cores with 20 to 30% steal time.
+
+| Client | Mutex wait per stall, goroutine-seconds | Recovery, ms | `bench traffic`: reads not sent, thousands |
+| --- | --- | --- | --- |
+| Before | 2,266, 4,132, 762, 1,531 | 341, 319, 946, 1,057 | 25, 19, 37 |
+| **Without those mutexes** | 78, 10, 91, 389 | 488, 251, 1,022, 1,198 | 5, 26, 9 |
+| A backoff that grows with the number of redirected calls | 1,217, 948, 1,021, 963 | 405, 373, 910, 1,048 | |
+| Both | 7, 558, 600, 247 | 232, 1,306, 1,044, 907 | 26, 19, 34 |
+
+The mutexes were removed, but no variant recovered measurably faster. In six earlier pairs at about 37% steal time, the wait was lower
+in four and recovery was slower in four. Every run recovered, so the lasting collapse in [scale.md](scale.md) was not reproduced.
+Wrong guess: that calls poll the followers many times. There were about two redirects per call.
+The remaining wait is mostly that of abandoned calls for their stream's mutex.
+
 ## Limits
 
 - The highest rate was 124,000 reads/s with 35,000 writes/s, when 200,000 and 40,000 were offered. The generator dropped the rest at its limit of requests in flight.

@@ -126,7 +126,7 @@ Not fixed:
 - Each move gets the lower of two groups' noisy rates, and the worst machine limits four moves.
 - The moves end at different times. Until then a group has up to 1.5 times its baseline's traffic, so the ratios do not quite compare equal traffic per group.
 - At a fixed 180 MB/s the busiest replica, which is the leader, was sometimes left behind and repaired.
-- Twice a generator on slow memory or a slow host stalled at its start, and did not recover: 14,000 goroutines waited for the client's mutexes. `bench` now ramps its traffic and touches its heap first. The mutexes remain.
+- Twice a generator on slow memory or a slow host stalled at its start, and did not recover: 14,000 goroutines waited for the client's mutexes. `bench` now ramps its traffic and touches its heap first. [request-path.md](request-path.md) describes the removal of two of those mutexes.
   Its collections, 15 ms every 2.6 s, also delayed nearly 1% of requests, so with four groups it now collects a third as often.
 
 ## 240 data nodes on 240 machines
