@@ -2,7 +2,7 @@
 
 A model that had not written the code read `replica`, `raftlog`, `catalog`, `storecopy`, `partition`, `staging`, `transport`, `multiplex`,
 `node`, `salvage` and `durablefs` in full, and parts of `client`. A second read `cli` (without `bench`), `security`, `faulttest` and `webui`.
-The other packages were only searched for duplicates, dead code and names. [upstream-assumptions.md](upstream-assumptions.md) has the faults found.
+A third read the Go code and tests that changed from `70fddac` to `8dd7360`. The rest was only searched for duplicates, dead code and names. [upstream-assumptions.md](upstream-assumptions.md) has the faults found.
 
 ## Paths
 
@@ -27,6 +27,8 @@ The only call against the direction of the imports, besides results and handlers
 | `cli/output.go`, `cli/cluster.go`, `security/grpc.go` and `faulttest/checks.go` had several jobs. | `invocation.go`, `cluster_files.go`, `connection.go`, `caller.go`, `diagnostics.go` |
 | `put --value-file -` and `rebalance apply -` ignored a signal while they read. | `readInput` |
 | `certs issue` could not change a node's certificate to another role, because it kept the hosts. | Only a node's hosts are kept. |
+| `benchmark/generator.go` also tuned the Go runtime. | `generator_runtime.go` |
+| Of 11 rules in `pacing`, `mover` and `multiplex` that were disabled one at a time, 10 failed their test. The mover's request for the minimum catch-up rate had none, nor had the tmpfs exception in `staging`. | `simulation.TestOnlySlowCatchUpRequestsTheMinimumRate`, `staging.TestOnlyTmpfsFileIsNotPreallocated` |
 | Vague or figurative names, such as `admit`, `decide`, `absorbStatus`, `findHolder` and `runLeaderDuties` | Renamed |
 
 ## Left
@@ -34,5 +36,5 @@ The only call against the direction of the imports, besides results and handlers
 - `simulation` restates the rules of `storecopy`, truncation and staging instead of running them. It does not model a truncation
   without the local flush; a process test covers that.
 - `staging` and `partition` each checksum a file. The first guards a download or a restart, the second the read of a change batch.
-- `partition.AddRecord`, `RemoveRecord` and `multiplex.Client.IsOpen` are exported only for other packages' tests.
+- Only tests and benchmarks call `partition.AddRecord` and `RemoveRecord`, the options of `staging` and four functions of `localcluster`.
 - The repeated lines in `cli` are command declarations, with no shared logic.

@@ -1,7 +1,7 @@
 # Assumptions about raft, Pebble and gRPC
 
 The storage and transport code was read against etcd raft 3.7.0, Pebble 2.1.7 and grpc-go 1.85.0 by a model that had not written it.
-Repeat this when one of them is upgraded.
+Another then read the changes from `70fddac` to `8dd7360`. Repeat this when one of them is upgraded.
 
 ## Wrong, and fixed
 
@@ -18,6 +18,7 @@ Except in the last row, each row's first test was seen to fail before its fix.
 | The same | The same | Free space was not measured while a flush or a paced deletion blocked. | A separate worker. `replica.TestFullDiskIsDetectedWhileMaintenanceBlocks` |
 | An unreadable table is a corruption error. | `block.Reader.doRead` returns EIO unmarked. | Reads of a bad sector failed forever, with no repair. | EIO from a read is damage. `partition.TestOnlyUnreadableTableIsDamage` |
 | A status keeps its details. | gRPC's `writeStatus` omits them if the message is not UTF-8, and resets the stream above the client's header limit. | A refusal that quoted a long key was an unknown outcome for a client limited to 8 KiB. | Messages are valid UTF-8 of at most 1 KiB. `transport.TestRefusalWithAnyMessageReachesTheClient` |
+| A cutover's file can have its own window at no cost. | gRPC fixes the window at the dial, and `NewClient` dials on the first call. | With a 20 ms round trip, the last change batch's file waited for a new connection during the freeze. | It reuses the latest connection to its exporter. `transport.TestCutoverFileDoesNotDial` |
 | A request that cannot be encoded opens no stream. | `invoke` opens the stream before `SendMsg`. | A request ID that is not UTF-8 gave an unknown outcome. Black-box testing found this one. | The client encodes an admin request first. `cli.TestUnencodableRequestHasKnownOutcome` |
 
 ### The log of a replica that cannot flush
@@ -48,6 +49,7 @@ leader therefore also hands over when an owned store leaves a command unapplied 
 | A proposal that `Step` refuses was not appended. A second configuration change silently becomes an empty entry. | `stepLeader` |
 | A replica with an unapplied configuration change does not campaign. | `hup` |
 | A later heartbeat response confirms every earlier read. | `readOnly.recvAck` |
+| A repeated request for the same new leader does not extend a transfer. | `stepLeader` |
 | A flush is reported only after its manifest update. | Pebble `flush1` |
 | `DisableWAL` writes no record, and `Close` does not flush. | `commitWrite`, `DB.Close` |
 | `Open` makes the store's directory durable. | `prepareAndOpenDirs` |
@@ -57,6 +59,8 @@ leader therefore also hands over when an owned store leaves a command unapplied 
 | A missing table is a corruption error. | `vfsOpenForReading` |
 | A damaged manifest can open as an earlier state. The catalog's last index then causes a repair. | `versionSet.load` |
 | The compaction limiter may call Pebble with its own mutex held. | `GetAllowedWithoutPermission` reads only atomics. |
+| A store's urgency is from 0 to 6 before its first compaction, and during a manual one too. | `getCompactionConcurrency`, `GetAllowedWithoutPermission`, `Open` |
+| A read with a `BufferPool` verifies checksums and reports corruption. A failed scan frees every buffer, or else `Release` would panic: 330 scans that met EIO and 213 that met a changed byte all marked their store as damaged. | `block.Reader.Read`, `doRead` |
 | A view is consistent. An iterator takes its tables before its sequence number, so it could miss a concurrent ingest; exports take a snapshot first, and serving stores ingest nothing. | `DB.newIter` |
 | gRPC repeats only a call that the server did not process. | `csAttempt.shouldRetry` |
 | A unary call whose `grpc.Peer` option is unset was never sent. | `clientStream.finish` |
@@ -66,6 +70,7 @@ leader therefore also hands over when an owned store leaves a command unapplied 
 ## Limits that remain
 
 - [request-memory.md](request-memory.md) lists the memory of calls that is not bounded.
+- A cutover still dials an exporter from which its receiver has downloaded no file for a minute.
 - A store in a write stall cannot close, so its node exits 10 s after a signal or a fatal error, as in a crash.
 - A failed manifest sync ends the process (`versionSet.UpdateVersionLocked`).
 - The catalog must fit one 40 MiB message, and keeps a record for every partition name that its group has had.
