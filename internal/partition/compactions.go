@@ -35,11 +35,14 @@ func newCompactionLimiter(limit int, pacer pacing.Pacer) *compactionLimiter {
 func (l *compactionLimiter) wakeDispatcher() { notify.Wake(l.wakeup) }
 
 func (l *compactionLimiter) runDispatcher(ctx context.Context) {
+	ticker := time.NewTicker(deferralCheckInterval)
+	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.wakeup:
+		case <-ticker.C:
 		}
 		for slot := l.reserveNextSlot(); slot != nil; slot = l.reserveNextSlot() {
 			slot.scheduler.offerSlot(slot)
@@ -63,7 +66,8 @@ func (l *compactionLimiter) reserveNextSlot() *compactionSlot {
 
 // compactionScheduler connects one database to the limiter. It implements pebble.CompactionScheduler.
 type compactionScheduler struct {
-	limiter *compactionLimiter
+	limiter  *compactionLimiter
+	deferral *compactionDeferral
 	// ctx is cancelled, under the limiter's mutex, when the database closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -75,9 +79,9 @@ type compactionScheduler struct {
 	slots    []*compactionSlot
 }
 
-func (l *compactionLimiter) newScheduler() *compactionScheduler {
+func (l *compactionLimiter) newScheduler(deferral *compactionDeferral) *compactionScheduler {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &compactionScheduler{limiter: l, ctx: ctx, cancel: cancel}
+	return &compactionScheduler{limiter: l, deferral: deferral, ctx: ctx, cancel: cancel}
 }
 
 // paceWrite waits for the pacer. Each level of urgency, of this database or of one that waits for a slot,
@@ -102,16 +106,19 @@ func (s *compactionScheduler) updateUrgencyLocked() int {
 	current := s.database.GetAllowedWithoutPermission() - 1
 	highest := current
 	for _, slot := range s.slots {
-		slot.urgency = max(slot.urgency, current)
-		highest = max(highest, slot.urgency)
+		slot.backlogSteps = max(slot.backlogSteps, current)
+		highest = max(highest, slot.backlogSteps)
 	}
-	return highest
+	return min(int(float64(highest)/s.deferral.getStepsPerUrgency(time.Now())), maxUrgency)
 }
 
-// reserveSlotLocked returns nil if no slot is free.
+// reserveSlotLocked returns nil if no slot is free, or if the database's deferral covers its backlog.
 func (s *compactionScheduler) reserveSlotLocked() *compactionSlot {
-	if s.ctx.Err() != nil || s.limiter.runningCount >= s.limiter.limit ||
-		len(s.slots) >= min(s.database.GetAllowedWithoutPermission(), maxStoreCompactions) {
+	if s.ctx.Err() != nil || s.limiter.runningCount >= s.limiter.limit {
+		return nil
+	}
+	deferredSteps := int(s.deferral.getStepsPerUrgency(time.Now())) - 1
+	if len(s.slots) >= min(s.database.GetAllowedWithoutPermission()-deferredSteps, maxStoreCompactions) {
 		return nil
 	}
 	slot := &compactionSlot{scheduler: s}
@@ -172,9 +179,9 @@ func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { s.limiter.wa
 // compactionSlot is the permission to run one compaction. It implements pebble.CompactionGrantHandle.
 type compactionSlot struct {
 	scheduler *compactionScheduler
-	// urgency is the database's highest since the slot was reserved: Pebble's measure omits the inputs of
+	// backlogSteps is the database's highest since the slot was reserved: Pebble's measure omits the inputs of
 	// running compactions. The limiter's mutex guards it.
-	urgency int
+	backlogSteps int
 }
 
 func (c *compactionSlot) Done() {

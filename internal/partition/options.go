@@ -20,9 +20,9 @@ const (
 	maxMemtableBytes = 32 << 20
 	// maxStoreCompactions bounds the concurrent compactions of one store.
 	maxStoreCompactions = 4
-	// The urgency of a store's compactions rises by one with each step of L0 sublevels or of compaction debt.
-	// It reaches maxUrgency long before writes stall.
-	urgencyStepSublevels, urgencyStepDebtBytes = 2, 512 << 20
+	// A store's backlog is counted in steps of L0 sublevels or of compaction debt. Each step raises the urgency
+	// of its compactions by one, unless they are deferred. It reaches maxUrgency long before writes stall.
+	backlogStepSublevels, backlogStepDebtBytes = 2, 512 << 20
 	maxUrgency                                 = 6
 )
 
@@ -42,7 +42,7 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              256 << 20,
 		MaxManifestFileSize:        16 << 20,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 1 + maxUrgency },
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 1 + maxUrgency*deferredStepsPerUrgency },
 	}
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
@@ -59,8 +59,8 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.IngestSplit = func() bool { return true }
 	options.Experimental.EnableValueBlocks = func() bool { return false }
-	options.Experimental.L0CompactionConcurrency = urgencyStepSublevels
-	options.Experimental.CompactionDebtConcurrency = urgencyStepDebtBytes
+	options.Experimental.L0CompactionConcurrency = backlogStepSublevels
+	options.Experimental.CompactionDebtConcurrency = backlogStepDebtBytes
 	// Exports read every key once, which must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.SpanPolicyFunc = splitTablesAtData

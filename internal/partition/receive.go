@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -60,6 +61,7 @@ func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
 // the applied index. A replay after the first alone rejects the chunks as covered, and applies the
 // change batch.
 func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
+	s.deferral.renewAt(time.Now())
 	accepted, state := PlanTransfer(state, transfer)
 	mutations, err := s.readMutations(accepted.Changes.GetFile(), state.Coverage, path)
 	if err != nil {

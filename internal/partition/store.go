@@ -30,6 +30,7 @@ type Store struct {
 	isDamaged      atomic.Bool
 	isClosed       atomic.Bool
 	memtables      memtableUsage
+	deferral       compactionDeferral
 
 	// flushErrors holds the error of a background flush until flushDatabase reads it.
 	flushErrors chan error
@@ -51,6 +52,7 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 		engine:      engine,
 		directory:   directory,
 		logger:      engine.logger.With("store", directory),
+		deferral:    compactionDeferral{decayTime: engine.deferralDecayTime},
 		flushErrors: make(chan error, 1),
 	}
 	s.isReleased = sync.NewCond(&s.mutex)
@@ -68,7 +70,7 @@ func (s *Store) openDatabase() error {
 	if err := s.removeFiles(func(name string) bool { return strings.HasSuffix(name, ".log") }); ignoreNotExist(err) != nil {
 		return err
 	}
-	scheduler := s.engine.compactions.newScheduler()
+	scheduler := s.engine.compactions.newScheduler(&s.deferral)
 	fileSystem := &retryFS{FS: outputFS{FS: s.engine.fs, scheduler: scheduler}}
 	options := s.engine.baseOptions.Clone()
 	options.FS = fileSystem

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,7 +30,11 @@ func (s *Store) NewView() (*View, error) { return s.newView(false) }
 
 // NewExportView returns a view whose point reads stop at the newest level that has the key, where a
 // seek reads a block of the bottom level too. Opening and closing it take the database's mutex.
-func (s *Store) NewExportView() (*View, error) { return s.newView(true) }
+// It defers the store's compactions.
+func (s *Store) NewExportView() (*View, error) {
+	s.deferral.renewAt(time.Now())
+	return s.newView(true)
+}
 
 func (s *Store) newView(hasSnapshot bool) (*View, error) {
 	if err := s.acquire(); err != nil {

@@ -1,0 +1,42 @@
+package partition
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// The measurements behind these values are in journal/large-values.md.
+const (
+	// deferredStepsPerUrgency is the number of backlog steps per level of urgency during a transfer.
+	deferredStepsPerUrgency = 8
+	// defaultDeferralDecayTime is how long that number takes to fall to 1 afterwards. An immediate fall
+	// would start unpaced compactions at each cutover.
+	defaultDeferralDecayTime = 2 * time.Minute
+	// deferralCheckInterval is how often a deferred compaction is reconsidered.
+	deferralCheckInterval = time.Second
+)
+
+// compactionDeferral lets a store have a larger backlog while it exports or applies transfers, which leaves the
+// disk to them. A move's source is deleted afterwards, and at its destination a compaction into the bottom level
+// would force later chunks into higher levels.
+type compactionDeferral struct {
+	decayTime time.Duration
+	// renewedAt is when the store last exported or applied a transfer, or nil.
+	renewedAt atomic.Pointer[time.Time]
+}
+
+func (d *compactionDeferral) renewAt(now time.Time) { d.renewedAt.Store(&now) }
+
+// getStepsPerUrgency returns a value from 1 to deferredStepsPerUrgency.
+func (d *compactionDeferral) getStepsPerUrgency(now time.Time) float64 {
+	renewedAt := d.renewedAt.Load()
+	if renewedAt == nil {
+		return 1
+	}
+	elapsed := max(now.Sub(*renewedAt), 0)
+	if elapsed >= d.decayTime {
+		return 1
+	}
+	return math.Pow(deferredStepsPerUrgency, 1-elapsed.Seconds()/d.decayTime.Seconds())
+}
