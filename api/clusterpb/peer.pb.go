@@ -32,8 +32,6 @@ const (
 	Priority_PRIORITY_CUTOVER Priority = 2
 	// A move's change batches. They rank with PRIORITY_MOVE, but do not queue behind its chunks.
 	Priority_PRIORITY_MOVE_CHANGES Priority = 3
-	// Change batches of a move that is not gaining on the writes to its partition. They have a minimum rate.
-	Priority_PRIORITY_CATCH_UP Priority = 4
 )
 
 // Enum value maps for Priority.
@@ -43,14 +41,12 @@ var (
 		1: "PRIORITY_REPAIR",
 		2: "PRIORITY_CUTOVER",
 		3: "PRIORITY_MOVE_CHANGES",
-		4: "PRIORITY_CATCH_UP",
 	}
 	Priority_value = map[string]int32{
 		"PRIORITY_MOVE":         0,
 		"PRIORITY_REPAIR":       1,
 		"PRIORITY_CUTOVER":      2,
 		"PRIORITY_MOVE_CHANGES": 3,
-		"PRIORITY_CATCH_UP":     4,
 	}
 )
 
@@ -127,12 +123,14 @@ func (x *RaftBatch) GetMessages() [][]byte {
 }
 
 type ReadFileRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	File          *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	Priority      Priority               `protobuf:"varint,3,opt,name=priority,proto3,enum=bulkmover.cluster.v1.Priority" json:"priority,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StoreId  uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	File     *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Priority Priority               `protobuf:"varint,3,opt,name=priority,proto3,enum=bulkmover.cluster.v1.Priority" json:"priority,omitempty"`
+	// As in ExportRequest.
+	MinBytesPerSecond uint64 `protobuf:"varint,4,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadFileRequest) Reset() {
@@ -184,6 +182,13 @@ func (x *ReadFileRequest) GetPriority() Priority {
 		return x.Priority
 	}
 	return Priority_PRIORITY_MOVE
+}
+
+func (x *ReadFileRequest) GetMinBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MinBytesPerSecond
+	}
+	return 0
 }
 
 type FileFrame struct {
@@ -1131,9 +1136,11 @@ type StoreReport struct {
 	// The signal that limits this node's bulk work; empty if none does.
 	LimitedBy string `protobuf:"bytes,11,opt,name=limited_by,json=limitedBy,proto3" json:"limited_by,omitempty"`
 	// The logical bytes in the copy, also while it is under repair.
-	CopiedBytes   uint64 `protobuf:"varint,12,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CopiedBytes uint64 `protobuf:"varint,12,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// The recent rate of the keys and values in the copy's writes and change batches.
+	WrittenBytesPerSecond uint64 `protobuf:"varint,13,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1250,6 +1257,13 @@ func (x *StoreReport) GetCopiedBytes() uint64 {
 	return 0
 }
 
+func (x *StoreReport) GetWrittenBytesPerSecond() uint64 {
+	if x != nil {
+		return x.WrittenBytesPerSecond
+	}
+	return 0
+}
+
 type SplitRangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -1361,9 +1375,11 @@ type ExportRequest struct {
 	// Lowers the size limit of a chunk's file; 0 leaves it.
 	MaxChunkBytes uint64 `protobuf:"varint,6,opt,name=max_chunk_bytes,json=maxChunkBytes,proto3" json:"max_chunk_bytes,omitempty"`
 	// Returns a chunk's file as inline data, so that it travels in the receiver's log.
-	InlineChunk   bool `protobuf:"varint,7,opt,name=inline_chunk,json=inlineChunk,proto3" json:"inline_chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InlineChunk bool `protobuf:"varint,7,opt,name=inline_chunk,json=inlineChunk,proto3" json:"inline_chunk,omitempty"`
+	// The rate that the transfer needs in order to gain on the store's writes; 0 if it needs none.
+	MinBytesPerSecond uint64 `protobuf:"varint,8,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -1454,6 +1470,13 @@ func (x *ExportRequest) GetInlineChunk() bool {
 		return x.InlineChunk
 	}
 	return false
+}
+
+func (x *ExportRequest) GetMinBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MinBytesPerSecond
+	}
+	return 0
 }
 
 type isExportRequest_Kind interface {
@@ -1577,10 +1600,12 @@ type StageFileRequest struct {
 	StoreId uint64 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	File    *File  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// The node that holds the file.
-	Address       string   `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Priority      Priority `protobuf:"varint,4,opt,name=priority,proto3,enum=bulkmover.cluster.v1.Priority" json:"priority,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address  string   `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Priority Priority `protobuf:"varint,4,opt,name=priority,proto3,enum=bulkmover.cluster.v1.Priority" json:"priority,omitempty"`
+	// As in ExportRequest.
+	MinBytesPerSecond uint64 `protobuf:"varint,5,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StageFileRequest) Reset() {
@@ -1639,6 +1664,13 @@ func (x *StageFileRequest) GetPriority() Priority {
 		return x.Priority
 	}
 	return Priority_PRIORITY_MOVE
+}
+
+func (x *StageFileRequest) GetMinBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MinBytesPerSecond
+	}
+	return 0
 }
 
 // ApplyRepairRequest is a repair's step on its own replica. It is never sent to another node.
@@ -1801,11 +1833,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x15clusterpb/store.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\x98\x01\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xc9\x01\n" +
 	"\x0fReadFileRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12.\n" +
 	"\x04file\x18\x02 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12:\n" +
-	"\bpriority\x18\x03 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\"\x1f\n" +
+	"\bpriority\x18\x03 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12/\n" +
+	"\x14min_bytes_per_second\x18\x04 \x01(\x04R\x11minBytesPerSecond\"\x1f\n" +
 	"\tFileFrame\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"R\n" +
 	"\aWitness\x12\x12\n" +
@@ -1882,7 +1915,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x1f\n" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
 	"afterIndex\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\"\xa2\x04\n" +
+	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\"\xdb\x04\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -1897,12 +1930,13 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	" \x01(\bR\adiskLow\x12\x1d\n" +
 	"\n" +
 	"limited_by\x18\v \x01(\tR\tlimitedBy\x12!\n" +
-	"\fcopied_bytes\x18\f \x01(\x04R\vcopiedBytes\"d\n" +
+	"\fcopied_bytes\x18\f \x01(\x04R\vcopiedBytes\x127\n" +
+	"\x18written_bytes_per_second\x18\r \x01(\x04R\x15writtenBytesPerSecond\"d\n" +
 	"\x11SplitRangeRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x124\n" +
 	"\x05range\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\"L\n" +
 	"\x12SplitRangeResponse\x126\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\x97\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\xc8\x03\n" +
 	"\rExportRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x126\n" +
@@ -1910,7 +1944,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x01(\v2+.bulkmover.cluster.v1.ExportRequest.ChangesH\x00R\achanges\x12:\n" +
 	"\bpriority\x18\x05 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12&\n" +
 	"\x0fmax_chunk_bytes\x18\x06 \x01(\x04R\rmaxChunkBytes\x12!\n" +
-	"\finline_chunk\x18\a \x01(\bR\vinlineChunk\x1a>\n" +
+	"\finline_chunk\x18\a \x01(\bR\vinlineChunk\x12/\n" +
+	"\x14min_bytes_per_second\x18\b \x01(\x04R\x11minBytesPerSecond\x1a>\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1f\n" +
 	"\vmax_through\x18\x02 \x01(\x04R\n" +
@@ -1920,23 +1955,23 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\btransfer\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x126\n" +
 	"\x05state\x18\x02 \x01(\v2 .bulkmover.cluster.v1.StoreStateR\x05state\"F\n" +
 	"\x14ReleaseExportRequest\x12.\n" +
-	"\x04file\x18\x01 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"\xb3\x01\n" +
+	"\x04file\x18\x01 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"\xe4\x01\n" +
 	"\x10StageFileRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12.\n" +
 	"\x04file\x18\x02 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12:\n" +
-	"\bpriority\x18\x04 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\"\xbd\x01\n" +
+	"\bpriority\x18\x04 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12/\n" +
+	"\x14min_bytes_per_second\x18\x05 \x01(\x04R\x11minBytesPerSecond\"\xbd\x01\n" +
 	"\x12ApplyRepairRequest\x12%\n" +
 	"\rrestart_index\x18\x01 \x01(\x04H\x00R\frestartIndex\x12<\n" +
 	"\btransfer\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.TransferH\x00R\btransfer\x12:\n" +
 	"\x06finish\x18\x03 \x01(\v2 .bulkmover.cluster.v1.StoreStateH\x00R\x06finishB\x06\n" +
-	"\x04kind*z\n" +
+	"\x04kind*c\n" +
 	"\bPriority\x12\x11\n" +
 	"\rPRIORITY_MOVE\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_REPAIR\x10\x01\x12\x14\n" +
 	"\x10PRIORITY_CUTOVER\x10\x02\x12\x19\n" +
-	"\x15PRIORITY_MOVE_CHANGES\x10\x03\x12\x15\n" +
-	"\x11PRIORITY_CATCH_UP\x10\x042O\n" +
+	"\x15PRIORITY_MOVE_CHANGES\x10\x032O\n" +
 	"\rRaftTransport\x12>\n" +
 	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x13.bulkmover.v1.Empty(\x012\\\n" +
 	"\x04Bulk\x12T\n" +

@@ -477,6 +477,7 @@ func (x *Chunk) GetFile() *File {
 }
 
 // ChangeBatch is the value or deletion, at snapshot_index, of each key written in (from, through].
+// It may omit a key that is written again in (through, snapshot_index], which a later batch carries.
 type ChangeBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -484,7 +485,7 @@ type ChangeBatch struct {
 	SnapshotIndex uint64                 `protobuf:"varint,3,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// The exporter's summary at snapshot_index.
 	ExporterSummary *Summary `protobuf:"bytes,4,opt,name=exporter_summary,json=exporterSummary,proto3" json:"exporter_summary,omitempty"`
-	// Absent if no key changed.
+	// Absent if the batch has no key.
 	File          *File `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

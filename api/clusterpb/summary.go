@@ -49,8 +49,3 @@ func (t *Transfer) ListStagedFiles() []*File {
 	}
 	return files
 }
-
-// IsForMoveChanges reports whether p is that of a move's paced change batches.
-func (p Priority) IsForMoveChanges() bool {
-	return p == Priority_PRIORITY_MOVE_CHANGES || p == Priority_PRIORITY_CATCH_UP
-}

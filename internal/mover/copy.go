@@ -71,14 +71,12 @@ func (m *Mover) stepCopy() {
 		return
 	}
 	if m.move.Spec.Options.GetPaused() {
-		m.cutover.catchUpOrigin = catchUpOrigin{}
 		return
 	}
 	if m.recoverLostChanges() {
 		return
 	}
 	if m.waitReason = m.findCopyWaitReason(); m.waitReason != "" {
-		m.cutover.catchUpOrigin = catchUpOrigin{}
 		return
 	}
 	if !hasChunksLeft {
@@ -125,7 +123,11 @@ func (m *Mover) stepWindow() bool {
 		}
 	}
 	position := transfer.Position{Coverage: state.Coverage, ChangesThrough: state.Move.GetChangesThrough()}
-	m.session.Step(position, m.listExporters(!keyrange.IsFull(state.Coverage)), m.listReceivers())
+	hasChunksLeft := !keyrange.IsFull(state.Coverage)
+	if !hasChunksLeft {
+		position.WrittenBytesPerSecond = m.sources.GetNewestReport().GetWrittenBytesPerSecond()
+	}
+	m.session.Step(position, m.listExporters(hasChunksLeft), m.listReceivers())
 	m.proposeStagedItems()
 	return true
 }
@@ -291,7 +293,7 @@ func (m *Mover) startChanges(interval time.Duration) {
 			return
 		}
 	}
-	if m.session.StartChanges(0, m.selectChangesPriority()) != nil {
+	if m.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
 		m.copy.lastChangesAt = m.calls.Now
 	}
 }

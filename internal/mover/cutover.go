@@ -38,8 +38,7 @@ type cutoverState struct {
 	// batchLimitIncrease is what the batches so far have added to initialBatchLimit.
 	batchLimitIncrease time.Duration
 	// lagging holds, by node ID, the latest progress of each replica that has delayed the cutover.
-	lagging       map[uint64]replicaProgress
-	catchUpOrigin catchUpOrigin
+	lagging map[uint64]replicaProgress
 
 	retryAt      time.Time
 	retryBackoff time.Duration
@@ -114,7 +113,7 @@ func (m *Mover) stepCatchUp() {
 		return
 	}
 	if m.waitReason = m.findCutoverWaitReason(); m.waitReason != "" {
-		if m.getSourceReport().GetState().GetAppliedIndex() > m.destination.state.Move.ChangesThrough {
+		if m.sources.GetNewestReport().GetState().GetAppliedIndex() > m.destination.state.Move.ChangesThrough {
 			m.startChanges(holdChangesInterval)
 		}
 		return
@@ -179,20 +178,22 @@ func (m *Mover) findCutoverWaitReason() string {
 	case m.destination.getLeader() == nil:
 		return fmt.Sprintf("group %d has no leader", m.move.Spec.Destination.Id)
 	}
-	isCurrent := func(replica *transfer.WatchedReplica) bool {
-		state := m.destination.getState(replica)
-		return keyrange.IsFull(state.GetCoverage()) && state.AppliedIndex >= m.cutover.previousBatchIndex
-	}
 	// A follower that answers but has stalled, as on a hung disk, counts as one that is down.
-	canCommit := isCurrent(m.destination.getLeader()) && m.destination.hasMajority(isCurrent)
+	canCommit := m.isCurrent(m.destination.getLeader()) && m.destination.hasMajority(m.isCurrent)
 	for _, replica := range m.destination.listLiveMembers() {
-		if isCurrent(replica) {
+		if m.isCurrent(replica) {
 			delete(m.cutover.lagging, replica.NodeID)
 		} else if !canCommit || !m.cutover.hasStalled(replica, m.calls.Now) {
 			return fmt.Sprintf("node %d: catching up", replica.NodeID)
 		}
 	}
 	return ""
+}
+
+// isCurrent reports whether a destination replica has every chunk, and lacks at most the latest change batch.
+func (m *Mover) isCurrent(replica *transfer.WatchedReplica) bool {
+	state := m.destination.getState(replica)
+	return keyrange.IsFull(state.GetCoverage()) && state.AppliedIndex >= m.cutover.previousBatchIndex
 }
 
 // hasStalled reports whether the copy of a replica that is behind has not changed for stallTimeout. Once

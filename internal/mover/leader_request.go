@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -10,21 +11,21 @@ import (
 )
 
 const (
-	// unreachableLeaderTimeout is how long the destination's leader may be unreachable before a follower is
+	// blockingLeaderTimeout is how long the destination's leader may block the move before a follower is
 	// asked to replace it, and the time between such requests.
-	unreachableLeaderTimeout = 5 * time.Second
+	blockingLeaderTimeout = 5 * time.Second
 	// Two movers can each replace the leader that the other needs, so each replacement doubles the first wait.
 	maxLeaderTimeoutDoublings = 5
 )
 
-// leaderRequests obtains a destination leader that the mover can reach. No election does that while
-// only the link between the two leaders is down, and both commands and the cutover need that link.
+// leaderRequests replaces a destination leader that blocks the move, but causes no election: the mover
+// cannot reach it, or its copy is behind that of a majority, and a cutover needs the leader's.
 type leaderRequests struct {
-	// nextAt is zero unless the leader is unreachable.
+	// nextAt is zero unless the leader blocks the move.
 	nextAt time.Time
 	// sentCount rotates the requests among the followers, since the leader refuses one that lags.
 	sentCount int
-	// isPending is true from a request until the leader is no longer unreachable.
+	// isPending is true from a request until the leader no longer blocks the move.
 	isPending     bool
 	replacedCount int
 }
@@ -37,14 +38,20 @@ func (d *destination) findUnreachableLeader() *transfer.WatchedReplica {
 	return nil
 }
 
-func (l *leaderRequests) sendIfDue(calls *transfer.Calls, d *destination, move *clusterpb.OutgoingMove) {
-	isUndecided, timeout := move.Decision == catalog.Undecided, unreachableLeaderTimeout
+func (m *Mover) isBlockedByLeader() bool {
+	leader := m.destination.getLeader()
+	isCutoverDue := m.move.Decision == catalog.Undecided && !m.move.Spec.Options.GetHoldCutover() && m.destination.hasMajority(m.isCurrent)
+	return m.destination.findUnreachableLeader() != nil || isCutoverDue && leader != nil && !m.isCurrent(leader)
+}
+
+func (l *leaderRequests) sendIfDue(calls *transfer.Calls, d *destination, move *clusterpb.OutgoingMove, isBlocked bool) {
+	isUndecided, timeout := move.Decision == catalog.Undecided, blockingLeaderTimeout
 	// After a commit, the partition can be unavailable until the leader is replaced.
 	if isUndecided {
 		timeout <<= min(l.replacedCount, maxLeaderTimeoutDoublings)
 	}
 	switch {
-	case move.Delivered || isUndecided && move.Spec.Options.GetPaused() || d.findUnreachableLeader() == nil:
+	case move.Delivered || isUndecided && move.Spec.Options.GetPaused() || !isBlocked:
 		if l.isPending {
 			l.replacedCount++
 		}
@@ -52,12 +59,13 @@ func (l *leaderRequests) sendIfDue(calls *transfer.Calls, d *destination, move *
 	case l.nextAt.IsZero() || l.nextAt.Sub(calls.Now) > timeout:
 		l.nextAt = calls.Now.Add(timeout)
 	case !calls.Now.Before(l.nextAt):
-		l.nextAt = calls.Now.Add(unreachableLeaderTimeout)
-		if followers := d.listLiveMembers(); len(followers) > 0 {
+		l.nextAt = calls.Now.Add(blockingLeaderTimeout)
+		isLeader := func(replica *transfer.WatchedReplica) bool { return replica == d.getLeader() }
+		if followers := slices.DeleteFunc(d.listLiveMembers(), isLeader); len(followers) > 0 {
 			follower := followers[l.sentCount%len(followers)]
 			l.sentCount, l.isPending = l.sentCount+1, true
 			request := &bulkmoverpb.TransferLeaderRequest{NodeId: follower.NodeID}
-			transfer.StartCall(calls, follower.Address, request, unreachableLeaderTimeout, func(*bulkmoverpb.Empty, error) {})
+			transfer.StartCall(calls, follower.Address, request, blockingLeaderTimeout, func(*bulkmoverpb.Empty, error) {})
 		}
 	}
 }

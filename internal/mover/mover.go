@@ -87,7 +87,7 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 	}
 	m.move, m.sourceGroup, m.waitReason = move, sourceGroup, ""
 	m.destination.step(move.Spec.Destination)
-	m.leaderRequests.sendIfDue(m.calls, &m.destination, move)
+	m.leaderRequests.sendIfDue(m.calls, &m.destination, move, m.isBlockedByLeader())
 	if move.Decision != catalog.Undecided {
 		m.stepDecided()
 		return false
@@ -129,17 +129,6 @@ func (m *Mover) proposeAtDestination(command *clusterpb.Command, handle proposal
 	})
 }
 
-// getSourceReport returns the report of the live source replica with the newest usable copy, or nil.
-func (m *Mover) getSourceReport() *clusterpb.StoreReport {
-	var newest *clusterpb.StoreReport
-	for _, replica := range m.sources.Replicas {
-		if state := replica.GetState(); state != nil && state.AppliedIndex >= newest.GetState().GetAppliedIndex() {
-			newest = replica.Report
-		}
-	}
-	return newest
-}
-
 // listExporters returns the source replicas that can export. The leader, which serves the
 // foreground, is last while chunks remain, and first afterwards because it learns of commits first.
 func (m *Mover) listExporters(hasChunksLeft bool) []string {
@@ -160,7 +149,7 @@ func (m *Mover) listExporters(hasChunksLeft bool) []string {
 
 // beginIncoming makes the destination create its store and reserve space, or finds that it has.
 func (m *Mover) beginIncoming() {
-	source, spec := m.getSourceReport(), m.move.Spec
+	source, spec := m.sources.GetNewestReport(), m.move.Spec
 	if source == nil {
 		m.waitReason = "no source replica has a usable copy"
 		return

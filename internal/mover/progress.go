@@ -89,7 +89,7 @@ func estimateLagWrites(source, destination *clusterpb.StoreState, writesPerEntry
 
 // GetProgress reports the state of the copy. DescribeMove adds what the catalog has decided.
 func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
-	source, state := m.getSourceReport().GetState().GetSummary(), m.destination.state
+	source, state := m.sources.GetNewestReport().GetState().GetSummary(), m.destination.state
 	progress := &bulkmoverpb.MoveProgress{
 		State:       bulkmoverpb.MoveState_MOVE_STATE_COPYING,
 		CopiedBytes: state.GetSummary().GetLogicalBytes(),
@@ -97,7 +97,7 @@ func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 		LimitedBy:   m.findLimit(),
 	}
 	if state.GetSummary().GetVersion() > 0 {
-		progress.LagWrites = estimateLagWrites(m.getSourceReport().GetState(), state, m.meter.writesPerEntry)
+		progress.LagWrites = estimateLagWrites(m.sources.GetNewestReport().GetState(), state, m.meter.writesPerEntry)
 	}
 	var changeIndexRate float64
 	if progress.Rate, changeIndexRate = m.meter.getRates(); changeIndexRate > 0 {
@@ -141,13 +141,13 @@ func (m *Mover) findLimit() string {
 		}
 		return reason
 	}
+	if keyrange.IsFull(m.destination.state.GetCoverage()) && m.session.HasChangeBacklog() {
+		return "writes to the partition"
+	}
 	for _, replica := range append(m.destination.listLiveMembers(), m.sources.Replicas...) {
 		if replica.IsLive && replica.Report.LimitedBy != "" {
 			return fmt.Sprintf("node %d: %s", replica.NodeID, replica.Report.LimitedBy)
 		}
-	}
-	if keyrange.IsFull(m.destination.state.GetCoverage()) && m.session.HasChangeBacklog() {
-		return "writes to the partition"
 	}
 	if duration := m.cutover.batchDuration; m.isCaughtUp() && duration > m.getMaxBatchLimit() {
 		return fmt.Sprintf("change batches take %s, and a cutover needs at most %s", duration.Round(time.Millisecond), m.getMaxBatchLimit())

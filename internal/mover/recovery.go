@@ -31,7 +31,7 @@ func (m *Mover) recoverLostChanges() bool {
 		m.copy.changesLostAt = m.calls.Now
 	}
 	isDown := func(replica *transfer.WatchedReplica) bool { return !replica.IsLive }
-	switch source := m.getSourceReport(); {
+	switch source := m.sources.GetNewestReport(); {
 	case slices.ContainsFunc(m.sources.Replicas, hasFullChangeIndex):
 		m.abortMove("the source's change index no longer reaches back to index %d: the move was paused too long, or writes are faster than it",
 			m.destination.state.Move.GetChangesThrough())

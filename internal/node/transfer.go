@@ -105,7 +105,7 @@ func (s peerServer) Export(ctx context.Context, request *clusterpb.ExportRequest
 		defer cancel()
 		return local.OpenView(ctx, request.MinIndex)
 	}
-	return s.exports.Export(ctx, request, openView, s.budget.NewReadPacer(request.StoreId, request.Priority))
+	return s.exports.Export(ctx, request, openView, s.budget.NewReadPacer(request))
 }
 
 func (s peerServer) ReleaseExport(_ context.Context, request *clusterpb.ReleaseExportRequest) (*bulkmoverpb.Empty, error) {
@@ -132,7 +132,7 @@ func (n *node) sendFile(ctx context.Context, request *clusterpb.ReadFileRequest,
 		}
 	}
 	defer file.Close()
-	pacer, block := n.budget.NewSendPacer(request.StoreId, request.Priority), make([]byte, sendBlockBytes)
+	pacer, block := n.budget.NewSendPacer(request), make([]byte, sendBlockBytes)
 	for {
 		byteCount, readErr := io.ReadFull(file, block)
 		if err := pacer.Wait(ctx, byteCount); err != nil {

@@ -3,6 +3,7 @@ package pacing
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,11 +16,13 @@ const (
 	burstDuration = 2 * time.Millisecond
 	// A waiter this old goes first, so that no stream is silent long enough to time out.
 	starvationTimeout = time.Second
+	// maxSurplusDuration bounds how long a job's bytes above its minimum rate count towards that rate.
+	maxSurplusDuration = 100 * time.Millisecond
 )
 
 // bucket admits bytes at a rate: repair first, then the jobs in turn, and within a job the oldest
 // stream first. Files therefore finish one after another, not all at once, and the window refills
-// evenly.
+// evenly. A job whose share is below its minimum rate gets the difference in addition.
 type bucket struct {
 	mutex          sync.Mutex
 	bytesPerSecond float64
@@ -31,6 +34,8 @@ type bucket struct {
 	// the last takeUsage to its latest admission.
 	lastSequence uint64
 	turns        map[uint64]uint64
+	// dueAt maps a job with a minimum rate to the time when its admitted bytes fall below that rate.
+	dueAt map[uint64]time.Time
 	// admittedBytes counts since the last takeUsage.
 	admittedBytes int
 }
@@ -39,7 +44,9 @@ type bucket struct {
 type stream struct {
 	bucket          *bucket
 	jobID, sequence uint64
-	priority        clusterpb.Priority
+	rank            int
+	// minBytesPerSecond, unless it is 0, is the rate below which the stream's job is admitted whatever the bucket's rate.
+	minBytesPerSecond float64
 }
 
 type waiter struct {
@@ -50,7 +57,7 @@ type waiter struct {
 }
 
 func newBucket(bytesPerSecond float64) *bucket {
-	b := &bucket{bytesPerSecond: bytesPerSecond, turns: map[uint64]uint64{}}
+	b := &bucket{bytesPerSecond: bytesPerSecond, turns: map[uint64]uint64{}, dueAt: map[uint64]time.Time{}}
 	b.timer = time.AfterFunc(time.Hour, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
@@ -60,22 +67,25 @@ func newBucket(bytesPerSecond float64) *bucket {
 	return b
 }
 
-func (b *bucket) newPacer(jobID uint64, priority clusterpb.Priority) Pacer {
-	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
+func (b *bucket) newPacer(work Work, minBytesPerSecond float64) Pacer {
+	jobID := work.GetStoreId()
+	switch work.GetPriority() {
+	case clusterpb.Priority_PRIORITY_CUTOVER:
 		return Unlimited{}
-	}
-	if priority.IsForMoveChanges() {
+	case clusterpb.Priority_PRIORITY_MOVE_CHANGES:
 		// As a job of their own, change batches alternate with the move's chunks.
-		jobID, priority = ^jobID, clusterpb.Priority_PRIORITY_MOVE
+		jobID = ^jobID
 	}
-	return b.newStream(jobID, priority)
+	pacer := b.newStream(jobID, work.GetPriority())
+	pacer.minBytesPerSecond = minBytesPerSecond
+	return pacer
 }
 
 func (b *bucket) newStream(jobID uint64, priority clusterpb.Priority) *stream {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.lastSequence++
-	return &stream{bucket: b, jobID: jobID, sequence: b.lastSequence, priority: priority}
+	return &stream{bucket: b, jobID: jobID, sequence: b.lastSequence, rank: priority.GetRank()}
 }
 
 func (s *stream) Wait(ctx context.Context, byteCount int) error {
@@ -102,20 +112,17 @@ func (b *bucket) removeWaiterLocked(removed *waiter) {
 func (b *bucket) admitWaitersLocked() {
 	now := time.Now()
 	for len(b.waiters) > 0 {
-		if b.nextAt.After(now) {
-			b.timer.Reset(b.nextAt.Sub(now))
+		next, admitAt := b.selectWaiterLocked(now)
+		if admitAt.After(now) {
+			b.timer.Reset(admitAt.Sub(now))
 			return
 		}
-		next := b.waiters[0]
-		if now.Sub(next.arrivedAt) < starvationTimeout {
-			next = slices.MinFunc(b.waiters, func(x, y *waiter) int {
-				return cmp.Or(cmp.Compare(y.priority, x.priority), cmp.Compare(b.turns[x.jobID], b.turns[y.jobID]), cmp.Compare(x.sequence, y.sequence))
-			})
+		if !b.nextAt.After(now) {
+			b.nextAt = addTransferTime(b.nextAt, now, next.byteCount, b.bytesPerSecond)
 		}
-		if earliest := now.Add(-burstDuration); b.nextAt.Before(earliest) {
-			b.nextAt = earliest
+		if next.minBytesPerSecond > 0 && b.dueAt[next.jobID].Sub(now) < maxSurplusDuration {
+			b.dueAt[next.jobID] = addTransferTime(b.dueAt[next.jobID], now, next.byteCount, next.minBytesPerSecond)
 		}
-		b.nextAt = b.nextAt.Add(time.Duration(float64(next.byteCount) / b.bytesPerSecond * float64(time.Second)))
 		b.lastSequence++
 		b.turns[next.jobID] = b.lastSequence
 		b.admittedBytes += next.byteCount
@@ -124,10 +131,31 @@ func (b *bucket) admitWaitersLocked() {
 	}
 }
 
-func (b *bucket) getRate() float64 {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.bytesPerSecond
+// selectWaiterLocked returns the waiter to admit next, and the time for that.
+func (b *bucket) selectWaiterLocked(now time.Time) (next *waiter, admitAt time.Time) {
+	next, admitAt = b.waiters[0], b.nextAt
+	if now.Sub(next.arrivedAt) < starvationTimeout {
+		next = slices.MinFunc(b.waiters, func(x, y *waiter) int {
+			return cmp.Or(cmp.Compare(y.rank, x.rank), cmp.Compare(b.turns[x.jobID], b.turns[y.jobID]), cmp.Compare(x.sequence, y.sequence))
+		})
+	}
+	for _, queued := range b.waiters {
+		if queued.minBytesPerSecond == 0 || !b.nextAt.After(now) {
+			continue
+		}
+		if dueAt := b.dueAt[queued.jobID]; cmp.Or(dueAt.Compare(admitAt), cmp.Compare(queued.sequence, next.sequence)) < 0 {
+			next, admitAt = queued, dueAt
+		}
+	}
+	return next, admitAt
+}
+
+// addTransferTime returns when byteCount more bytes are within a rate that the earlier ones meet at endsAt.
+func addTransferTime(endsAt, now time.Time, byteCount int, bytesPerSecond float64) time.Time {
+	if earliest := now.Add(-burstDuration); endsAt.Before(earliest) {
+		endsAt = earliest
+	}
+	return endsAt.Add(time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second)))
 }
 
 func (b *bucket) setRate(bytesPerSecond float64) {
@@ -150,5 +178,6 @@ func (b *bucket) takeUsage() int {
 	if len(b.waiters) == 0 {
 		clear(b.turns)
 	}
+	maps.DeleteFunc(b.dueAt, func(_ uint64, dueAt time.Time) bool { return time.Since(dueAt) > burstDuration })
 	return admittedBytes
 }

@@ -25,10 +25,6 @@ const (
 	// compactionBytesPerSecond spreads out the compactions of stores that are not behind. One can rewrite
 	// hundreds of megabytes, which at the full rate raises latency as much as a move does.
 	compactionBytesPerSecond = 12 << 20
-	// minCatchUpBytesPerSecond holds through probes and high latency; see journal/catch-up.md.
-	minCatchUpBytesPerSecond = 56 << 20
-	// cutoverBytesPerSecond stands for the rate of unpaced work.
-	cutoverBytesPerSecond = 256 << 20
 )
 
 // Signal is a kind of foreground request.
@@ -58,8 +54,7 @@ type Config struct {
 // followers too, and a move waits for its slowest receiver.
 type Budget struct {
 	config Config
-	// catchUp admits PRIORITY_CATCH_UP, and shared all other priorities.
-	shared, catchUp resources
+	shared resources
 	// These have constant rates.
 	deletion, compaction *bucket
 
@@ -89,50 +84,13 @@ type peerReport struct {
 func NewBudget(config Config) *Budget {
 	rate := cmp.Or(float64(config.FixedBytesPerSecond), initialBytesPerSecond)
 	b := &Budget{
-		config: config, shared: newResources(), catchUp: newResources(),
+		config: config, shared: newResources(),
 		deletion: newBucket(deletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
 		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(initialBytesPerSecond),
 		report: &clusterpb.PacingReport{BytesPerSecond: rate}, peers: map[uint64]peerReport{},
 	}
-	b.setRate(rate)
+	b.shared.setRate(rate)
 	return b
-}
-
-func (b *Budget) setRate(bytesPerSecond float64) {
-	b.shared.setRates(bytesPerSecond, bytesPerSecond)
-	// One exporter may send a change batch to every receiver.
-	b.catchUp.setRates(max(bytesPerSecond, minCatchUpBytesPerSecond), max(bytesPerSecond, 3*minCatchUpBytesPerSecond))
-}
-
-func (b *Budget) selectResources(priority clusterpb.Priority) resources {
-	if priority == clusterpb.Priority_PRIORITY_CATCH_UP && b.config.FixedBytesPerSecond == 0 {
-		return b.catchUp
-	}
-	return b.shared
-}
-
-// GetWriteRate returns the bytes per second at which files of priority can be expected to be staged.
-func (b *Budget) GetWriteRate(priority clusterpb.Priority) float64 {
-	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
-		return cutoverBytesPerSecond
-	}
-	// A bucket's rate is low during a probe, which a file outlasts.
-	return max(b.GetRate(), b.selectResources(priority).writes.getRate())
-}
-
-// NewWritePacer returns the pacer for one file that the job with jobID stages.
-func (b *Budget) NewWritePacer(jobID uint64, priority clusterpb.Priority) Pacer {
-	return b.selectResources(priority).writes.newPacer(jobID, priority)
-}
-
-// NewSendPacer returns the pacer for one file that the job with jobID sends.
-func (b *Budget) NewSendPacer(jobID uint64, priority clusterpb.Priority) Pacer {
-	return b.selectResources(priority).sends.newPacer(jobID, priority)
-}
-
-// NewReadPacer returns the pacer for one export or scan of the job with jobID.
-func (b *Budget) NewReadPacer(jobID uint64, priority clusterpb.Priority) Pacer {
-	return b.selectResources(priority).reads.newPacer(jobID, priority)
 }
 
 // NewCompactionPacer returns the pacer for compactions. They belong to the baseline: the foreground causes
@@ -179,7 +137,7 @@ func (b *Budget) Run(ctx context.Context) {
 		return
 	}
 	_ = notify.RunPeriodically(ctx, controlInterval, func() error {
-		b.step(time.Now(), b.shared.takeUsage()+b.catchUp.takeUsage())
+		b.step(time.Now(), b.shared.takeUsage())
 		return nil
 	})
 }
@@ -218,7 +176,7 @@ func (b *Budget) step(now time.Time, usedBytes int) {
 	if report.Probing {
 		rate = minBytesPerSecond
 	}
-	b.setRate(rate)
+	b.shared.setRate(rate)
 }
 
 // control advances the controller by one interval, and returns the limit.

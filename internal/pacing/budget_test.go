@@ -37,6 +37,8 @@ type leaderModel struct {
 	now    time.Time
 	// capacity is in bytes per second; extraLatencyMs has a cause other than bulk work.
 	capacity, writesPerSecond, extraLatencyMs float64
+	// catchUpRate is the bytes per second that bulk work uses at least.
+	catchUpRate float64
 }
 
 func newLeaderModel(device deviceModel, capacity float64, seed uint64) *leaderModel {
@@ -53,7 +55,7 @@ func (m *leaderModel) runFor(duration time.Duration, hasBulkWork bool) (p99, byt
 	for range intervalCount {
 		requested := 0.0
 		if hasBulkWork {
-			requested = m.budget.shared.writes.bytesPerSecond
+			requested = max(m.budget.shared.writes.bytesPerSecond, m.catchUpRate)
 		}
 		for range int(m.writesPerSecond * controlInterval.Seconds()) {
 			latency := time.Duration((m.device(m.random, requested/m.capacity) + m.extraLatencyMs) * float64(time.Millisecond))
@@ -163,19 +165,6 @@ func TestFrequentStallsFromAnotherCauseDoNotWearDownRate(t *testing.T) {
 	}
 }
 
-func TestProbeHoldsMovesButNotCatchUp(t *testing.T) {
-	budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)})
-	budget.ObservePeer(3, true, &clusterpb.PacingReport{BytesPerSecond: 9 * megabyte, Probing: true})
-	budget.step(time.Now(), 0)
-	for priority, expected := range map[clusterpb.Priority]float64{
-		clusterpb.Priority_PRIORITY_MOVE_CHANGES: minBytesPerSecond, clusterpb.Priority_PRIORITY_CATCH_UP: minCatchUpBytesPerSecond,
-	} {
-		if actual := budget.selectResources(priority).writes.getRate(); actual != expected {
-			t.Errorf("%s is written at %.0f bytes per second; expected %.0f", priority, actual, expected)
-		}
-	}
-}
-
 // At the minimum rate only some intervals admit a block. Each of those discards the pending sample.
 func TestExcessExpiresWhenNoSampleEnds(t *testing.T) {
 	monitor := monitor{excess: maxExcess}
@@ -219,5 +208,20 @@ func TestOnlyLargeExcessCutsRateQuickly(t *testing.T) {
 		if isCut := controller.getRate() < initialBytesPerSecond/2; isCut != isCutExpected {
 			t.Errorf("after 3 s at an excess of %.2f, the rate is %.0f of %d", excess, controller.getRate(), initialBytesPerSecond)
 		}
+	}
+}
+
+func TestNewLeaderLimitsTheRateDuringACatchUp(t *testing.T) {
+	baseline, _ := newLeaderModel(deviceModels["queue"], 262*megabyte, 1).runFor(20*time.Second, false)
+	model := newLeaderModel(deviceModels["queue"], 262*megabyte, 1)
+	model.catchUpRate = 45 * megabyte
+	model.runFor(10*time.Second, true)
+	if p99, _ := model.runFor(time.Minute, true); p99 > 2*baseline {
+		t.Errorf("p99 is %.1f ms; expected at most twice %.1f ms", p99, baseline)
+	}
+	model.extraLatencyMs = 15
+	model.runFor(4*time.Minute, true)
+	if _, rate := model.runFor(time.Minute, true); rate < model.capacity/2 {
+		t.Errorf("with latency from another cause, the rate is %.0f bytes per second; expected half of the capacity", rate)
 	}
 }

@@ -11,10 +11,10 @@ func newResources() resources {
 	return resources{newBucket(minBytesPerSecond), newBucket(minBytesPerSecond), newBucket(minBytesPerSecond)}
 }
 
-func (r resources) setRates(writeBytesPerSecond, sendBytesPerSecond float64) {
-	r.writes.setRate(writeBytesPerSecond)
-	r.sends.setRate(sendBytesPerSecond)
-	r.reads.setRate(readShare * sendBytesPerSecond)
+func (r resources) setRate(bytesPerSecond float64) {
+	r.writes.setRate(bytesPerSecond)
+	r.sends.setRate(bytesPerSecond)
+	r.reads.setRate(readShare * bytesPerSecond)
 }
 
 // takeUsage returns the bytes that the busiest resource has admitted since the previous call.

@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/histogram"
@@ -15,6 +16,9 @@ const (
 	minProbeSpacing = 2 * time.Second
 	cutProbeSpacing = 5 * time.Second
 	maxProbeSpacing = time.Minute
+	// A catch-up's minimum rate can keep every probe from becoming quiet. If the baseline is obsolete or older
+	// than maxBaselineAge, the end of such a probe counts as quiet, so that all other bulk work still has a limit.
+	maxBaselineAge = 2 * time.Minute
 	// After a probe, the baseline is as long as baselineProbeCount probes, or one if it differs by baselineChangeFactor.
 	baselineChangeFactor = 1.6
 	baselineProbeCount   = 3
@@ -27,13 +31,15 @@ type sensor struct {
 	monitors [signalCount]monitor
 	// busyDuration is the time with bulk work since the baseline was last measured.
 	busyDuration, quietDuration time.Duration
+	// baselineAge is the time since the group was last quiet for long enough to measure it.
+	baselineAge time.Duration
 	// probe is nil unless one is in progress.
 	probe *probe
 }
 
 type probe struct {
-	duration        time.Duration
-	hasTrafficRisen bool
+	duration                            time.Duration
+	hasTrafficRisen, acceptsBusySamples bool
 	// These describe each baseline before the probe.
 	isObsolete       [signalCount]bool
 	baselineMs       [signalCount]float64
@@ -57,6 +63,9 @@ type reading struct {
 // step takes one interval. isQuiet is true if the group did no bulk work in it, and isRateCut if the
 // rate has fallen far since the last probe.
 func (s *sensor) step(intervals [signalCount]*histogram.Histogram, isQuiet, isRateCut bool) (result reading) {
+	if s.baselineAge += controlInterval; s.probe != nil && s.probe.acceptsBusySamples && s.probe.duration >= probeTimeout-probeDuration {
+		isQuiet = true
+	}
 	for signal, interval := range intervals {
 		monitor := &s.monitors[signal]
 		if monitor.addInterval(interval, isQuiet); monitor.meanExcess >= s.monitors[result.signal].meanExcess {
@@ -67,7 +76,7 @@ func (s *sensor) step(intervals [signalCount]*histogram.Histogram, isQuiet, isRa
 		s.busyDuration, s.quietDuration = s.busyDuration+controlInterval, 0
 	} else if s.quietDuration >= probeDuration/2 {
 		// A probe by the other group of a move serves this one too.
-		s.busyDuration = 0
+		s.busyDuration, s.baselineAge = 0, 0
 	}
 	if s.probe == nil {
 		s.startProbeIfDue(isRateCut)
@@ -88,6 +97,7 @@ func (s *sensor) startProbeIfDue(isRateCut bool) {
 		isDue = isDue || next.isObsolete[signal] && s.busyDuration > minProbeSpacing || monitor.hasTraffic() && s.busyDuration > maxProbeSpacing
 	}
 	if isDue {
+		next.acceptsBusySamples = s.baselineAge > maxBaselineAge || slices.Contains(next.isObsolete[:], true)
 		s.probe = next
 	}
 }

@@ -34,7 +34,7 @@ func newReferenceDisk(b *testing.B) vfs.FS {
 }
 
 func newFixedPacer(bytesPerSecond uint64) pacing.Pacer {
-	return pacing.NewBudget(pacing.Config{FixedBytesPerSecond: bytesPerSecond}).NewWritePacer(0, clusterpb.Priority_PRIORITY_MOVE)
+	return pacing.NewBudget(pacing.Config{FixedBytesPerSecond: bytesPerSecond}).NewWritePacer(&clusterpb.StageFileRequest{})
 }
 
 // measureLatencies calls request every interval until runBulkWork returns, and times each call from

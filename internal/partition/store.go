@@ -31,6 +31,7 @@ type Store struct {
 	isClosed       atomic.Bool
 	memtables      memtableUsage
 	deferral       compactionDeferral
+	writeRate      writeRate
 
 	// flushErrors holds the error of a background flush until flushDatabase reads it.
 	flushErrors chan error

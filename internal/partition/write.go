@@ -70,11 +70,12 @@ type recordWriter struct {
 // newRecordWriter reads the current record of every key of writes. The caller must then apply
 // exactly these writes, in order.
 func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWrite) (*recordWriter, error) {
-	useCount, batchBytes := 0, 1<<10
+	useCount, writtenBytes, batchBytes := 0, 0, 1<<10
 	for _, write := range writes {
 		useCount += len(write.Write.GetMutations()) + 1
 		batchBytes += 32
 		for _, mutation := range write.Write.GetMutations() {
+			writtenBytes += len(mutation.GetKey()) + len(mutation.GetValue())
 			batchBytes += 2*len(mutation.GetKey()) + len(mutation.GetValue()) + 16
 		}
 	}
@@ -91,6 +92,7 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 	if err := s.prefetchRecords(distinct, keyrange.IsFull(state.Coverage)); err != nil {
 		return nil, err
 	}
+	s.writeRate.addBytes(writtenBytes)
 	return &recordWriter{
 		batch: s.database.NewBatchWithSize(batchBytes), state: state, records: byPosition, hasher: hasherPool.Get().(*recordHasher),
 	}, nil

@@ -105,6 +105,9 @@ func (r *Repair) Step(local Local) (isDone bool) {
 	position := getPosition(local)
 	exporters := r.listExporters(local.RequiredIndex, position.MinIndex)
 	position.MinIndex = max(position.MinIndex, r.peerState.GetAppliedIndex())
+	if r.isCovered(position) {
+		position.WrittenBytesPerSecond = r.peers.GetNewestReport().GetWrittenBytesPerSecond()
+	}
 	r.session.Step(position, exporters, []string{r.config.Address})
 	isApplying := r.calls.IsOutstanding(r.applyCallID)
 	switch {
@@ -217,10 +220,13 @@ func (r *Repair) applyStagedItems() {
 	})
 }
 
+func (r *Repair) isCovered(position transfer.Position) bool {
+	return keyrange.Contains(position.Coverage, r.peerState.GetCoverage()...)
+}
+
 // startItems requests the missing ranges, and the changes when they are due or nothing else is left.
 func (r *Repair) startItems(position transfer.Position) {
-	isCovered := keyrange.Contains(position.Coverage, r.peerState.Coverage...)
-	isDue := isCovered || r.calls.Now.Sub(r.lastChangesAt) >= changesInterval
+	isDue := r.isCovered(position) || r.calls.Now.Sub(r.lastChangesAt) >= changesInterval
 	if r.session.HasChangeBacklog() || isDue && len(r.session.ListChanges()) == 0 {
 		if r.session.StartChanges(0, clusterpb.Priority_PRIORITY_REPAIR) != nil {
 			r.lastChangesAt = r.calls.Now

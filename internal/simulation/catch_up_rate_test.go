@@ -11,26 +11,60 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
 
-func TestOnlySlowCatchUpRequestsTheMinimumRate(t *testing.T) {
-	for pacingDelay, isMinimumExpected := range map[time.Duration]bool{0: false, 1500 * time.Millisecond: true} {
-		runScenario(t, newConfig(1, 100), requestInterval, func(s *simulation) {
-			move, hasUsedMinimum := s.startFirstMove(&bulkmoverpb.MoveOptions{}), false
-			s.interceptCall = func(_ *node, request proto.Message, deliver func()) bool {
-				switch asExport(request).GetPriority() {
-				case clusterpb.Priority_PRIORITY_MOVE_CHANGES:
-					s.schedule(pacingDelay, deliver)
-					return true
-				case clusterpb.Priority_PRIORITY_CATCH_UP:
-					if hasUsedMinimum = true; !keyrange.IsFull(move.getIncomingState().Coverage) {
-						s.failf("an export has PRIORITY_CATCH_UP before the last chunk")
-					}
-				}
-				return false
-			}
-			s.runFor(30 * time.Second)
-			if hasUsedMinimum != isMinimumExpected {
-				s.failf("with a pacing delay of %s, use of PRIORITY_CATCH_UP is %t", pacingDelay, hasUsedMinimum)
+// delayChanges models pacing at its lowest rate: it delays the calls for a paced change batch that has no minimum rate.
+func (s *simulation) delayChanges(onMinimumRate func()) {
+	s.interceptCall = func(_ *node, request proto.Message, deliver func()) bool {
+		export := asExport(request)
+		stage, _ := request.(*clusterpb.StageFileRequest)
+		switch {
+		case export.GetMinBytesPerSecond() > 0 || stage.GetMinBytesPerSecond() > 0:
+			onMinimumRate()
+		case export.GetChanges() != nil && export.Priority != clusterpb.Priority_PRIORITY_CUTOVER, stage.GetPriority() == clusterpb.Priority_PRIORITY_MOVE_CHANGES:
+			s.schedule(1500*time.Millisecond, deliver)
+			return true
+		}
+		return false
+	}
+}
+
+func newOverwriteConfig() config {
+	config := newConfig(1, 0)
+	config.partitions = []partitionShape{{keyCount: 4000, largeRecordBytes: overwriteRecordBytes, smallRecordBytes: 100}}
+	return config
+}
+
+func TestMoveHasAMinimumRateOnlyAfterItsLastChunk(t *testing.T) {
+	runScenario(t, newOverwriteConfig(), requestInterval, func(s *simulation) {
+		defer s.startOverwrites()()
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.delayChanges(func() {
+			if !keyrange.IsFull(move.getIncomingState().Coverage) {
+				s.failf("a call has a minimum rate before the last chunk")
 			}
 		})
-	}
+		s.waitForCommit(move, 30*time.Second)
+	})
+}
+
+func TestRepairOutrunsOverwritesAtItsMinimumRate(t *testing.T) {
+	runScenario(t, newOverwriteConfig(), requestInterval, func(s *simulation) {
+		defer s.startOverwrites()()
+		s.delayChanges(func() {})
+		s.missTruncatedWrites(s.models[0].owner.listFollowers()[0])
+	})
+}
+
+func TestCatchUpAvoidsASlowSourceLeader(t *testing.T) {
+	runScenario(t, newOverwriteConfig(), requestInterval, func(s *simulation) {
+		defer s.startOverwrites()()
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.interceptCall = func(to *node, request proto.Message, deliver func()) bool {
+			isSlow := to.isLeader() && asExport(request).GetPriority() == clusterpb.Priority_PRIORITY_MOVE_CHANGES
+			if isSlow {
+				s.schedule(3*time.Second, deliver)
+			}
+			return isSlow
+		}
+		s.waitForCommit(move, 30*time.Second)
+	})
 }

@@ -45,3 +45,14 @@ func TestCompetingMoversRarelyChangeTheDestinationLeader(t *testing.T) {
 		s.waitForCommit(moves[0], time.Minute)
 	})
 }
+
+func TestDestinationLeaderThatStaysBehindIsReplaced(t *testing.T) {
+	runScenario(t, newConfig(1, 10), requestInterval, func(s *simulation) {
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		leader := move.destination.getLeader()
+		leader.rateDivisor = 1000
+		s.waitForCommit(move, time.Minute)
+		s.requireEvents(leaderTransferEvent)
+		leader.rateDivisor = 1
+	})
+}

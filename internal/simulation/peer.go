@@ -19,7 +19,7 @@ const (
 	// maxExportDuration stands for a rate that recovers in the course of an export.
 	maxExportDuration = 30 * time.Second
 
-	leaderTransferEvent = "transfer from a leader that the mover cannot reach"
+	leaderTransferEvent = "leader transfer for a mover"
 )
 
 var errCopyUnavailable = bulkmoverpb.NewUnavailable("the copy is under repair, waiting for a file or removed")
@@ -152,7 +152,7 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 			state := local.store.state
 			report.WaitingForFile, report.CopiedBytes, report.StoredBytes = local.isWaitingForFile, state.Summary.LogicalBytes, state.Summary.LogicalBytes
 			if local.hasApplied(1) {
-				report.State = state
+				report.State, report.WrittenBytesPerSecond = state, local.store.writtenBytes/uint64(1+n.now/time.Second)
 			}
 		}
 		respond(report, nil)

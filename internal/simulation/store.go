@@ -36,6 +36,8 @@ type store struct {
 	// isIngested marks the keys that a chunk has covered, independently of the coverage.
 	isIngested     []bool
 	retainsChanges bool
+	// writtenBytes counts writes and change batches.
+	writtenBytes uint64
 
 	// flushed and overwritten, which is oldest first, undo what a crash loses.
 	flushed     storeVersion
@@ -156,6 +158,7 @@ func (s *store) writeRecords(records []record) {
 		s.updateSummary(state.Summary, written, partition.AddRecord)
 		s.setValue(written)
 		keys = append(keys, written.key)
+		s.writtenBytes += s.model.getRecordBytes(written.key)
 	}
 	if len(keys) == 0 || state.Repair != nil {
 		return

@@ -90,7 +90,7 @@ func (c *Copy) FillReport(report *clusterpb.StoreReport) {
 	state := store.GetState()
 	report.CopiedBytes, report.StoredBytes = state.Summary.GetLogicalBytes(), store.GetStoredBytes()
 	if c.GetStore() == store && state.Repair == nil && state.AppliedIndex > 0 {
-		report.State = state
+		report.State, report.WrittenBytesPerSecond = state, store.GetWriteRate()
 	}
 }
 

@@ -30,11 +30,12 @@ func (s *Set) StageFile(ctx context.Context, request *clusterpb.StageFileRequest
 		reader := &download{idleTimer: time.AfterFunc(downloadIdleTimeout, cancel), receivedBytes: counter}
 		defer reader.idleTimer.Stop()
 		var err error
-		reader.ReadCloser, err = s.config.Pool.OpenFile(ctx, request.Address,
-			&clusterpb.ReadFileRequest{StoreId: request.StoreId, File: request.File, Priority: request.Priority}, s.config.Budget.GetWriteRate(request.Priority))
+		reader.ReadCloser, err = s.config.Pool.OpenFile(ctx, request.Address, &clusterpb.ReadFileRequest{
+			StoreId: request.StoreId, File: request.File, Priority: request.Priority, MinBytesPerSecond: request.MinBytesPerSecond,
+		}, s.config.Budget.GetWriteRate(request))
 		return reader, err
 	}
-	return s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request.StoreId, request.Priority))
+	return s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request))
 }
 
 // download counts the bytes read, and runs idleTimer during each Read.

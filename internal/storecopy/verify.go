@@ -70,7 +70,7 @@ func (c *Copy) Verify(ctx context.Context, index uint64) (*clusterpb.VerifyStore
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	scanned, err := view.ComputeSummary(ctx, c.set.config.Budget.NewReadPacer(c.id, clusterpb.Priority_PRIORITY_MOVE))
+	scanned, err := view.ComputeSummary(ctx, c.set.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
 	if err != nil {
 		return nil, err
 	}

@@ -157,13 +157,10 @@ func (e *Exports) reserveBytes(ctx context.Context, budget *exportBudget, byteCo
 	if e.isClosed() {
 		return errExportsClosed
 	}
-	if priority.IsForMoveChanges() {
-		priority = clusterpb.Priority_PRIORITY_MOVE
-	}
 	waiter := &exportWaiter{byteCount: byteCount, priority: priority, admitted: make(chan struct{})}
 	e.mutex.Lock()
 	index := len(budget.waiters)
-	for index > 0 && budget.waiters[index-1].priority < priority {
+	for index > 0 && budget.waiters[index-1].priority.GetRank() < priority.GetRank() {
 		index--
 	}
 	budget.waiters = slices.Insert(budget.waiters, index, waiter)

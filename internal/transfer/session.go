@@ -51,6 +51,8 @@ type Item struct {
 	keyRange *clusterpb.KeyRange
 	// minIndex is a lower bound on the item's snapshot index.
 	minIndex uint64
+	// minBytesPerSecond is 0 unless the item is a change batch of a catch-up.
+	minBytesPerSecond uint64
 	// changes is the request for a change batch.
 	changes      *clusterpb.ExportRequest_Changes
 	exporter     string
@@ -90,6 +92,8 @@ type Position struct {
 	ChangesThrough uint64
 	// MinIndex is the oldest exporter snapshot that the receiver can use.
 	MinIndex uint64
+	// WrittenBytesPerSecond is the rate at which the receiver falls behind once it has every range, and 0 before.
+	WrittenBytesPerSecond uint64
 }
 
 // Session exports the items that a receiver lacks and stages their files. Its owner decides when to
@@ -111,8 +115,8 @@ type Session struct {
 	// exporters and receivers are the addresses that the owner considers usable now.
 	exporters, receivers []string
 	exporterRetryAt      map[string]time.Time
-	// slowUntil maps an exporter whose change batch was slow to the end of its demotion.
-	slowUntil map[string]time.Time
+	// demotions holds the exporters whose latest change batch was slow.
+	demotions map[string]demotion
 	// belowFloor holds the exporters whose change index did not reach back to the checkpoint, since
 	// the last one that did.
 	belowFloor map[string]bool
@@ -127,7 +131,7 @@ type Session struct {
 func NewSession(calls *Calls, config SessionConfig) *Session {
 	return &Session{
 		calls: calls, config: config,
-		exporterRetryAt: map[string]time.Time{}, slowUntil: map[string]time.Time{}, belowFloor: map[string]bool{},
+		exporterRetryAt: map[string]time.Time{}, demotions: map[string]demotion{}, belowFloor: map[string]bool{},
 	}
 }
 
@@ -266,9 +270,10 @@ func (s *Session) recordFailure(exporter string, err error) {
 func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Item {
 	item.minIndex, item.StartedAt = s.latestIndex, s.calls.Now
 	request.StoreId, request.MinIndex, request.Priority = s.config.ExporterStoreID, item.minIndex, item.Priority
+	request.MinBytesPerSecond = item.minBytesPerSecond
 	item.exportCallID = StartCall(s.calls, item.exporter, request, exportTimeout, func(response *clusterpb.ExportResponse, err error) {
-		if !item.IsChunk() && s.calls.Now.Sub(item.StartedAt) > slowChangesTimeout {
-			s.slowUntil[item.exporter] = s.calls.Now.Add(slowExporterBackoff)
+		if !item.IsChunk() {
+			s.updateDemotion(item)
 		}
 		switch {
 		case err != nil:
@@ -298,7 +303,9 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 	}
 	for _, file := range item.Transfer.ListStagedFiles() {
 		item.heldFile = file
-		request := &clusterpb.StageFileRequest{StoreId: s.config.ReceiverStoreID, File: file, Address: item.exporter, Priority: item.Priority}
+		request := &clusterpb.StageFileRequest{
+			StoreId: s.config.ReceiverStoreID, File: file, Address: item.exporter, Priority: item.Priority, MinBytesPerSecond: item.minBytesPerSecond,
+		}
 		for _, address := range s.receivers {
 			stage := &stage{address: address}
 			item.stages = append(item.stages, stage)

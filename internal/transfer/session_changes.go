@@ -1,22 +1,34 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
 
 // WindowChangeBatches is the most change batches that a session has between export and apply. Each
 // starts where the previous one ends, so their exports are serial and the later phases overlap.
 const WindowChangeBatches = 4
 
-// An exporter that is behind its log, or paced, delays every later batch. After a batch that took
-// slowChangesTimeout it gets none for slowExporterBackoff, unless it is the first that is usable.
+// An exporter that is behind its log, overloaded or paced delays every later batch. After a batch that took
+// slowChangesTimeout it is demoted for demotionFactor times that batch's duration, up to maxDemotion.
 const (
-	slowChangesTimeout  = 250 * time.Millisecond
-	slowExporterBackoff = 5 * time.Second
+	slowChangesTimeout = 250 * time.Millisecond
+	demotionFactor     = 20
+	maxDemotion        = 30 * time.Second
 )
+
+type demotion struct {
+	exportDuration time.Duration
+	endsAt         time.Time
+}
+
+// A transfer never ends while pacing holds it below the store's write rate, although the receiver takes those writes
+// unpaced afterwards. A catch-up therefore asks for minCatchUpFactor times that rate. See journal/catch-up.md.
+const minCatchUpFactor = 1.5
 
 // ListChanges returns the change batches in flight, in the order in which they must be applied.
 func (s *Session) ListChanges() []*Item {
@@ -62,16 +74,28 @@ func (s *Session) abandonUnreachableChanges() (changesThrough uint64) {
 	return changesThrough
 }
 
-// selectChangesExporter returns the first usable exporter, or an idler one if the batch is paced.
-func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
-	var candidates []string
-	for _, address := range s.exporters {
-		canShareLoad := priority != clusterpb.Priority_PRIORITY_CUTOVER && !s.calls.Now.Before(s.slowUntil[address])
-		if !s.belowFloor[address] && !s.calls.Now.Before(s.exporterRetryAt[address]) && (len(candidates) == 0 || canShareLoad) {
-			candidates = append(candidates, address)
-		}
+func (s *Session) updateDemotion(item *Item) {
+	delete(s.demotions, item.exporter)
+	if duration := s.calls.Now.Sub(item.StartedAt); duration > slowChangesTimeout {
+		s.demotions[item.exporter] = demotion{duration, s.calls.Now.Add(min(demotionFactor*duration, maxDemotion))}
 	}
-	return s.selectExporter(candidates)
+}
+
+// selectChangesExporter returns the first usable exporter for a cutover. Otherwise it returns the idlest one that
+// is not demoted, or the fastest if all are.
+func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
+	usable := slices.DeleteFunc(slices.Clone(s.exporters), func(address string) bool { return s.belowFloor[address] || s.isInBackoff(address) })
+	if len(usable) == 0 {
+		return ""
+	}
+	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
+		return usable[0]
+	}
+	fastest := slices.MinFunc(usable, func(a, b string) int {
+		return cmp.Compare(s.demotions[a].exportDuration, s.demotions[b].exportDuration)
+	})
+	isDemoted := func(address string) bool { return s.calls.Now.Before(s.demotions[address].endsAt) }
+	return cmp.Or(s.selectExporter(slices.DeleteFunc(usable, isDemoted)), fastest)
 }
 
 // StartChanges starts the export of the changes after the checkpoint and the batches in flight, from a
@@ -84,6 +108,10 @@ func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *It
 		return nil
 	}
 	s.latestIndex = max(s.latestIndex, minIndex)
+	// No chunk starts during an export that has no limit, and with a backlog one export follows another.
+	if s.hasChangeBacklog && !keyrange.IsFull(s.position.Coverage) && s.latestIndex > changes.From {
+		changes.MaxThrough = s.latestIndex
+	}
 	for _, item := range s.Items {
 		if item.IsChunk() && item.Phase != Done {
 			if item.minIndex <= changes.From {
@@ -95,5 +123,6 @@ func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *It
 		}
 	}
 	item := &Item{changes: changes, exporter: exporter, Priority: priority}
+	item.minBytesPerSecond = uint64(minCatchUpFactor * float64(s.position.WrittenBytesPerSecond))
 	return s.startExport(item, &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Changes_{Changes: changes}})
 }

@@ -92,3 +92,14 @@ func (w *Watcher) startWatch(replica *WatchedReplica) {
 		replica.Report = report
 	})
 }
+
+// GetNewestReport returns the report of the live replica with the newest usable copy, or nil.
+func (w *Watcher) GetNewestReport() *clusterpb.StoreReport {
+	var newest *clusterpb.StoreReport
+	for _, replica := range w.Replicas {
+		if state := replica.GetState(); state != nil && state.AppliedIndex >= newest.GetState().GetAppliedIndex() {
+			newest = replica.Report
+		}
+	}
+	return newest
+}
