@@ -87,7 +87,8 @@ flush at 256 KiB per round trip.
 Compaction writes also wait for `CompactionPacer`. Flushes never do, because a late flush stalls writes.
 Pacing ends while any store has a backlog: 12 sublevels of L0 or 3 GiB of debt. The first version asked
 Pebble each time. Pebble's figure omits the inputs of running compactions, so one large paced compaction
-could hide a deep L0; the flag now stays set until the store's compactions end.
+could hide a deep L0; the flag now stays set until the store's compactions end. A store in a transfer may have a larger
+backlog; see [large-values.md](large-values.md).
 
 ## A thousand stores
 

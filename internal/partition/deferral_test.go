@@ -101,3 +101,24 @@ func TestCompactionRateRisesGraduallyAfterTransfer(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingStoreRaisesTheRateOfDeferredCompactions(t *testing.T) {
+	pacer := &recordingPacer{}
+	limiter := newCompactionLimiter(1, pacer)
+	registerDatabase := func(backlogSteps int) *compactionScheduler {
+		scheduler := limiter.newScheduler(&compactionDeferral{decayTime: defaultDeferralDecayTime})
+		scheduler.Register(1, backloggedDatabase{backlogSteps: backlogSteps})
+		t.Cleanup(scheduler.Unregister)
+		return scheduler
+	}
+	moving, serving := registerDatabase(deferredStepsPerUrgency), registerDatabase(3)
+	moving.deferral.renewAt(time.Now())
+	isMovingGranted, _ := moving.TrySchedule()
+	isServingGranted, _ := serving.TrySchedule()
+	if !isMovingGranted || isServingGranted {
+		t.Fatalf("the grants of one slot are %t and %t, expected only the first", isMovingGranted, isServingGranted)
+	}
+	if moving.paceWrite(1024); pacer.chargedBytes != 1024>>3 {
+		t.Errorf("1024 bytes were charged as %d, expected %d", pacer.chargedBytes, 1024>>3)
+	}
+}

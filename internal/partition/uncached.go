@@ -11,6 +11,7 @@ import (
 const scanBufferCount = 3 * (bottomLevel + 1)
 
 // scanUncached is scanBounds for bulk work: it uses the blocks that are cached, and adds none.
+// The bounds must not be empty.
 //
 // Pebble reads that way if the ReadEnv has a BufferPool, but sets one only for compactions. This wraps
 // the private function with which an iterator opens tables. TestBulkScansDoNotFillBlockCache fails if
