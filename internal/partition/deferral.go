@@ -15,13 +15,26 @@ const (
 	defaultDeferralDecayTime = 2 * time.Minute
 	// deferralCheckInterval is how often a deferred compaction is reconsidered.
 	deferralCheckInterval = time.Second
+	// A backlog occupies disk space, so no compaction is deferred with less than this available.
+	minDeferralAvailableBytes = 4 << 30
 )
+
+// deferralPolicy is shared by the stores of an engine.
+type deferralPolicy struct {
+	decayTime time.Duration
+	isDiskLow atomic.Bool
+}
+
+// SetAvailableDiskBytes reports the free disk space that is not reserved.
+func (e *Engine) SetAvailableDiskBytes(byteCount uint64) {
+	e.deferralPolicy.isDiskLow.Store(byteCount < minDeferralAvailableBytes)
+}
 
 // compactionDeferral lets a store have a larger backlog while it exports or applies transfers, which leaves the
 // disk to them. A move's source is deleted afterwards, and at its destination a compaction into the bottom level
 // would force later chunks into higher levels.
 type compactionDeferral struct {
-	decayTime time.Duration
+	*deferralPolicy
 	// renewedAt is when the store last exported or applied a transfer, or nil.
 	renewedAt atomic.Pointer[time.Time]
 }
@@ -31,7 +44,7 @@ func (d *compactionDeferral) renewAt(now time.Time) { d.renewedAt.Store(&now) }
 // getStepsPerUrgency returns a value from 1 to deferredStepsPerUrgency.
 func (d *compactionDeferral) getStepsPerUrgency(now time.Time) float64 {
 	renewedAt := d.renewedAt.Load()
-	if renewedAt == nil {
+	if renewedAt == nil || d.isDiskLow.Load() {
 		return 1
 	}
 	elapsed := max(now.Sub(*renewedAt), 0)

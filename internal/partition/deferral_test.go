@@ -12,7 +12,7 @@ import (
 func openDeferringStore(t *testing.T) *testStore {
 	fs := vfs.NewMem()
 	engine := newTestEngine(t, fs)
-	engine.deferralDecayTime = defaultDeferralDecayTime
+	engine.deferralPolicy.decayTime = defaultDeferralDecayTime
 	store, err := engine.Open("/store")
 	requireNoError(t, err)
 	return &testStore{Store: store, t: t, fs: fs, model: newModel()}
@@ -60,6 +60,21 @@ func TestTransferDefersCompactionsOfBothStores(t *testing.T) {
 	}
 }
 
+func TestLowDiskSpaceEndsTheDeferral(t *testing.T) {
+	store, random := openDeferringStore(t), newRandom(1)
+	requireNoError(t, store.Create(1))
+	store.deferral.renewAt(time.Now())
+	for range 2 * backlogStepSublevels {
+		store.write(newPut("a", generateBytes(random, 100)))
+		requireNoError(t, store.Flush())
+	}
+	store.engine.SetAvailableDiskBytes(minDeferralAvailableBytes - 1)
+	waitUntil(t, "the store compacts", func() bool {
+		store.deferral.renewAt(time.Now())
+		return store.database.Metrics().Compact.Count > 0
+	})
+}
+
 // backloggedDatabase reports a fixed backlog.
 type backloggedDatabase struct {
 	pebble.DBForCompaction
@@ -89,7 +104,7 @@ func TestCompactionRateRisesGraduallyAfterTransfer(t *testing.T) {
 		{0, maxConcurrency - 1, 0},
 		{defaultDeferralDecayTime, maxUrgency + 1, 0},
 	} {
-		pacer, deferral := &recordingPacer{}, &compactionDeferral{decayTime: defaultDeferralDecayTime}
+		pacer, deferral := &recordingPacer{}, &compactionDeferral{deferralPolicy: &deferralPolicy{decayTime: defaultDeferralDecayTime}}
 		scheduler := newCompactionLimiter(1, pacer).newScheduler(deferral)
 		scheduler.Register(1, backloggedDatabase{backlogSteps: test.backlogSteps})
 		deferral.renewAt(time.Now().Add(-test.elapsed))
@@ -106,7 +121,7 @@ func TestWaitingStoreRaisesTheRateOfDeferredCompactions(t *testing.T) {
 	pacer := &recordingPacer{}
 	limiter := newCompactionLimiter(1, pacer)
 	registerDatabase := func(backlogSteps int) *compactionScheduler {
-		scheduler := limiter.newScheduler(&compactionDeferral{decayTime: defaultDeferralDecayTime})
+		scheduler := limiter.newScheduler(&compactionDeferral{deferralPolicy: &deferralPolicy{decayTime: defaultDeferralDecayTime}})
 		scheduler.Register(1, backloggedDatabase{backlogSteps: backlogSteps})
 		t.Cleanup(scheduler.Unregister)
 		return scheduler

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -41,7 +40,7 @@ type Engine struct {
 	fs                 vfs.FS
 	logger             *slog.Logger
 	memtableLimitBytes int64
-	deferralDecayTime  time.Duration
+	deferralPolicy     deferralPolicy
 	blockCache         *pebble.Cache
 	fileCache          *pebble.FileCache
 	compactions        *compactionLimiter
@@ -69,7 +68,7 @@ func NewEngine(config EngineConfig) *Engine {
 		fs:                 cmp.Or(config.FS, vfs.Default),
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
-		deferralDecayTime:  defaultDeferralDecayTime,
+		deferralPolicy:     deferralPolicy{decayTime: defaultDeferralDecayTime},
 		fileCache:          pebble.NewFileCache(min(coreCount, 8), maxOpenTables),
 		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8), compactionPacer),
 		stores:             make(map[*Store]struct{}),

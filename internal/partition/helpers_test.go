@@ -141,7 +141,7 @@ type testStore struct {
 
 func newTestEngine(t testing.TB, fs vfs.FS) *Engine {
 	engine := NewEngine(EngineConfig{FS: fs, CacheBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler)})
-	engine.deferralDecayTime = 0 // Small stores must compact during a transfer, as large ones do.
+	engine.deferralPolicy.decayTime = 0 // Small stores must compact during a transfer, as large ones do.
 	t.Cleanup(engine.Close)
 	return engine
 }

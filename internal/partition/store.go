@@ -53,7 +53,7 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 		engine:      engine,
 		directory:   directory,
 		logger:      engine.logger.With("store", directory),
-		deferral:    compactionDeferral{decayTime: engine.deferralDecayTime},
+		deferral:    compactionDeferral{deferralPolicy: &engine.deferralPolicy},
 		flushErrors: make(chan error, 1),
 	}
 	s.isReleased = sync.NewCond(&s.mutex)

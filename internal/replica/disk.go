@@ -49,6 +49,7 @@ func (r *Replica) measureDisk() error {
 	}
 	space.availableBytes = space.freeBytes - min(space.freeBytes, committedBytes)
 	r.disk.Store(space)
+	r.config.Engine.SetAvailableDiskBytes(space.availableBytes)
 	return nil
 }
 
