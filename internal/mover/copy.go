@@ -79,13 +79,13 @@ func (m *Mover) stepCopy() {
 	if m.waitReason = m.findCopyWaitReason(); m.waitReason != "" {
 		return
 	}
+	m.spareLimitedLeader()
 	if !hasChunksLeft {
 		m.stepCatchUp()
 		return
 	}
 	m.startChanges(copyChangesInterval)
 	if m.waitReason = m.pauseForRepair(); m.waitReason == "" {
-		m.spareLimitedLeader()
 		m.startChunks()
 	}
 }

@@ -108,7 +108,7 @@ type Session struct {
 	OnExport func(*Item)
 	// LastError is the most recent failure of an export or a download.
 	LastError error
-	// SparedExporter, if set, exports one item at a time while two other exporters are usable.
+	// SparedExporter, if set, exports one chunk at a time, and no backlog of changes, while two other exporters are usable.
 	SparedExporter string
 
 	position Position

@@ -95,7 +95,11 @@ func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
 		return cmp.Compare(s.demotions[a].exportDuration, s.demotions[b].exportDuration)
 	})
 	isDemoted := func(address string) bool { return s.calls.Now.Before(s.demotions[address].endsAt) }
-	return cmp.Or(s.selectExporter(slices.DeleteFunc(usable, isDemoted)), fastest)
+	candidates := slices.DeleteFunc(usable, isDemoted)
+	if s.hasChangeBacklog && len(candidates) > 2 {
+		candidates = slices.DeleteFunc(candidates, func(address string) bool { return address == s.SparedExporter })
+	}
+	return cmp.Or(s.selectExporter(candidates), fastest)
 }
 
 // StartChanges starts the export of the changes after the checkpoint and the batches in flight, from a
