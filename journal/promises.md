@@ -6,8 +6,8 @@ The fault tests were written with the system, so they can share its wrong assump
 README, `docs/` and the two public `.proto` files, by a model that had not written the system. It is not in this repository, and
 imports only `api/bulkmoverpb` and `client`.
 
-**The last round, on `8deeaee`, found no wrong answer and no lost write. It had one miss: a move under 30 MB/s of overwrites
-exceeded the checker's 240 s (finding 5).** No earlier round found a wrong answer either. The first found two faults of availability.
+**The last round, on `9ce3852`, found no wrong answer and no lost write, but failed three checks of availability (findings 7 to 9).**
+It stopped there, so foreground latency and power losses were not checked on that commit. No earlier round found a wrong answer either.
 
 ## Method
 
@@ -20,7 +20,8 @@ every successful read is recorded. The checker requires that:
 - versions are unique and never decrease, and the last one is between the counts of acknowledged and possibly applied writes;
 - a digest computed from a final scan equals each replica's rescan, and no other store or staged file is left (one machine only);
 - every move ends within 240 s, aborts only if cancelled, keeps its outcome, and leaves the expected owner;
-- with one node killed or paused, no partition goes 2 s without an acknowledged write (one machine only).
+- with at most one node killed or paused, no partition goes 2 s without an acknowledged probe (on one machine, and in every run with overwrites).
+  A probe's deadline is 1.5 s, or 5 s through the Go client.
 
 On one machine, 12 nodes each had a network namespace and a tmpfs. A fault fired during the copy, or on the first `REASON_CUTOVER`.
 
@@ -48,15 +49,20 @@ On one machine, 12 nodes each had a network namespace and a tmpfs. A fault fired
 | `331b3cd` | One, default | 48 | 74 | 590,055 | 500,598 | Clean |
 | `331b3cd` | Six, small | 35 | 112 | 276,644 | 227,632 | Clean |
 | `5a5c792` | One | 21 | 35 | 222,205 | 188,124 | Clean |
-| **`8deeaee`** | One, small | 108 | 161 | 559,552 | 477,380 | Clean |
-| **`8deeaee`** | One, default | 24 | 35 | 286,246 | 242,779 | Clean |
-| **`8deeaee`** | Six, small | 35 | 160 | 286,892 | 240,631 | Clean |
-| **`8deeaee`** | Six, default, overwrites | 2 | 1 of 2 | 1,484,174 | 575,317 | Finding 5 |
+| `8deeaee` | One, small | 108 | 161 | 559,552 | 477,380 | Clean |
+| `8deeaee` | One, default | 24 | 35 | 286,246 | 242,779 | Clean |
+| `8deeaee` | Six, small | 35 | 160 | 286,892 | 240,631 | Clean |
+| `8deeaee` | Six, default, overwrites | 2 | 1 of 2 | 1,484,174 | 575,317 | Finding 5 |
+| **`9ce3852`** | One, small | 119 | 167 | 1,060,904 | 893,804 | Clean |
+| **`9ce3852`** | One, default | 65 | 93 | 1,122,024 | 942,102 | Clean |
+| **`9ce3852`** | One, default, overwrites | 6 | 7 | 1,552,290 | 855,067 | Clean |
+| **`9ce3852`** | One, default, overwrites, a lagging leader | 7 | 6 of 7 | 3,305,690 | 1,780,958 | Finding 9 |
+| **`9ce3852`** | Six, default, overwrites | 2 | 3 | 1,609,487 | 709,850 | Finding 7 |
 
-The last 35 faults on six machines were 24 power losses and 11 pauses. Network faults ran only on one machine in that round, and clock steps not at all.
+The 35 faults on six machines on `8deeaee` were 24 power losses and 11 pauses. For `9ce3852` each tmpfs grew from 4 to 16 GiB, so that compactions could be deferred.
 
-On `8deeaee`, `bulkmover fault-test --moves 40 --seed 8270605` also passed, with 41 moves and 45 faults. So did
-`go test ./internal/simulation -run RandomFaults -seeds 600`.
+On `9ce3852`, `go test ./internal/simulation -run RandomFaults -seeds 1500` passed.
+`bulkmover fault-test --moves 40 --seed 8270807` **failed** before its first move (finding 8), and was not rerun.
 
 ### The checker can fail
 
@@ -69,18 +75,18 @@ On `8deeaee`, `bulkmover fault-test --moves 40 --seed 8270605` also passed, with
 
 ## The eight promises
 
-The figures are from `8deeaee` unless a row says otherwise.
+The figures are from `9ce3852` unless a row says otherwise.
 
-| Promise | Evidence | Not checked |
-| --- | --- | --- |
-| 1. Atomic moves | No read or scan saw a partial partition, and every final digest matched. Cancelled moves left no file. In 20 of 20 moves under writes, both reported digests equalled one computed from the writes that the source had applied. The omitted deletions above (`b1a9c59`) show that the digest stops a bad copy. | That the two digests have separate origins, which a client cannot see |
-| 2. Durable | Directly after `completed`, the whole source and the destination's leader were killed, and a full scan was right (four times). Eleven power losses of a whole group lost nothing. | Torn sectors |
-| 3. No lost writes | No acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 1,129 ms. With three 32 MiB batches at the cutover it was 949 ms. On six machines, only the power losses of a whole group exceeded 2 s. | Distant sites, and other election timeouts |
-| 4. Foreground p99 within 2x | The destination's ratio was at most 1.28 in three moves, and 1.74 in four on `ef305bc`; see below. | Several moves at once, fewer cores, a jump in traffic, overwrites, an unpaced control. [scale.md](scale.md) has runs that **miss** it. |
-| 5. Resumable | A 1,200 MB move with default settings had three leader kills. Each replica received 1,260 to 1,358 MB, and reported progress never fell. Moves completed after a kill of all nodes. | A pause that outlasts the change index |
-| 6. No amplification | For an idle 500 MB move, each destination process wrote 509 MB to disk (`/proc/PID/io`), and its log stayed under 0.01 MB. | Amplification under ordinary writes (finding 5 has that of overwrites); the count of 8 chunks, which the API does not show |
-| 7. No lost work in flight | After those three kills, the export equalled the input and all replicas agreed. They cost 158 MB in all, under one window. Deleted staged files did not fail a move. | That exactly 8 chunks were in flight |
-| 8. Lagging followers | A follower that held 1,200 MB and missed 600 MB received 611 MB, with a kill halfway. The group's peaks were 277 MB of log, 603 MB of staging and 1.35 GB of RSS. | 500 GB. One size does not show that the peaks are bounded. |
+| Promise | Result | Evidence | Not checked |
+| --- | --- | --- | --- |
+| 1. Atomic moves | Held | No read or scan saw a partial partition, and every final digest matched. The 13 aborted moves left no file. The omitted deletions above (`b1a9c59`) show that the digest stops a bad copy. | That the two digests have separate origins, which a client cannot see |
+| 2. Durable | Held for kills | Directly after `completed`, the whole source and the destination's leader were killed, and a full scan was right (four times). | Power losses, last checked on `8deeaee`; torn sectors |
+| 3. No lost writes | None lost; **the 2 s check failed** | No acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 1,289 ms on one machine, and 1,561 ms on six. With no fault, there were gaps of 40 and 120 s (findings 7 and 8). | Distant sites, other election timeouts, clock steps |
+| 4. Foreground p99 within 2x | **Not checked** | Earlier commits are below. | This commit, whose pacing differs. On any commit: several moves at once, fewer cores, a jump in traffic, overwrites. [scale.md](scale.md) has runs that **miss** it. |
+| 5. Resumable | Held; **one move exceeded 240 s** | A 1,200 MB move had four leader kills. Each replica received 1,297 to 1,389 MB, and reported progress never fell. Moves completed after a kill of all nodes. Finding 9 is the move that exceeded the limit. | A pause that outlasts the change index |
+| 6. No amplification | Held without writes | For an idle 500 MB move, each destination process wrote 509 MB to disk (`/proc/PID/io`), and its log stayed under 0.01 MB. | Amplification under ordinary writes (finding 5 has that of overwrites); the count of 8 chunks, which the API does not show |
+| 7. No lost work in flight | Held | After those four kills, the export equalled the input and all replicas agreed. They cost 189 MB in all, under one window. Deleted staged files did not fail a move. | That exactly 8 chunks were in flight |
+| 8. Lagging followers | Held | A follower that held 1,200 MB and missed 600 MB received 603 MB, with a kill halfway. The group's peaks were 277 MB of log, 641 MB of staging and 1.36 GB of RSS. | 500 GB. One size does not show that the peaks are bounded. |
 
 ### Foreground latency
 
@@ -102,7 +108,8 @@ The machines are noisy: the two ratios under 1 come from slow periods in their b
 
 ## Other claims
 
-Each full round ran about 200 commands as the docs give them, or with bad input.
+Each full round, including that on `9ce3852`, ran about 200 commands as the docs give them, or with bad input. The stream limits, and a move's
+refusal and pause for disk space, were checked only on earlier commits.
 
 | Page | Held | Not checked |
 | --- | --- | --- |
@@ -117,6 +124,12 @@ Each full round ran about 200 commands as the docs give them, or with bad input.
 | monitoring | `/readyz`, and every metric's name but that of hot partitions | Values, alerts, the dashboard, the page's content |
 | performance, benchmarking, architecture | | Move rates, p99 ratios, request and import rates, memory, scale, internals |
 
+| Claim | Evidence on `9ce3852` |
+| --- | --- |
+| A lagging destination leader is replaced | Held under 30 MB/s of overwrites. The leader could not reach the source's followers, had damaged tables, was under repair, had just restarted, kept losing its staged files, or had a slow link. It was replaced each time, and the first five moves completed 5 to 19 s after their release. A leader with cut links from the start caught up instead. |
+| A catch-up may use 1.5 times the write rate | A repair received 45 MB/s under 30 MB/s of writes, while its node's pacing rate was 14 MB/s (one sample of 4 s). |
+| Deferred compactions take "several GB" | With a 2 GB partition, each node's disk use peaked at 9.3 to 11.3 GiB. A move is admitted with 1.1 times the partition's size. |
+
 | Claim | Evidence on `8deeaee` |
 | --- | --- |
 | 1,024 `Multiplex` streams | Each of nine nodes accepted exactly 1,024 and refused the next with `REASON_OVERLOADED`. The Go client then made unary calls, also through eight moves, and took a stream once one closed. Cancelled streams and closed connections freed all 1,024. |
@@ -126,12 +139,13 @@ Each full round ran about 200 commands as the docs give them, or with bad input.
 
 ## Changes to existing tests
 
-No change to an existing test or to `internal/simulation` between `70fddac` and `8deeaee` weakens a check.
+Between `70fddac` and `8deeaee`, no change weakened a check. Between `8dd7360` and `9ce3852`, one did.
 
-- The simulation's oracle also checks the destination's summary, and `TestManyStoresLeaveBlockCacheItsSize` also compares each record.
-- A simulated leader transfer now goes to the node that was asked, as in the product.
-- `TestWindowGrowsWithRoundTripAndRate` follows the new formula, and still has exact values and both bounds.
-- The other changes follow changed names and signatures, or extract a function, with the same limits.
+- **The replacements of `TestCatchUpHasMinimumRateOnlyWhenPacingIsTooSlow` are less strict.** It fixed the factor of 1.5 from both sides. They require only a
+  rate above 0: with `minCatchUpFactor` set to 0.01, the tests of `transfer`, `mover`, `pacing` and `simulation` pass.
+- `TestEachCatchUpGetsItsMinimumRateDuringAProbe` is stricter than `TestProbeHoldsMovesButNotCatchUp`: it measures admitted bytes, for each job and at the limit.
+- Partition tests turn deferral off, which keeps their compactions during transfers. The model and power loss tests therefore do not run the product's default.
+- The other changes move or add tests, or follow changed names, with the same limits.
 
 ## Findings
 
@@ -148,7 +162,7 @@ No change to an existing test or to `internal/simulation` between `70fddac` and 
 3. A reverse move that was accepted about 0.1 s before the kept copy expired aborted, with the partition intact. That is correct but was
    undocumented. docs/moves.md now says so, and the checker accepts that one reason from 1 s before the expiry.
 4. `rebalance apply` rejected a byte order mark, `80Mb/s` was read as 80 MB/s, and four errors were misleading or late (`52c45e8`).
-5. **A move under 30 MB/s of 16 KiB overwrites converges slowly or not at all. This is not fixed.** Every answer in these runs was right.
+5. **A move under 30 MB/s of 16 KiB overwrites converged slowly or not at all.** On `9ce3852` all three moves on six machines met the 240 s, one narrowly. Every answer in these runs was right.
 
    | Commit | Machines | Partition | Killed in the catch-up | Result |
    | --- | --- | --- | --- | --- |
@@ -157,6 +171,12 @@ No change to an existing test or to `internal/simulation` between `70fddac` and 
    | `8deeaee` | The same | 2 GB | The destination's leader | **Not complete** after 240 s of catch-up; the lag fell from 71,612 to 18,030 writes |
    | `ef305bc` | One of 8 cores, saturated | 400 MB | None | 201 s |
    | `ef305bc` | The same | 400 MB | The source's leader | **Not complete** after 240 s of catch-up; the lag stayed between 73,000 and 113,000 |
+   | `9ce3852` | Six of 8 cores, 250 MiB/s | 2 GB | The source's leader | 125 s |
+   | `9ce3852` | The same | 2 GB | The destination's leader | 182 s. The restarted node repaired its store three times in a row. |
+   | `9ce3852` | The same | 2 GB | None | 222 s, but only 26 MB/s of writes were acknowledged (finding 7) |
+   | `9ce3852` | One of 14 cores | 400 MB | None; then six kills, each after a pause of 10 s | 4.5 s; 27 to 61 s |
+
+   Each move started 12 s after the previous one's end. The next two paragraphs concern the two older commits.
 
    In a sample of the first run, all six disks were at their cap, which is about 8 disk bytes per written byte. On six machines the catch-up ran at 1.1 to 1.15 times the write
    rate. docs/guarantees.md promised 1.5 times, and now says only that pacing allows it. `limited_by` nearly always named latency, not the writes.
@@ -166,6 +186,17 @@ No change to an existing test or to `internal/simulation` between `70fddac` and 
    Two runs on one machine, at 20 MB/s with that node down for 15 and 55 s, reached the same state once their writes stopped. They completed about 4 and 18 s later,
    the second as the node's repair ended. So it was probably the documented wait for a replica that is catching up.
 6. `lag_writes` was 0 with 7,488 records missing, if the partition had not been written for 5 s. `2bc8577` fixed that.
+7. **With no fault, a move under overwrites left both partitions of its source without an acknowledged probe for 40 s,** and for 24 s with the Go client's
+   deadline of 5 s. Not fixed. There was no election or warning. The leader counted 33,345 puts with an unknown outcome and 13,352 refused as overloaded, and about
+   28,000 writes with an unknown outcome had applied. The checker did not record when the gap began; the client machine's CPU use suggests the 30 s before the cutover.
+   The leader then had 6 to 19% steal time, and its disk had been at its cap for over a minute shortly before. The probable cause is a standing queue: the proposal budget
+   of 128 MiB holds over 4 s of these writes, so a leader that is slightly too slow applies them after their deadlines.
+8. **`fault-test` could not write for 120 s while it loaded its data.** Not fixed. With a log retention of 256 KiB, the leader's log was over its cap at 1,084,360 bytes,
+   and had never been truncated. Both followers had truncated, and held 83,187 bytes. By reading `captureIfDue`, each follower sees the other's truncation, so its
+   `peerLogBytes` is 0, and it waits 2 minutes for the checkpoint that the leader needs. That code is older than this round.
+9. **One slow destination replica blocked a cutover for over 240 s.** Not fixed. Its inbound link was limited to 15 MB/s under 30 MB/s of overwrites. It lost the leadership,
+   as intended, and started a repair that could not converge. The other two were current. By reading `hasStalled`, a replica under repair reports no coverage, so each
+   change of its size counts as progress. The limit was removed after 262 s, and the move still waited 218 s later, when the checker stopped writing.
 
 `cutover_ms` ended when the mover delivered the decision. With the leaders' link cut, it was 6,051 ms for a gap of 71 ms,
 which would fire `BulkmoverCutoverSlow`. It now ends when any destination replica reports the activation.
