@@ -196,7 +196,7 @@ Between `70fddac` and `8deeaee`, no change weakened a check. Between `8dd7360` a
    `peerLogBytes` is 0, and it waits 2 minutes for the checkpoint that the leader needs. That code is older than this round.
 9. **One slow destination replica blocked a cutover for over 240 s.** Not fixed. Its inbound link was limited to 15 MB/s under 30 MB/s of overwrites. It lost the leadership,
    as intended, and started a repair that could not converge. The other two were current. By reading `hasStalled`, a replica under repair reports no coverage, so each
-   change of its size counts as progress. The limit was removed after 262 s, and the move still waited 218 s later, when the checker stopped writing.
+   change of its size counts as progress. The limit was removed after 262 s, and the move still waited 218 s later, when the checker stopped writing. It completed 11 s after that.
 
 `cutover_ms` ended when the mover delivered the decision. With the leaders' link cut, it was 6,051 ms for a gap of 71 ms,
 which would fire `BulkmoverCutoverSlow`. It now ends when any destination replica reports the activation.
