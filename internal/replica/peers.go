@@ -139,6 +139,14 @@ func (p *peerSet) getStatus(member *clusterpb.Member) *clusterpb.ReplicaStatus {
 	return nil
 }
 
+// getLogBytes returns the size of the log of nodeID, or 0 if it is not live.
+func (p *peerSet) getLogBytes(nodeID uint64) uint64 {
+	if known := p.getPeer(nodeID); known.isLive {
+		return known.status.Node.GetLogBytes()
+	}
+	return 0
+}
+
 // isLagging reports whether nodeID is live and said that its copy of a store is lagging.
 func (p *peerSet) isLagging(nodeID, storeID uint64) bool {
 	known := p.getPeer(nodeID)

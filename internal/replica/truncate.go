@@ -150,7 +150,9 @@ func (t *truncator) captureIfDue() error {
 	newBytes := r.appliedBytes - t.latest.appliedBytes
 	r.catalogMutex.RUnlock()
 	interval := checkpointInterval
-	if r.log.GetSizeBytes() > r.config.LogRetentionBytes || r.peerLogBytes.Load() > LogCapFactor/2*r.config.LogRetentionBytes {
+	// The leader refuses writes at its own cap, and may need this replica's flush to truncate.
+	peerLogBytes := max(r.peerLogBytes.Load(), r.peers.getLogBytes(r.GetLeadership().NodeID))
+	if r.log.GetSizeBytes() > r.config.LogRetentionBytes || peerLogBytes > LogCapFactor/2*r.config.LogRetentionBytes {
 		interval = overRetentionCheckpointInterval
 	}
 	if newBytes == 0 || newBytes < r.config.LogRetentionBytes/2 && time.Since(t.latest.capturedAt) < interval {

@@ -138,3 +138,18 @@ func TestLogOfTheFastestDurablePeerCountsTowardsTheCap(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerFlushesForALeaderNearItsLogCap(t *testing.T) {
+	const retentionBytes = 1 << 20
+	for leaderLogBytes, expectedCount := range map[uint64]int{retentionBytes: 0, LogCapFactor * retentionBytes: 1} {
+		r, _ := newTestReplica(t, newVoters(3))
+		r.config.LogRetentionBytes, r.appliedBytes = retentionBytes, 1
+		r.leadership.Store(&Leadership{NodeID: 2})
+		setPeerStatus(r, 2, &clusterpb.ReplicaStatus{Node: &bulkmoverpb.NodeStatus{LogBytes: leaderLogBytes}})
+		truncator := &truncator{replica: r, latest: checkpoint{capturedAt: time.Now().Add(-overRetentionCheckpointInterval)}}
+		requireNoError(t, truncator.captureIfDue())
+		if count := len(truncator.checkpoints); count != expectedCount {
+			t.Errorf("with %d bytes in the leader's log, the follower took %d checkpoints; expected %d", leaderLogBytes, count, expectedCount)
+		}
+	}
+}
