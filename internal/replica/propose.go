@@ -15,9 +15,7 @@ import (
 )
 
 const (
-	// maxPendingProposalBytes bounds the writes between admission and apply.
-	maxPendingProposalBytes = 128 << 20
-	proposalOverheadBytes   = 2 << 10
+	proposalOverheadBytes = 2 << 10
 	// A proposal can be lost without a change of term, and a replica that is cut off never learns
 	// the outcome. These bound the wait; leaderlessTimeoutFactor counts election timeouts.
 	proposalTimeout         = 30 * time.Second
@@ -143,19 +141,20 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 // reserveWrite charges a write of sizeBytes to the proposal budget and to the log's cap, until release.
 // The writes in progress count as part of the log, so at most one write takes it past the cap.
 func (r *Replica) reserveWrite(sizeBytes int64) (release func(), err error) {
-	if !r.proposalBudget.TryAcquire(sizeBytes + proposalOverheadBytes) {
+	releaseBudget, pendingBytes := r.proposalBudget.reserveBytes(sizeBytes + proposalOverheadBytes)
+	if releaseBudget == nil {
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-			"node %d has %d bytes of writes in progress", r.config.NodeID, maxPendingProposalBytes)
+			"node %d has %d bytes of writes in progress", r.config.NodeID, pendingBytes)
 	}
 	release = func() {
 		r.pendingWriteBytes.Add(-sizeBytes)
-		r.proposalBudget.Release(sizeBytes + proposalOverheadBytes)
+		releaseBudget()
 	}
 	earlierBytes := uint64(r.pendingWriteBytes.Add(sizeBytes) - sizeBytes)
 	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > LogCapFactor*r.config.LogRetentionBytes {
 		release()
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority holds every partition",
+			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority has flushed every partition",
 			r.config.Group, logBytes, earlierBytes)
 	}
 	return release, nil

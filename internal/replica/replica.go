@@ -18,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -103,7 +102,7 @@ type Replica struct {
 	messages       chan *raftpb.Message
 	proposals      chan *proposal
 	requests       chan func(*loop)
-	proposalBudget *semaphore.Weighted
+	proposalBudget writeBudget
 	// pendingWriteBytes is the encoded size of the writes between admission and apply.
 	pendingWriteBytes atomic.Int64
 	reads             readQueue
@@ -125,7 +124,7 @@ func Open(config Config) (*Replica, error) {
 	r := &Replica{
 		config: config, logger: config.Logger, catalog: catalog.New(nil), stopped: notify.NewLatch(),
 		messages: make(chan *raftpb.Message, inboxLength), proposals: make(chan *proposal, inboxLength), requests: make(chan func(*loop)),
-		proposalBudget: semaphore.NewWeighted(maxPendingProposalBytes), reads: readQueue{wake: make(chan struct{}, 1)},
+		reads: readQueue{wake: make(chan struct{}, 1)},
 	}
 	r.leadership.Store(&Leadership{})
 	r.disk.Store(&diskSpace{})
