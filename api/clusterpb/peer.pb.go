@@ -1139,8 +1139,10 @@ type StoreReport struct {
 	CopiedBytes uint64 `protobuf:"varint,12,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
 	// The recent rate of the keys and values in the copy's writes and change batches.
 	WrittenBytesPerSecond uint64 `protobuf:"varint,13,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Whether the copy has every key range, also while it is under repair.
+	HasFullCoverage bool `protobuf:"varint,14,opt,name=has_full_coverage,json=hasFullCoverage,proto3" json:"has_full_coverage,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1262,6 +1264,13 @@ func (x *StoreReport) GetWrittenBytesPerSecond() uint64 {
 		return x.WrittenBytesPerSecond
 	}
 	return 0
+}
+
+func (x *StoreReport) GetHasFullCoverage() bool {
+	if x != nil {
+		return x.HasFullCoverage
+	}
+	return false
 }
 
 type SplitRangeRequest struct {
@@ -1915,7 +1924,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x1f\n" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
 	"afterIndex\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\"\xdb\x04\n" +
+	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\"\x87\x05\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -1931,7 +1940,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"limited_by\x18\v \x01(\tR\tlimitedBy\x12!\n" +
 	"\fcopied_bytes\x18\f \x01(\x04R\vcopiedBytes\x127\n" +
-	"\x18written_bytes_per_second\x18\r \x01(\x04R\x15writtenBytesPerSecond\"d\n" +
+	"\x18written_bytes_per_second\x18\r \x01(\x04R\x15writtenBytesPerSecond\x12*\n" +
+	"\x11has_full_coverage\x18\x0e \x01(\bR\x0fhasFullCoverage\"d\n" +
 	"\x11SplitRangeRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x124\n" +
 	"\x05range\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\"L\n" +

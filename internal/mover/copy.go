@@ -23,10 +23,6 @@ const (
 	// A replica that lacks more than this gets no new files from the source: it fetches or repairs
 	// from its own group, and would otherwise receive the same bytes twice.
 	maxReceiverLagBytes = 2 * transfer.WindowChunks * transfer.ChunkBytes
-	// A replica is left behind when its download takes stragglerFactor times as long as the
-	// majority's, and at least stragglerTimeout longer.
-	stragglerFactor  = 3
-	stragglerTimeout = 3 * time.Second
 	// The leader exports fewer chunks for leaderExportPause after its own requests have limited the move.
 	leaderExportPause = 20 * time.Second
 	// A staged item that cannot be proposed is exported again before staging collects its file.
@@ -46,6 +42,7 @@ type copyState struct {
 	incompleteUntil map[uint64]uint64
 	// excludedUntil maps a straggler's address to the time when it gets files again.
 	excludedUntil map[string]time.Time
+	stragglers    stragglerPolicy
 	// proposedAt holds the items in the Applying phase.
 	proposedAt map[*transfer.Item]time.Time
 
@@ -81,6 +78,8 @@ func (m *Mover) stepCopy() {
 	}
 	m.spareLimitedLeader()
 	if !hasChunksLeft {
+		m.copy.stragglers.recordLag(m.calls.Now, m.session.HasChangeBacklog(),
+			getIncrease(state.Move.GetChangesThrough(), m.sources.GetNewestReport().GetState().GetAppliedIndex()))
 		m.stepCatchUp()
 		return
 	}
@@ -220,8 +219,7 @@ func (m *Mover) finishIfApplied(item *transfer.Item) {
 		return
 	}
 	if downloaders := m.session.ListDownloaders(item); len(downloaders) > 0 {
-		proposedAt := m.copy.proposedAt[item]
-		if m.calls.Now.Sub(proposedAt) > max(stragglerTimeout, (stragglerFactor-1)*proposedAt.Sub(item.ExportedAt)) {
+		if proposedAt := m.copy.proposedAt[item]; m.calls.Now.Sub(proposedAt) > m.copy.stragglers.getTimeout(proposedAt.Sub(item.ExportedAt)) {
 			for _, address := range downloaders {
 				m.copy.excludedUntil[address] = m.calls.Now.Add(stragglerTimeout)
 			}

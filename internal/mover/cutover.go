@@ -46,7 +46,7 @@ type cutoverState struct {
 	attempt *attempt
 }
 
-// replicaProgress is the position of a replica's copy, and when it was first observed.
+// replicaProgress is the furthest position of a replica's copy, and when it was first observed.
 type replicaProgress struct {
 	appliedIndex, copiedBytes uint64
 	observedAt                time.Time
@@ -196,14 +196,16 @@ func (m *Mover) isCurrent(replica *transfer.WatchedReplica) bool {
 	return keyrange.IsFull(state.GetCoverage()) && state.AppliedIndex >= m.cutover.previousBatchIndex
 }
 
-// hasStalled reports whether the copy of a replica that is behind has not changed for stallTimeout. Once
+// hasStalled reports whether the copy of a replica that is behind has not advanced for stallTimeout. Once
 // it has every chunk, changes are no progress: it can apply them and stay behind for as long as writes arrive.
+// Neither is a repair that starts over, until it passes its earlier size.
 func (c *cutoverState) hasStalled(replica *transfer.WatchedReplica, now time.Time) bool {
-	latest := replicaProgress{replica.GetState().GetAppliedIndex(), replica.Report.CopiedBytes, now}
-	if keyrange.IsFull(replica.GetState().GetCoverage()) {
-		latest = replicaProgress{observedAt: now}
-	}
 	previous, isKnown := c.lagging[replica.NodeID]
+	latest := replicaProgress{previous.appliedIndex, previous.copiedBytes, now}
+	if !replica.Report.HasFullCoverage {
+		latest.appliedIndex = max(latest.appliedIndex, replica.GetState().GetAppliedIndex())
+		latest.copiedBytes = max(latest.copiedBytes, replica.Report.CopiedBytes)
+	}
 	if isKnown && previous.appliedIndex == latest.appliedIndex && previous.copiedBytes == latest.copiedBytes {
 		return now.Sub(previous.observedAt) > stallTimeout
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -67,4 +68,29 @@ func TestCatchUpAvoidsASlowSourceLeader(t *testing.T) {
 		}
 		s.waitForCommit(move, 30*time.Second)
 	})
+}
+
+func TestMoveCompletesAheadOfAReplicaThatIsSlowerThanTheWrites(t *testing.T) {
+	for _, megabytesPerSecond := range []float64{5, 13, 27} {
+		for _, isRepairing := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%g MB/s, repairing: %t", megabytesPerSecond, isRepairing), func(t *testing.T) {
+				runScenario(t, newOverwriteConfig(), requestInterval, func(s *simulation) {
+					defer s.startOverwrites()()
+					move := s.startFirstMove(&bulkmoverpb.MoveOptions{HoldCutover: true})
+					s.runFor(10 * time.Second)
+					follower := move.destination.listFollowers()[0]
+					follower.rateDivisor = s.bytesPerSecond / 1e6 / megabytesPerSecond
+					if isRepairing {
+						follower.crashProcess(false)
+						s.runFor(30 * time.Second)
+						follower.startProcess()
+					}
+					s.runFor(5 * time.Second)
+					move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = false })
+					s.waitForCommit(move, 40*time.Second)
+					follower.rateDivisor = 1
+				})
+			})
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/replica"
 )
 
@@ -151,6 +152,7 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 		if local := n.copies[storeID]; local != nil {
 			state := local.store.state
 			report.WaitingForFile, report.CopiedBytes, report.StoredBytes = local.isWaitingForFile, state.Summary.LogicalBytes, state.Summary.LogicalBytes
+			report.HasFullCoverage = keyrange.IsFull(state.Coverage)
 			if local.hasApplied(1) {
 				report.State, report.WrittenBytesPerSecond = state, local.store.writtenBytes/uint64(1+n.now/time.Second)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 )
@@ -89,6 +90,7 @@ func (c *Copy) FillReport(report *clusterpb.StoreReport) {
 	}
 	state := store.GetState()
 	report.CopiedBytes, report.StoredBytes = state.Summary.GetLogicalBytes(), store.GetStoredBytes()
+	report.HasFullCoverage = keyrange.IsFull(state.Coverage)
 	if c.GetStore() == store && state.Repair == nil && state.AppliedIndex > 0 {
 		report.State, report.WrittenBytesPerSecond = state, store.GetWriteRate()
 	}

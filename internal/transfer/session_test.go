@@ -2,8 +2,10 @@ package transfer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
 
 func TestSparedExporterHasOneItemWhileTwoOthersAreUsable(t *testing.T) {
@@ -31,6 +33,23 @@ func TestSparedExporterGetsNoBacklogOfChanges(t *testing.T) {
 		session.hasChangeBacklog = hasBacklog
 		if actual := session.selectChangesExporter(clusterpb.Priority_PRIORITY_MOVE_CHANGES); actual != expected {
 			t.Errorf("with hasChangeBacklog %t the exporter is %q; expected %q", hasBacklog, actual, expected)
+		}
+	}
+}
+
+func TestCatchUpRequestsHalfMoreThanTheWriteRate(t *testing.T) {
+	calls := NewCalls(time.Now())
+	session := NewSession(calls, SessionConfig{})
+	session.Step(Position{WrittenBytesPerSecond: 30e6}, []string{"exporter"}, []string{"receiver"})
+	session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES)
+	exports, _ := calls.Drain()
+	calls.Deliver(exports[0].ID, &clusterpb.ExportResponse{
+		State: &clusterpb.StoreState{}, Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{File: &clusterpb.File{Size: 1 << 20}}},
+	}, nil)
+	stages, _ := calls.Drain()
+	for _, call := range []Call{exports[0], stages[0]} {
+		if rate := call.Request.(pacing.Work).GetMinBytesPerSecond(); rate != 45e6 {
+			t.Errorf("the %T has a minimum rate of %d bytes per second; expected 45 MB/s", call.Request, rate)
 		}
 	}
 }
