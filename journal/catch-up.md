@@ -112,7 +112,46 @@ so the copy still yields completely.
 A wrong guess cost two runs: the lag stayed at 1,500 writes while 58 MB/s arrived, which looked like batches sent twice. The lag was wrong. It
 omitted what a full batch leaves out, and is now estimated from the log indexes in that case.
 
-Not built: Pebble's value separation, which should remove most compaction of 16 KiB values. It changes the stored files, and scatters an export's reads.
+## On capped disks, with a node killed
+
+With that minimum rate, 2 GB moves on 250 MiB/s disks took 221 s or more, and one did not end ([promises.md](promises.md), finding 5). I blamed compactions alone.
+The case reproduces on one machine, where a trace of each batch's export, staging and apply showed several causes:
+
+```sh
+bulkmover bench --profile reference --shape large --size 2GB --other-size 300MB --overwrite-rate 30MB/s --kill destination-leader --kill-at 0.99
+```
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The minimum rate switched on and off. Any wait reset it, and batches at 2 MiB/s then held the window. A repair had none. | The lag rose from 2,359 to 19,676 writes in the 10 s after the move began to wait for a repair. | Each request of a catch-up or a repair carries a steady minimum: 1.5 times the store's measured write rate, up to 64 MiB/s. The second bucket is gone. |
+| The leader was never demoted as an exporter. | It took 3 s for every third batch, and followers 0.15 s: 7 MB/s in all. | Any slow exporter is demoted, for 20 times its export. A limited leader gets no backlog. |
+| A change export without an end blocks chunks, and with a backlog one follows another. | Copies stood at 57% and 97% for seconds; in the simulation, at 0% for good. | With a backlog, each batch has an end. |
+| No probe becomes quiet during a catch-up, so a new leader had no baseline. | Its rate rose to 199 MB/s with no latency signal. | Such a probe takes the catch-up as its baseline. |
+| A cutover needs the destination's leader, even if it is under repair. | By reading; then a simulation. | The mover asks another node to lead. |
+| A replica at 11 to 30 MB/s is no straggler, but holds the window below the write rate. | In the simulation, the lag grew for 5 minutes. | After 10 s without gain, the limit for stragglers falls from 3 s to 250 ms. |
+| A repair that cannot converge counted as progress. | Finding 9. | Only new key ranges count. |
+| Compactions fill the disks. | [large-values.md](large-values.md) | They are deferred during a transfer. |
+
+Each change has a test; those of the first seven rows were seen to fail without it. The table has one run per row, with the leader down for 15 s in the first three and 5 s in the others. Steal time varied too much to rank the variants by it.
+
+| Variant | Steal time | Result | Destination and source ratios |
+| --- | --- | --- | --- |
+| Before | Not recorded | Timeout at 200 s, 204,000 writes behind | |
+| The steady minimum alone | 17-31% | Timeout at 240 s, 308,000 behind | |
+| With demotion, and omitting rewritten keys | 0-28% | 43 s, before the node returned | 3.07, 4.37 |
+| With demotion, and chunks started first | 0-20% | 106 s | 2.89, 3.93 |
+| The same, with deferred compactions | 0-5% | 56 s | 1.85, 2.47 |
+| `ab2a1ae`, no kill | 0-14% | 53 s | 1.23, 6.53 |
+| `ab2a1ae`, the source's leader killed | 0-20% | Timeout at 240 s | |
+
+In the last run the move had caught up after 160 s, but its cutovers failed: the source's leader was out of CPU, with a p99 of 2 s. That workload, which adds the usual traffic on 16 KiB values, takes
+3 to 3.7 of its four cores, with or without deferral. The admission limit in [overload.md](overload.md) came later.
+
+### Tried and not kept
+
+- Omitting from a batch the keys that are written again later. At a backlog of 12,000 to 28,000 entries it advanced 26% further per byte. The design's invariant permits it, but the
+  simulation checks a stronger one, that each key has its value at the checkpoint or a later one. That check is worth more than the gain.
+- Starting chunks before change batches. It also ends the starvation, but every owner of a session must remember it, and one simulation no longer reached its case.
 
 ## Slow disks
 
