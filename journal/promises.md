@@ -6,8 +6,9 @@ The fault tests were written with the system, so they can share its wrong assump
 README, `docs/` and the two public `.proto` files, by a model that had not written the system. It is not in this repository, and
 imports only `api/bulkmoverpb` and `client`.
 
-**The last round, on `9ce3852`, found no wrong answer and no lost write, but failed three checks of availability (findings 7 to 9).**
-It stopped there, so foreground latency and power losses were not checked on that commit. No earlier round found a wrong answer either.
+**The last round, on `177d113`, found no wrong answer and no lost write, but failed two checks of availability under 30 MB/s of overwrites.**
+One move exceeded 240 s (finding 10), and a Go client that overloaded a group had a write gap of 13.8 s (finding 11). Neither is fixed.
+Findings 8 and 9 did not recur, and finding 7 is fixed in part. No earlier round found a wrong answer either.
 
 ## Method
 
@@ -53,16 +54,27 @@ On one machine, 12 nodes each had a network namespace and a tmpfs. A fault fired
 | `8deeaee` | One, default | 24 | 35 | 286,246 | 242,779 | Clean |
 | `8deeaee` | Six, small | 35 | 160 | 286,892 | 240,631 | Clean |
 | `8deeaee` | Six, default, overwrites | 2 | 1 of 2 | 1,484,174 | 575,317 | Finding 5 |
-| **`9ce3852`** | One, small | 119 | 167 | 1,060,904 | 893,804 | Clean |
-| **`9ce3852`** | One, default | 65 | 93 | 1,122,024 | 942,102 | Clean |
-| **`9ce3852`** | One, default, overwrites | 6 | 7 | 1,552,290 | 855,067 | Clean |
-| **`9ce3852`** | One, default, overwrites, a lagging leader | 7 | 6 of 7 | 3,305,690 | 1,780,958 | Finding 9 |
-| **`9ce3852`** | Six, default, overwrites | 2 | 3 | 1,609,487 | 709,850 | Finding 7 |
+| `9ce3852` | One, small | 119 | 167 | 1,060,904 | 893,804 | Clean |
+| `9ce3852` | One, default | 65 | 93 | 1,122,024 | 942,102 | Clean |
+| `9ce3852` | One, default, overwrites | 6 | 7 | 1,552,290 | 855,067 | Clean |
+| `9ce3852` | One, default, overwrites, a lagging leader | 7 | 6 of 7 | 3,305,690 | 1,780,958 | Finding 9 |
+| `9ce3852` | Six, default, overwrites | 2 | 3 | 1,609,487 | 709,850 | Finding 7 |
+| `9ce3852` | One, default, overload, two runs | 2 | 0 | 389,610 | 266,953 | Finding 7 |
+| **`177d113`** | One, small | 81 | 112 | 753,523 | 632,990 | Clean |
+| **`177d113`** | One, default | 56 | 82 | 774,374 | 650,904 | Clean |
+| **`177d113`** | One, default, overwrites, a lagging leader | 7 | 7 | 2,272,051 | 1,185,276 | Clean |
+| **`177d113`** | One, default, overwrites, a replica at 25 MB/s | 1 | 1 | 205,591 | 98,765 | Clean |
+| **`177d113`** | One, default, overload, two runs | 2 | 0 | 460,703 | 243,734 | Finding 11 |
+| **`177d113`** | Six, small | 30 | 100 | 165,252 | 133,935 | Clean |
+| **`177d113`** | Six, default, overwrites | 2 | 3 | 1,223,822 | 508,386 | Finding 10 |
 
 The 35 faults on six machines on `8deeaee` were 24 power losses and 11 pauses. For `9ce3852` each tmpfs grew from 4 to 16 GiB, so that compactions could be deferred.
 
-On `9ce3852`, `go test ./internal/simulation -run RandomFaults -seeds 1500` passed.
-`bulkmover fault-test --moves 40 --seed 8270807` **failed** before its first move (finding 8), and was not rerun.
+The 30 faults on six machines on `177d113` were 12 power losses of one machine, 10 of all six, and 8 pauses. Its two full rounds on one machine ran
+for 420 and 450 s, against about 600 s before, and each had every kind of fault. That machine had 22 to 26% steal time in one sample of 6 s.
+
+On `177d113`, `go test ./internal/simulation -run RandomFaults -seeds 1500` passed. So did `bulkmover fault-test --moves 40` with seed 8270906, and with
+seed 8270807, which had failed on `9ce3852` (finding 8). A seed does not fix the timing, so that pass alone does not prove the fix.
 
 ### The checker can fail
 
@@ -75,18 +87,18 @@ On `9ce3852`, `go test ./internal/simulation -run RandomFaults -seeds 1500` pass
 
 ## The eight promises
 
-The figures are from `9ce3852` unless a row says otherwise.
+The figures are from `177d113` unless a row says otherwise.
 
 | Promise | Result | Evidence | Not checked |
 | --- | --- | --- | --- |
-| 1. Atomic moves | Held | No read or scan saw a partial partition, and every final digest matched. The 13 aborted moves left no file. The omitted deletions above (`b1a9c59`) show that the digest stops a bad copy. | That the two digests have separate origins, which a client cannot see |
-| 2. Durable | Held for kills | Directly after `completed`, the whole source and the destination's leader were killed, and a full scan was right (four times). | Power losses, last checked on `8deeaee`; torn sectors |
-| 3. No lost writes | None lost; **the 2 s check failed** | No acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 1,289 ms on one machine, and 1,561 ms on six. With no fault, there were gaps of 40 and 120 s (findings 7 and 8). | Distant sites, other election timeouts, clock steps |
-| 4. Foreground p99 within 2x | **Not checked** | Earlier commits are below. | This commit, whose pacing differs. On any commit: several moves at once, fewer cores, a jump in traffic, overwrites. [scale.md](scale.md) has runs that **miss** it. |
-| 5. Resumable | Held; **one move exceeded 240 s** | A 1,200 MB move had four leader kills. Each replica received 1,297 to 1,389 MB, and reported progress never fell. Moves completed after a kill of all nodes. Finding 9 is the move that exceeded the limit. | A pause that outlasts the change index |
+| 1. Atomic moves | Held | No read or scan saw a partial partition, and every final digest matched. The 8 aborted moves on one machine left no file. The omitted deletions above (`b1a9c59`) show that the digest stops a bad copy. | That the two digests have separate origins, which a client cannot see |
+| 2. Durable | Held | Directly after `completed`, the whole source and the destination's leader were killed, and a full scan was right (four times). 100 completed moves kept their outcome and data in a run with 22 power losses. | Torn sectors |
+| 3. No lost writes | Held; **the 2 s check failed under overload** | No acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 868 ms on one machine, and 860 ms in the overwrite run on six. Finding 11 has the longer gaps, with no move running. | Distant sites, other election timeouts, clock steps, a cutover under overload, the 2 s bound in the run with power losses |
+| 4. Foreground p99 within 2x | Held | The destination's ratios were 1.65, 1.09 and 1.14 (below). | Quiet machines, several moves at once, fewer cores, a jump in traffic, overwrites. [scale.md](scale.md) has runs that **miss** it. |
+| 5. Resumable | Held; **one move exceeded 240 s** | A 1,200 MB move had three leader kills, and completed before the planned fourth. Each replica received 1,239 to 1,338 MB, and reported progress never fell. Moves completed after a kill of all nodes. Finding 10 is the move that exceeded the limit. | A pause that outlasts the change index |
 | 6. No amplification | Held without writes | For an idle 500 MB move, each destination process wrote 509 MB to disk (`/proc/PID/io`), and its log stayed under 0.01 MB. | Amplification under ordinary writes (finding 5 has that of overwrites); the count of 8 chunks, which the API does not show |
-| 7. No lost work in flight | Held | After those four kills, the export equalled the input and all replicas agreed. They cost 189 MB in all, under one window. Deleted staged files did not fail a move. | That exactly 8 chunks were in flight |
-| 8. Lagging followers | Held | A follower that held 1,200 MB and missed 600 MB received 603 MB, with a kill halfway. The group's peaks were 277 MB of log, 641 MB of staging and 1.36 GB of RSS. | 500 GB. One size does not show that the peaks are bounded. |
+| 7. No lost work in flight | Held | After those three kills, the export equalled the input and all replicas agreed. They cost 138 MB in all, under one window. Deleted staged files did not fail a move. | That exactly 8 chunks were in flight |
+| 8. Lagging followers | Held | A follower that held 1,200 MB and missed 600 MB received 609 MB, with a kill halfway. The group's peaks were 266 MB of log, 603 MB of staging and 1.40 GB of RSS. | 500 GB. One size does not show that the peaks are bounded. |
 
 ### Foreground latency
 
@@ -103,13 +115,23 @@ scheduled send. The baseline is the 30 s before each move. Every read was checke
 | `8deeaee` | Go | 56 | 9.8 to 12.2 | 10.5 to 13.5 | 1.28 | 1.11 |
 | `8deeaee` | Go | 114 | 17.8 to 11.7 | 17.8 to 11.8 | 0.66 | 1.05 |
 | `8deeaee` | Go | 107 | 9.9 to 12.1 | 10.1 to 12.2 | 1.22 | **2.20** |
+| `177d113` | Go | 61 | 12.9 to 21.3 | 13.0 to 20.8 | 1.65 | 1.29 |
+| `177d113` | Go | 64 | 15.0 to 16.3 | 15.2 to 16.6 | 1.09 | 0.63 |
+| `177d113` | Go | 99 | 14.4 to 16.4 | 14.2 to 15.9 | 1.14 | 1.16 |
 
-The machines are noisy: the two ratios under 1 come from slow periods in their baselines. Three of the seven moves ran under 80 MB/s.
+The machines are noisy: the three ratios under 1 come from slow periods in their baselines. Five of the ten moves ran under 80 MB/s.
+Steal time on `177d113`, in the baseline and then in the move:
+
+| Move | Destination's leader | Source's leader | Worst follower |
+| --- | --- | --- | --- |
+| 1 | 7%, 20% | 9%, 13% | 39%, 34% |
+| 2 | 9%, 7% | 24%, 9% | 25%, 46% |
+| 3 | 12%, 12% | 7%, 4% | 45%, 40% |
 
 ## Other claims
 
-Each full round, including that on `9ce3852`, ran about 200 commands as the docs give them, or with bad input. The stream limits, and a move's
-refusal and pause for disk space, were checked only on earlier commits.
+Each full round, including that on `177d113`, ran about 200 commands as the docs give them, or with bad input. The stream limits
+were checked only on earlier commits.
 
 | Page | Held | Not checked |
 | --- | --- | --- |
@@ -124,11 +146,12 @@ refusal and pause for disk space, were checked only on earlier commits.
 | monitoring | `/readyz`, and every metric's name but that of hot partitions | Values, alerts, the dashboard, the page's content |
 | performance, benchmarking, architecture | | Move rates, p99 ratios, request and import rates, memory, scale, internals |
 
-| Claim | Evidence on `9ce3852` |
+| Claim | Evidence on `177d113` |
 | --- | --- |
-| A lagging destination leader is replaced | Held under 30 MB/s of overwrites. The leader could not reach the source's followers, had damaged tables, was under repair, had just restarted, kept losing its staged files, or had a slow link. It was replaced each time, and the first five moves completed 5 to 19 s after their release. A leader with cut links from the start caught up instead. |
-| A catch-up may use 1.5 times the write rate | A repair received 45 MB/s under 30 MB/s of writes, while its node's pacing rate was 14 MB/s (one sample of 4 s). |
-| Deferred compactions take "several GB" | With a 2 GB partition, each node's disk use peaked at 9.3 to 11.3 GiB. A move is admitted with 1.1 times the partition's size. |
+| A lagging destination leader is replaced | Held under 30 MB/s of overwrites. The leader could not reach the source's followers, had damaged tables, was under repair, had just restarted, or kept losing its staged files. It was replaced each time, and the moves completed 5 to 32 s after their release. A leader with cut links from the start caught up instead. |
+| A replica that is slower than the writes is left behind | With its inbound link at 15 and 25 MB/s, the moves completed 19 and 24 s after their release. |
+| A catch-up may use 1.5 times the write rate | Checked only on `9ce3852`: a repair received 45 MB/s under 30 MB/s of writes, while its node's pacing rate was 14 MB/s (one sample of 4 s). |
+| Deferred compactions take up to 12 GB with a 2 GB partition | Each node's disk use peaked at 9.2 to 11.4 GiB (12.2 GB). A move is admitted with 1.1 times the partition's size. |
 
 | Claim | Evidence on `8deeaee` |
 | --- | --- |
@@ -139,10 +162,12 @@ refusal and pause for disk space, were checked only on earlier commits.
 
 ## Changes to existing tests
 
-Between `70fddac` and `8deeaee`, no change weakened a check. Between `8dd7360` and `9ce3852`, one did.
+Between `70fddac` and `8deeaee`, no change weakened a check. Nor did any between `9ce3852` and `177d113`: they add five tests, and one report field to the
+simulation, computed as in the product. Between `8dd7360` and `9ce3852`, one did.
 
 - **The replacements of `TestCatchUpHasMinimumRateOnlyWhenPacingIsTooSlow` are less strict.** It fixed the factor of 1.5 from both sides. They require only a
-  rate above 0: with `minCatchUpFactor` set to 0.01, the tests of `transfer`, `mover`, `pacing` and `simulation` pass.
+  rate above 0: with `minCatchUpFactor` set to 0.01, the tests of `transfer`, `mover`, `pacing` and `simulation` passed.
+  On `177d113`, `TestCatchUpRequestsHalfMoreThanTheWriteRate` fails for factors of 0.01, 1.4 and 3.
 - `TestEachCatchUpGetsItsMinimumRateDuringAProbe` is stricter than `TestProbeHoldsMovesButNotCatchUp`: it measures admitted bytes, for each job and at the limit.
 - Partition tests turn deferral off, which keeps their compactions during transfers. The model and power loss tests therefore do not run the product's default.
 - The other changes move or add tests, or follow changed names, with the same limits.
@@ -162,7 +187,7 @@ Between `70fddac` and `8deeaee`, no change weakened a check. Between `8dd7360` a
 3. A reverse move that was accepted about 0.1 s before the kept copy expired aborted, with the partition intact. That is correct but was
    undocumented. docs/moves.md now says so, and the checker accepts that one reason from 1 s before the expiry.
 4. `rebalance apply` rejected a byte order mark, `80Mb/s` was read as 80 MB/s, and four errors were misleading or late (`52c45e8`).
-5. **A move under 30 MB/s of 16 KiB overwrites converged slowly or not at all.** On `9ce3852` all three moves on six machines met the 240 s, one narrowly. Every answer in these runs was right.
+5. **A move under 30 MB/s of 16 KiB overwrites converged slowly or not at all.** On `9ce3852` all three moves on six machines met the 240 s, one narrowly; on `177d113` one did not. Every answer in these runs was right.
 
    | Commit | Machines | Partition | Killed in the catch-up | Result |
    | --- | --- | --- | --- | --- |
@@ -175,6 +200,9 @@ Between `70fddac` and `8deeaee`, no change weakened a check. Between `8dd7360` a
    | `9ce3852` | The same | 2 GB | The destination's leader | 182 s. The restarted node repaired its store three times in a row. |
    | `9ce3852` | The same | 2 GB | None | 222 s, but only 26 MB/s of writes were acknowledged (finding 7) |
    | `9ce3852` | One of 14 cores | 400 MB | None; then six kills, each after a pause of 10 s | 4.5 s; 27 to 61 s |
+   | `177d113` | Six of 8 cores, 250 MiB/s | 2 GB | The source's leader | **240.4 s** (finding 10) |
+   | `177d113` | The same | 2 GB | The destination's leader | 107 s |
+   | `177d113` | The same | 2 GB | None | 36 s |
 
    Each move started 12 s after the previous one's end. The next two paragraphs concern the two older commits.
 
@@ -187,16 +215,32 @@ Between `70fddac` and `8deeaee`, no change weakened a check. Between `8dd7360` a
    the second as the node's repair ended. So it was probably the documented wait for a replica that is catching up.
 6. `lag_writes` was 0 with 7,488 records missing, if the partition had not been written for 5 s. `2bc8577` fixed that.
 7. **With no fault, a move under overwrites left both partitions of its source without an acknowledged probe for 40 s,** and for 24 s with the Go client's
-   deadline of 5 s. Not fixed. There was no election or warning. The leader counted 33,345 puts with an unknown outcome and 13,352 refused as overloaded, and about
+   deadline of 5 s. `e9309f9` fixed it in part (finding 11). There was no election or warning. The leader counted 33,345 puts with an unknown outcome and 13,352 refused as overloaded, and about
    28,000 writes with an unknown outcome had applied. The checker did not record when the gap began; the client machine's CPU use suggests the 30 s before the cutover.
    The leader then had 6 to 19% steal time, and its disk had been at its cap for over a minute shortly before. The probable cause is a standing queue: the proposal budget
    of 128 MiB holds over 4 s of these writes, so a leader that is slightly too slow applies them after their deadlines.
-8. **`fault-test` could not write for 120 s while it loaded its data.** Not fixed. With a log retention of 256 KiB, the leader's log was over its cap at 1,084,360 bytes,
+8. **`fault-test` could not write for 120 s while it loaded its data.** Fixed in `76f874b`. With a log retention of 256 KiB, the leader's log was over its cap at 1,084,360 bytes,
    and had never been truncated. Both followers had truncated, and held 83,187 bytes. By reading `captureIfDue`, each follower sees the other's truncation, so its
    `peerLogBytes` is 0, and it waits 2 minutes for the checkpoint that the leader needs. That code is older than this round.
-9. **One slow destination replica blocked a cutover for over 240 s.** Not fixed. Its inbound link was limited to 15 MB/s under 30 MB/s of overwrites. It lost the leadership,
+9. **One slow destination replica blocked a cutover for over 240 s.** Fixed in `5734920`. Its inbound link was limited to 15 MB/s under 30 MB/s of overwrites. It lost the leadership,
    as intended, and started a repair that could not converge. The other two were current. By reading `hasStalled`, a replica under repair reports no coverage, so each
    change of its size counts as progress. The limit was removed after 262 s, and the move still waited 218 s later, when the checker stopped writing. It completed 11 s after that.
+10. **A move under overwrites, with the source's leader killed, took 240.4 s.** Not fixed. The copy took 99 s and left a lag of 150,000 writes, against 32 s and 30,000 on `9ce3852`.
+    With no fault, one source follower had fallen behind during the initial load, and its repair took 208 s. It therefore had no usable copy for the move's first 149 s, which probably
+    slowed the move. The data nodes had 1 to 13% steal time. All 30 MB/s were acknowledged in each of the three moves. With one run per commit, this does not show a regression.
+11. **A Go client that overloads a group has write gaps of up to 13.8 s.** Not fixed. To test finding 7 directly, the leader's outbound link was limited for 60 s under
+    30 MB/s of overwrites, with no move. One Go client sent the overwrites, and one probe at a time to each partition. All four runs failed the 2 s check, and no refused write applied.
+    The rates and shares are those of the last 40 s.
+
+    | Commit | Link, Mbit/s | Acknowledged, MB/s | Overwrites with an unknown outcome | Gap of unary probes | Gap in that Go client | Gap in a separate Go client |
+    | --- | --- | --- | --- | --- | --- | --- |
+    | `9ce3852` | 340 | 0 | 57% | 57 s | 53 s | Not measured |
+    | `9ce3852` | 410 | 0 | 73% | 56 s | 48 s | 35 s |
+    | `177d113` | 340 | 15 | 6% | 0.63 s | **13.8 s** | Not measured |
+    | `177d113` | 410 | 19 | 6% | 0.39 s | **12.7 s** | **2.3 s** in the first 10 s, then 0.81 s |
+
+    So the group now keeps serving, and it took every write again once the limit was removed. In the last run, the median acknowledged overwrite took 2.4 s with its retries, and the leader
+    received 76 MB/s. The probable cause of the gaps is that the probes compete with that client's retries.
 
 `cutover_ms` ended when the mover delivered the decision. With the leaders' link cut, it was 6,051 ms for a gap of 71 ms,
 which would fire `BulkmoverCutoverSlow`. It now ends when any destination replica reports the activation.
