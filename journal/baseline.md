@@ -68,6 +68,25 @@ bulkmover bench --dir /dev/shm --other-size 200MB --settle-timeout 3s --warmup 6
 
 The medians rise 1.36 times on `reference`, where the ranges do not overlap. On `native` they rise 1.3 times, within the noise.
 
+## Against commits `9ce3852` and `177d113`
+
+Each series alternated with `baseline` on a machine of its own, with new data for every move.
+
+```sh
+bulkmover bench --dir /dev/shm --size 5GB --other-size 500MB --warmup 8s --baseline 6s --after 3s --settle-timeout 5s --runs 1 --profile "$PROFILE"
+```
+
+| Version | `reference`, MB/s | `native` | `reference`, `mixed` | `native`, overwritten at 30 MB/s |
+| --- | --- | --- | --- | --- |
+| `baseline` | 134, 163, 157 | 176, 193, 247 | | |
+| `9ce3852` | 217, 216, 214 | 488, 532, 237 | 211, 207, 199 | 136, 216, 115 |
+| `baseline` | 143, 147, 125 | 335, 302, 242 | | |
+| `177d113` | 209, 216, 222 | 276, 544, 339 | 189, 172, 208 | 57, 83, 36 |
+
+The last column suggested a regression, so those two commits then alternated on that workload. `9ce3852` exceeded the run's limit of 190 s, loading included, and then reached 262 and 232 MB/s.
+`177d113` reached 143, 144 and 112. **A regression is not excluded**, and the run that did not end left no output. The commits between the two are the write limit, the followers' flush
+for their leader and the rules for slow replicas. None was timed by itself.
+
 ## Without traffic
 
 Commit `e724986` with the nodes' `GOMAXPROCS` tuning, 5 GB of `blobs`; the three-way copy ran at 582 MB/s.

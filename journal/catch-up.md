@@ -132,7 +132,7 @@ bulkmover bench --profile reference --shape large --size 2GB --other-size 300MB 
 | A repair that cannot converge counted as progress. | Finding 9. | Only new key ranges count. |
 | Compactions fill the disks. | [large-values.md](large-values.md) | They are deferred during a transfer. |
 
-Each change has a test; those of the first seven rows were seen to fail without it. The table has one run per row, with the leader down for 15 s in the first three and 5 s in the others. Steal time varied too much to rank the variants by it.
+Each row has a test; those of the first seven were seen to fail without the row's main change. The table has one run per row, with the leader down for 15 s in the first three and 5 s in the others. Steal time varied too much to rank the variants by it.
 
 | Variant | Steal time | Result | Destination and source ratios |
 | --- | --- | --- | --- |

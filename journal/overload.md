@@ -23,6 +23,9 @@ is at least 4 MiB, and ends 5 s after the last slow or refused write, so a healt
 In a model with 1.08 and 17 times more writes than the group completes, delays stay within 0.6 s at the full throughput (`TestOverloadedGroupRefusesWritesInsteadOfDelayingThem`).
 The first seconds of a sudden overload can still fill the whole budget. The limit is shared by a group's partitions.
 
+On real processes with the leader's link limited, acknowledged overwrites rose from 0 to 15-19 MB/s, and the gap of unary probes fell from 57 s to 0.6 s. The Go client that sent the load
+still had gaps of 14 s (finding 11). Its own queue of 64 MiB per node is the suspect.
+
 ## A leader's log at its cap
 
 Finding 8 refused writes for 120 s for another reason. Both followers had truncated their logs, so neither saw a need to flush through the leader's slightly later checkpoint. A follower now
