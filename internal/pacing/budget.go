@@ -53,8 +53,8 @@ type Config struct {
 // A group's leader measures its requests' latency and sets the rate of every member: a request waits for the
 // followers too, and a move waits for its slowest receiver.
 type Budget struct {
-	config Config
-	shared resources
+	config    Config
+	resources resources
 	// These have constant rates.
 	deletion, compaction *bucket
 
@@ -84,12 +84,12 @@ type peerReport struct {
 func NewBudget(config Config) *Budget {
 	rate := cmp.Or(float64(config.FixedBytesPerSecond), initialBytesPerSecond)
 	b := &Budget{
-		config: config, shared: newResources(),
+		config: config, resources: newResources(),
 		deletion: newBucket(deletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
 		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(initialBytesPerSecond),
 		report: &clusterpb.PacingReport{BytesPerSecond: rate}, peers: map[uint64]peerReport{},
 	}
-	b.shared.setRate(rate)
+	b.resources.setRate(rate)
 	return b
 }
 
@@ -137,7 +137,7 @@ func (b *Budget) Run(ctx context.Context) {
 		return
 	}
 	_ = notify.RunPeriodically(ctx, controlInterval, func() error {
-		b.step(time.Now(), b.shared.takeUsage())
+		b.step(time.Now(), b.resources.takeUsage())
 		return nil
 	})
 }
@@ -176,7 +176,7 @@ func (b *Budget) step(now time.Time, usedBytes int) {
 	if report.Probing {
 		rate = minBytesPerSecond
 	}
-	b.shared.setRate(rate)
+	b.resources.setRate(rate)
 }
 
 // control advances the controller by one interval, and returns the limit.

@@ -55,7 +55,7 @@ func (m *leaderModel) runFor(duration time.Duration, hasBulkWork bool) (p99, byt
 	for range intervalCount {
 		requested := 0.0
 		if hasBulkWork {
-			requested = max(m.budget.shared.writes.bytesPerSecond, m.catchUpRate)
+			requested = max(m.budget.resources.writes.bytesPerSecond, m.catchUpRate)
 		}
 		for range int(m.writesPerSecond * controlInterval.Seconds()) {
 			latency := time.Duration((m.device(m.random, requested/m.capacity) + m.extraLatencyMs) * float64(time.Millisecond))
@@ -138,11 +138,11 @@ func TestFollowerAdoptsOnlyRecentReportOfLeader(t *testing.T) {
 	budget.ObservePeer(3, true, &clusterpb.PacingReport{BytesPerSecond: 9 * megabyte, Limit: "leader", Probing: true})
 	receivedAt := budget.peers[2].receivedAt
 	budget.step(receivedAt, 0)
-	if budget.GetRate() != 9*megabyte || budget.GetLimit() != "leader" || budget.shared.writes.bytesPerSecond != minBytesPerSecond {
-		t.Errorf("report %v at rate %.0f; expected the leader's, held for its probe", budget.GetReport(), budget.shared.writes.bytesPerSecond)
+	if budget.GetRate() != 9*megabyte || budget.GetLimit() != "leader" || budget.resources.writes.bytesPerSecond != minBytesPerSecond {
+		t.Errorf("report %v at rate %.0f; expected the leader's, held for its probe", budget.GetReport(), budget.resources.writes.bytesPerSecond)
 	}
 	budget.step(receivedAt.Add(time.Hour), 0)
-	if budget.GetReport().Probing || budget.shared.writes.bytesPerSecond < 9*megabyte {
+	if budget.GetReport().Probing || budget.resources.writes.bytesPerSecond < 9*megabyte {
 		t.Errorf("report %v; expected the probe of a silent leader to end", budget.GetReport())
 	}
 }

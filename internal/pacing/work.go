@@ -37,15 +37,15 @@ func (b *Budget) GetWriteRate(work Work) float64 {
 
 // NewWritePacer returns the pacer for staging one file.
 func (b *Budget) NewWritePacer(work Work) Pacer {
-	return b.shared.writes.newPacer(work, b.getMinRate(work))
+	return b.resources.writes.newPacer(work, b.getMinRate(work))
 }
 
 // NewSendPacer returns the pacer for sending one file.
 func (b *Budget) NewSendPacer(work Work) Pacer {
-	return b.shared.sends.newPacer(work, catchUpSendFactor*b.getMinRate(work))
+	return b.resources.sends.newPacer(work, catchUpSendFactor*b.getMinRate(work))
 }
 
 // NewReadPacer returns the pacer for one export or scan.
 func (b *Budget) NewReadPacer(work Work) Pacer {
-	return b.shared.reads.newPacer(work, catchUpReadFactor*b.getMinRate(work))
+	return b.resources.reads.newPacer(work, catchUpReadFactor*b.getMinRate(work))
 }

@@ -31,7 +31,7 @@ func TestEachCatchUpGetsItsMinimumRateDuringAProbe(t *testing.T) {
 		checkNear(t, "the slower catch-up", counts[1], 50*megabyte)
 		checkNear(t, "a catch-up past the limit", measureStreams(time.Second, newStream(2, changes, 500*megabyte))[0], maxCatchUpBytesPerSecond)
 
-		budget.shared.setRate(100 * megabyte)
+		budget.resources.setRate(100 * megabyte)
 		counts = measureStreams(10*time.Second, newStream(1, changes, 0), newStream(2, changes, 20*megabyte))
 		checkNear(t, "a catch-up whose share exceeds its minimum", counts[1], 500*megabyte)
 	})
