@@ -1792,9 +1792,11 @@ type Ingest struct {
 	// When set, this is the last change batch of that cutover attempt: the Prepare step.
 	PrepareAttempt uint64 `protobuf:"varint,4,opt,name=prepare_attempt,json=prepareAttempt,proto3" json:"prepare_attempt,omitempty"`
 	// When set, the command is refused unless this is the move's store.
-	StoreId       uint64 `protobuf:"varint,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreId uint64 `protobuf:"varint,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The minimum rate at which the file was staged; 0 if it had none. A replica that lacks the file must exceed it.
+	MinBytesPerSecond uint64 `protobuf:"varint,6,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Ingest) Reset() {
@@ -1858,6 +1860,13 @@ func (x *Ingest) GetPrepareAttempt() uint64 {
 func (x *Ingest) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
+	}
+	return 0
+}
+
+func (x *Ingest) GetMinBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MinBytesPerSecond
 	}
 	return 0
 }
@@ -2246,13 +2255,14 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0ereserved_bytes\x18\x06 \x01(\x04R\rreservedBytes\x12(\n" +
 	"\x10reverses_move_id\x18\a \x01(\x04R\x0ereversesMoveId\x12*\n" +
 	"\x11replaces_store_id\x18\b \x01(\x04R\x0freplacesStoreId\x12%\n" +
-	"\x0eunfrozen_index\x18\t \x01(\x04R\runfrozenIndex\"\xbf\x01\n" +
+	"\x0eunfrozen_index\x18\t \x01(\x04R\runfrozenIndex\"\xf0\x01\n" +
 	"\x06Ingest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
 	"\btransfer\x18\x03 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x12'\n" +
 	"\x0fprepare_attempt\x18\x04 \x01(\x04R\x0eprepareAttempt\x12\x19\n" +
-	"\bstore_id\x18\x05 \x01(\x04R\astoreId\"\x81\x01\n" +
+	"\bstore_id\x18\x05 \x01(\x04R\astoreId\x12/\n" +
+	"\x14min_bytes_per_second\x18\x06 \x01(\x04R\x11minBytesPerSecond\"\x81\x01\n" +
 	"\bActivate\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12>\n" +

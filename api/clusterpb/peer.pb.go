@@ -1787,9 +1787,11 @@ type ExportRequest_Changes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The batch ends at or before this index; 0 is no limit.
-	MaxThrough    uint64 `protobuf:"varint,2,opt,name=max_through,json=maxThrough,proto3" json:"max_through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxThrough uint64 `protobuf:"varint,2,opt,name=max_through,json=maxThrough,proto3" json:"max_through,omitempty"`
+	// The writes to omit, ordered as in a Checkpoint.
+	SnapshotBounds []*SnapshotBound `protobuf:"bytes,3,rep,name=snapshot_bounds,json=snapshotBounds,proto3" json:"snapshot_bounds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportRequest_Changes) Reset() {
@@ -1834,6 +1836,13 @@ func (x *ExportRequest_Changes) GetMaxThrough() uint64 {
 		return x.MaxThrough
 	}
 	return 0
+}
+
+func (x *ExportRequest_Changes) GetSnapshotBounds() []*SnapshotBound {
+	if x != nil {
+		return x.SnapshotBounds
+	}
+	return nil
 }
 
 var File_clusterpb_peer_proto protoreflect.FileDescriptor
@@ -1946,7 +1955,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x124\n" +
 	"\x05range\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\"L\n" +
 	"\x12SplitRangeResponse\x126\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\xc8\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\x97\x04\n" +
 	"\rExportRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x126\n" +
@@ -1955,11 +1964,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpriority\x18\x05 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12&\n" +
 	"\x0fmax_chunk_bytes\x18\x06 \x01(\x04R\rmaxChunkBytes\x12!\n" +
 	"\finline_chunk\x18\a \x01(\bR\vinlineChunk\x12/\n" +
-	"\x14min_bytes_per_second\x18\b \x01(\x04R\x11minBytesPerSecond\x1a>\n" +
+	"\x14min_bytes_per_second\x18\b \x01(\x04R\x11minBytesPerSecond\x1a\x8c\x01\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1f\n" +
 	"\vmax_through\x18\x02 \x01(\x04R\n" +
-	"maxThroughB\x06\n" +
+	"maxThrough\x12L\n" +
+	"\x0fsnapshot_bounds\x18\x03 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBoundsB\x06\n" +
 	"\x04kind\"\x84\x01\n" +
 	"\x0eExportResponse\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x126\n" +
@@ -2059,12 +2069,13 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*StoreState)(nil),                         // 37: bulkmover.cluster.v1.StoreState
 	(*KeyRange)(nil),                           // 38: bulkmover.cluster.v1.KeyRange
 	(*Transfer)(nil),                           // 39: bulkmover.cluster.v1.Transfer
-	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 40: bulkmover.v1.RemoveNodeRequest
-	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 41: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                            // 42: bulkmover.cluster.v1.Command
-	(*bulkmoverpb.Empty)(nil),                  // 43: bulkmover.v1.Empty
-	(*bulkmoverpb.GroupStatus)(nil),            // 44: bulkmover.v1.GroupStatus
-	(*bulkmoverpb.ListPartitionsResponse)(nil), // 45: bulkmover.v1.ListPartitionsResponse
+	(*SnapshotBound)(nil),                      // 40: bulkmover.cluster.v1.SnapshotBound
+	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 41: bulkmover.v1.RemoveNodeRequest
+	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 42: bulkmover.v1.TransferLeaderRequest
+	(*Command)(nil),                            // 43: bulkmover.cluster.v1.Command
+	(*bulkmoverpb.Empty)(nil),                  // 44: bulkmover.v1.Empty
+	(*bulkmoverpb.GroupStatus)(nil),            // 45: bulkmover.v1.GroupStatus
+	(*bulkmoverpb.ListPartitionsResponse)(nil), // 46: bulkmover.v1.ListPartitionsResponse
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	28, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
@@ -2100,43 +2111,44 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	37, // 30: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
 	4,  // 31: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
 	4,  // 32: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	1,  // 33: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 34: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	5,  // 35: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	8,  // 36: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	40, // 37: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	41, // 38: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	42, // 39: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	10, // 40: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	11, // 41: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	12, // 42: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	14, // 43: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	16, // 44: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	18, // 45: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	20, // 46: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	22, // 47: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	23, // 48: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	43, // 49: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 50: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	5,  // 51: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	43, // 52: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	43, // 53: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	43, // 54: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	9,  // 55: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	44, // 56: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	45, // 57: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	13, // 58: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	15, // 59: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	17, // 60: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	19, // 61: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	21, // 62: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
-	43, // 63: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	43, // 64: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
-	49, // [49:65] is the sub-list for method output_type
-	33, // [33:49] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	40, // 33: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	1,  // 34: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
+	2,  // 35: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	5,  // 36: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
+	8,  // 37: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
+	41, // 38: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	42, // 39: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	43, // 40: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	10, // 41: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	11, // 42: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	12, // 43: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	14, // 44: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	16, // 45: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 46: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	20, // 47: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	22, // 48: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	23, // 49: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	44, // 50: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 51: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	5,  // 52: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	44, // 53: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	44, // 54: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	44, // 55: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	9,  // 56: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	45, // 57: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	46, // 58: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	13, // 59: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	15, // 60: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	17, // 61: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	19, // 62: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	21, // 63: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
+	44, // 64: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	44, // 65: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
+	50, // [50:66] is the sub-list for method output_type
+	34, // [34:50] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }

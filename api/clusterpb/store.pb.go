@@ -165,8 +165,10 @@ type Checkpoint struct {
 	// The exporter's summary at changes_through; absent if the last change batch ended before its
 	// snapshot.
 	ExporterSummary *Summary `protobuf:"bytes,3,opt,name=exporter_summary,json=exporterSummary,proto3" json:"exporter_summary,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In order of start_key. The indexes do not descend, and are above changes_through.
+	SnapshotBounds []*SnapshotBound `protobuf:"bytes,4,rep,name=snapshot_bounds,json=snapshotBounds,proto3" json:"snapshot_bounds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -220,6 +222,66 @@ func (x *Checkpoint) GetExporterSummary() *Summary {
 	return nil
 }
 
+func (x *Checkpoint) GetSnapshotBounds() []*SnapshotBound {
+	if x != nil {
+		return x.SnapshotBounds
+	}
+	return nil
+}
+
+// SnapshotBound states that each covered key at or after start_key has its value at index, or a later one.
+type SnapshotBound struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotBound) Reset() {
+	*x = SnapshotBound{}
+	mi := &file_clusterpb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotBound) ProtoMessage() {}
+
+func (x *SnapshotBound) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotBound.ProtoReflect.Descriptor instead.
+func (*SnapshotBound) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SnapshotBound) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *SnapshotBound) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // StoreState is stored atomically with a store's data.
 type StoreState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -244,7 +306,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +318,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +331,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreState) GetFormatVersion() uint32 {
@@ -349,7 +411,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +423,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +436,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *File) GetChecksumHigh() uint64 {
@@ -420,7 +482,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +494,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +507,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetRange() *KeyRange {
@@ -486,14 +548,16 @@ type ChangeBatch struct {
 	// The exporter's summary at snapshot_index.
 	ExporterSummary *Summary `protobuf:"bytes,4,opt,name=exporter_summary,json=exporterSummary,proto3" json:"exporter_summary,omitempty"`
 	// Absent if the batch has no key.
-	File          *File `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	File *File `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
+	// The batch also omits the writes that these bounds contain. A receiver for which one does not hold rejects it.
+	SnapshotBounds []*SnapshotBound `protobuf:"bytes,6,rep,name=snapshot_bounds,json=snapshotBounds,proto3" json:"snapshot_bounds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +569,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +582,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeBatch) GetFrom() uint64 {
@@ -556,6 +620,13 @@ func (x *ChangeBatch) GetFile() *File {
 	return nil
 }
 
+func (x *ChangeBatch) GetSnapshotBounds() []*SnapshotBound {
+	if x != nil {
+		return x.SnapshotBounds
+	}
+	return nil
+}
+
 // Transfer is the unit that a receiver applies: the chunks in one ingest, then the change batch.
 type Transfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -567,7 +638,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +650,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +663,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Transfer) GetChunks() []*Chunk {
@@ -622,7 +693,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +705,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +718,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Write) GetPartition() string {
@@ -682,7 +753,7 @@ type Write_Condition struct {
 
 func (x *Write_Condition) Reset() {
 	*x = Write_Condition{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +765,7 @@ func (x *Write_Condition) String() string {
 func (*Write_Condition) ProtoMessage() {}
 
 func (x *Write_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +778,7 @@ func (x *Write_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write_Condition.ProtoReflect.Descriptor instead.
 func (*Write_Condition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Write_Condition) GetKey() []byte {
@@ -746,12 +817,16 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\vdigest_high\x18\x04 \x01(\x06R\n" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
-	"digest_low\x18\x05 \x01(\x06R\tdigestLow\"\xa9\x01\n" +
+	"digest_low\x18\x05 \x01(\x06R\tdigestLow\"\xf7\x01\n" +
 	"\n" +
 	"Checkpoint\x12'\n" +
 	"\x0fchanges_through\x18\x01 \x01(\x04R\x0echangesThrough\x12(\n" +
 	"\x10max_export_index\x18\x02 \x01(\x04R\x0emaxExportIndex\x12H\n" +
-	"\x10exporter_summary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x0fexporterSummary\"\xe1\x03\n" +
+	"\x10exporter_summary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x0fexporterSummary\x12L\n" +
+	"\x0fsnapshot_bounds\x18\x04 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\"B\n" +
+	"\rSnapshotBound\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe1\x03\n" +
 	"\n" +
 	"StoreState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
@@ -773,13 +848,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\x12%\n" +
 	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\x127\n" +
 	"\asummary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12.\n" +
-	"\x04file\x18\x04 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"\xdc\x01\n" +
+	"\x04file\x18\x04 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"\xaa\x02\n" +
 	"\vChangeBatch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12%\n" +
 	"\x0esnapshot_index\x18\x03 \x01(\x04R\rsnapshotIndex\x12H\n" +
 	"\x10exporter_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x0fexporterSummary\x12.\n" +
-	"\x04file\x18\x05 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"|\n" +
+	"\x04file\x18\x05 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12L\n" +
+	"\x0fsnapshot_bounds\x18\x06 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\"|\n" +
 	"\bTransfer\x123\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x1b.bulkmover.cluster.v1.ChunkR\x06chunks\x12;\n" +
 	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\x8f\x02\n" +
@@ -804,40 +880,43 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 	return file_clusterpb_store_proto_rawDescData
 }
 
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_clusterpb_store_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: bulkmover.cluster.v1.KeyRange
 	(*Summary)(nil),              // 1: bulkmover.cluster.v1.Summary
 	(*Checkpoint)(nil),           // 2: bulkmover.cluster.v1.Checkpoint
-	(*StoreState)(nil),           // 3: bulkmover.cluster.v1.StoreState
-	(*File)(nil),                 // 4: bulkmover.cluster.v1.File
-	(*Chunk)(nil),                // 5: bulkmover.cluster.v1.Chunk
-	(*ChangeBatch)(nil),          // 6: bulkmover.cluster.v1.ChangeBatch
-	(*Transfer)(nil),             // 7: bulkmover.cluster.v1.Transfer
-	(*Write)(nil),                // 8: bulkmover.cluster.v1.Write
-	(*Write_Condition)(nil),      // 9: bulkmover.cluster.v1.Write.Condition
-	(*bulkmoverpb.Mutation)(nil), // 10: bulkmover.v1.Mutation
+	(*SnapshotBound)(nil),        // 3: bulkmover.cluster.v1.SnapshotBound
+	(*StoreState)(nil),           // 4: bulkmover.cluster.v1.StoreState
+	(*File)(nil),                 // 5: bulkmover.cluster.v1.File
+	(*Chunk)(nil),                // 6: bulkmover.cluster.v1.Chunk
+	(*ChangeBatch)(nil),          // 7: bulkmover.cluster.v1.ChangeBatch
+	(*Transfer)(nil),             // 8: bulkmover.cluster.v1.Transfer
+	(*Write)(nil),                // 9: bulkmover.cluster.v1.Write
+	(*Write_Condition)(nil),      // 10: bulkmover.cluster.v1.Write.Condition
+	(*bulkmoverpb.Mutation)(nil), // 11: bulkmover.v1.Mutation
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	1,  // 0: bulkmover.cluster.v1.Checkpoint.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
-	1,  // 1: bulkmover.cluster.v1.StoreState.summary:type_name -> bulkmover.cluster.v1.Summary
-	0,  // 2: bulkmover.cluster.v1.StoreState.coverage:type_name -> bulkmover.cluster.v1.KeyRange
-	2,  // 3: bulkmover.cluster.v1.StoreState.move:type_name -> bulkmover.cluster.v1.Checkpoint
-	2,  // 4: bulkmover.cluster.v1.StoreState.repair:type_name -> bulkmover.cluster.v1.Checkpoint
-	0,  // 5: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
-	1,  // 6: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
-	4,  // 7: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
-	1,  // 8: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
-	4,  // 9: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
-	5,  // 10: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
-	6,  // 11: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
-	10, // 12: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
-	9,  // 13: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 1: bulkmover.cluster.v1.Checkpoint.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	1,  // 2: bulkmover.cluster.v1.StoreState.summary:type_name -> bulkmover.cluster.v1.Summary
+	0,  // 3: bulkmover.cluster.v1.StoreState.coverage:type_name -> bulkmover.cluster.v1.KeyRange
+	2,  // 4: bulkmover.cluster.v1.StoreState.move:type_name -> bulkmover.cluster.v1.Checkpoint
+	2,  // 5: bulkmover.cluster.v1.StoreState.repair:type_name -> bulkmover.cluster.v1.Checkpoint
+	0,  // 6: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
+	1,  // 7: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 8: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
+	1,  // 9: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 10: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
+	3,  // 11: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	6,  // 12: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
+	7,  // 13: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
+	11, // 14: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
+	10, // 15: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -851,7 +930,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -121,7 +121,9 @@ func (m *Mover) stepWindow() bool {
 			m.finishIfApplied(item)
 		}
 	}
-	position := transfer.Position{Coverage: state.Coverage, ChangesThrough: state.Move.GetChangesThrough()}
+	position := transfer.Position{
+		Coverage: state.Coverage, ChangesThrough: state.Move.GetChangesThrough(), SnapshotBounds: partition.ListRequestBounds(state.Coverage, state.Move),
+	}
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
 	if !hasChunksLeft {
 		position.WrittenBytesPerSecond = m.sources.GetNewestReport().GetWrittenBytesPerSecond()
@@ -181,7 +183,7 @@ func (m *Mover) proposeStagedItems() {
 	var items []*transfer.Item
 	if item := m.session.GetNextChanges(); item != nil && item.Phase == transfer.Staging && m.isProposable(item) {
 		items, ingest.Transfer = append(items, item), item.Transfer
-		ingest.PrepareAttempt = m.cutover.getAttemptPreparedBy(item.Transfer.Changes)
+		ingest.PrepareAttempt, ingest.MinBytesPerSecond = m.cutover.getAttemptPreparedBy(item.Transfer.Changes), item.MinBytesPerSecond
 	} else {
 		for _, item := range m.session.Items {
 			if proto.Size(ingest) >= maxIngestBytes {

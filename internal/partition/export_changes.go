@@ -40,14 +40,14 @@ func (c *changedKeys) removeKey(key []byte, _ int) {
 	delete(c.recordBytes, string(key))
 }
 
-// ExportChanges builds the change batch that starts after from. It ends at the snapshot, or at
-// maxThrough unless that is 0, or with the log entry that reaches maxBytes or maxChangeBatchKeys.
+// ExportChanges builds the change batch that starts after request.From. It ends at the snapshot, or at
+// request.MaxThrough unless that is 0, or with the log entry that reaches maxBytes or maxChangeBatchKeys.
 // Values that have grown since that entry can add up to maxBytes more. The buffer is nil if the
 // file is absent or inline; otherwise the caller must release it.
 func (v *View) ExportChanges(
-	ctx context.Context, from, maxThrough uint64, maxBytes int, pacer pacing.Pacer,
+	ctx context.Context, request *clusterpb.ExportRequest_Changes, maxBytes int, pacer pacing.Pacer,
 ) (*clusterpb.ChangeBatch, *Buffer, error) {
-	state := v.state
+	state, from, maxThrough, bounds := v.state, request.From, request.MaxThrough, SnapshotBounds(request.SnapshotBounds)
 	batch := &clusterpb.ChangeBatch{From: from, Through: state.AppliedIndex, SnapshotIndex: state.AppliedIndex, ExporterSummary: state.Summary}
 	if maxThrough != 0 {
 		batch.Through = min(maxThrough, state.AppliedIndex)
@@ -67,11 +67,16 @@ func (v *View) ExportChanges(
 			batch.Through = record.index - 1
 			return false, nil
 		}
-		return true, record.visitKeys(keys.addKey)
+		return true, record.visitKeys(func(key []byte, valueBytes int) {
+			if !bounds.ContainsWrite(key, record.index) {
+				keys.addKey(key, valueBytes)
+			}
+		})
 	})
 	if err != nil {
 		return nil, nil, err
 	}
+	batch.SnapshotBounds = bounds.SelectForBatch(from, batch.Through)
 	var buffer *Buffer
 	batch.File, buffer, err = v.buildChangeFile(keys, maxBytes, meter)
 	if errors.Is(err, errValuesGrew) {

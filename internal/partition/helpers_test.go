@@ -243,10 +243,15 @@ func (s *testStore) exportChunk(keyRange *clusterpb.KeyRange, maxBytes int) expo
 
 func (s *testStore) exportChanges(from, maxThrough uint64, maxBytes int) exported {
 	s.t.Helper()
+	return s.exportRequestedChanges(&clusterpb.ExportRequest_Changes{From: from, MaxThrough: maxThrough}, maxBytes)
+}
+
+func (s *testStore) exportRequestedChanges(request *clusterpb.ExportRequest_Changes, maxBytes int) exported {
+	s.t.Helper()
 	view, err := s.NewExportView()
 	requireNoError(s.t, err)
 	defer view.Close()
-	batch, buffer, err := view.ExportChanges(s.t.Context(), from, maxThrough, maxBytes, unpaced)
+	batch, buffer, err := view.ExportChanges(s.t.Context(), request, maxBytes, unpaced)
 	requireNoError(s.t, err)
 	return newExported(s.t, &clusterpb.Transfer{Changes: batch}, batch.File, buffer)
 }

@@ -12,11 +12,11 @@ func acceptsChunk(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, chunk
 		!keyrange.IsEmpty(chunk.Range) && !keyrange.Overlaps(coverage, chunk.Range)
 }
 
-// acceptsChanges reports whether a receiver applies batch: it starts at the receiver's checkpoint
-// and ends at or before its own snapshot.
-func acceptsChanges(checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) bool {
+// acceptsChanges reports whether a receiver applies batch: it starts at the receiver's checkpoint,
+// ends at or before its own snapshot, and omits no write that the receiver lacks.
+func acceptsChanges(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) bool {
 	return checkpoint != nil && batch != nil && batch.From == checkpoint.ChangesThrough &&
-		batch.From <= batch.Through && batch.Through <= batch.SnapshotIndex
+		batch.From <= batch.Through && batch.Through <= batch.SnapshotIndex && hasOmittedWrites(coverage, checkpoint, batch)
 }
 
 // IsComparable reports whether a receiver that has the exporter's coverage must hold exactly the
@@ -33,6 +33,7 @@ func advanceByChunk(
 		ChangesThrough:  checkpoint.ChangesThrough,
 		MaxExportIndex:  max(checkpoint.MaxExportIndex, chunk.SnapshotIndex),
 		ExporterSummary: checkpoint.ExporterSummary,
+		SnapshotBounds:  getBoundsAfterChunk(coverage, checkpoint, chunk),
 	}
 }
 
@@ -41,6 +42,7 @@ func AdvanceByChanges(checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeB
 	next := &clusterpb.Checkpoint{
 		ChangesThrough: batch.Through,
 		MaxExportIndex: max(checkpoint.MaxExportIndex, batch.SnapshotIndex),
+		SnapshotBounds: getBoundsAfterChanges(checkpoint, batch),
 	}
 	if batch.Through == batch.SnapshotIndex {
 		next.ExporterSummary = batch.ExporterSummary
@@ -79,7 +81,7 @@ func PlanTransfer(
 		}
 	}
 	SetCheckpoint(afterChunks, checkpoint)
-	if acceptsChanges(checkpoint, transfer.GetChanges()) {
+	if acceptsChanges(afterChunks.Coverage, checkpoint, transfer.GetChanges()) {
 		accepted.Changes = transfer.Changes
 	}
 	return accepted, afterChunks

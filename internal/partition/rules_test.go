@@ -21,7 +21,7 @@ func requireError(t testing.TB, err, expected error) {
 func (s *testStore) tryExportChanges(from uint64) error {
 	view := s.openView()
 	defer view.Close()
-	_, buffer, err := view.ExportChanges(s.t.Context(), from, 0, 1<<20, unpaced)
+	_, buffer, err := view.ExportChanges(s.t.Context(), &clusterpb.ExportRequest_Changes{From: from}, 1<<20, unpaced)
 	buffer.Release()
 	return err
 }
@@ -134,7 +134,7 @@ func TestExportReadsOneSnapshot(t *testing.T) {
 	source.compactAll()
 	chunk, chunkBuffer, err := view.ExportChunk(t.Context(), newRange("", ""), 1<<20, unpaced)
 	requireNoError(t, err)
-	batch, batchBuffer, err := view.ExportChanges(t.Context(), 2, 100, 1<<20, unpaced)
+	batch, batchBuffer, err := view.ExportChanges(t.Context(), &clusterpb.ExportRequest_Changes{From: 2, MaxThrough: 100}, 1<<20, unpaced)
 	requireNoError(t, err)
 	if chunk.SnapshotIndex != 3 || batch.SnapshotIndex != 3 || batch.Through != 3 {
 		t.Fatalf("chunk %v and batch %v are not both at the view's index 3", chunk, batch)

@@ -91,6 +91,7 @@ func getPosition(local Local) transfer.Position {
 	return transfer.Position{
 		Coverage:       local.State.GetCoverage(),
 		ChangesThrough: checkpoint.ChangesThrough,
+		SnapshotBounds: partition.ListRequestBounds(local.State.GetCoverage(), checkpoint),
 		MinIndex:       max(local.RequiredIndex, checkpoint.MaxExportIndex, checkpoint.ChangesThrough),
 	}
 }
@@ -105,7 +106,7 @@ func (r *Repair) Step(local Local) (isDone bool) {
 	position := getPosition(local)
 	exporters := r.listExporters(local.RequiredIndex, position.MinIndex)
 	position.MinIndex = max(position.MinIndex, r.peerState.GetAppliedIndex())
-	if r.isCovered(position) {
+	if r.isCovered(position) || r.isNearFloor(position) {
 		position.WrittenBytesPerSecond = r.peers.GetNewestReport().GetWrittenBytesPerSecond()
 	}
 	r.session.Step(position, exporters, []string{r.config.Address})
@@ -224,6 +225,12 @@ func (r *Repair) isCovered(position transfer.Position) bool {
 	return keyrange.Contains(position.Coverage, r.peerState.GetCoverage()...)
 }
 
+// isNearFloor reports whether a backlog has left the checkpoint in the older half of the peers' change index.
+// Changes then replace chunks, as in a catch-up: below the floor, the repair would start over.
+func (r *Repair) isNearFloor(position transfer.Position) bool {
+	return r.session.HasChangeBacklog() && position.ChangesThrough < (r.peerState.GetChangeIndexFloor()+r.peerState.GetAppliedIndex())/2
+}
+
 // startItems requests the missing ranges, and the changes when they are due or nothing else is left.
 func (r *Repair) startItems(position transfer.Position) {
 	isDue := r.isCovered(position) || r.calls.Now.Sub(r.lastChangesAt) >= changesInterval
@@ -232,6 +239,6 @@ func (r *Repair) startItems(position transfer.Position) {
 			r.lastChangesAt = r.calls.Now
 		}
 	}
-	for r.session.StartChunk(r.peerState.Coverage, r.config.MaxChunkBytes) != nil {
+	for !r.isNearFloor(position) && r.session.StartChunk(r.peerState.Coverage, r.config.MaxChunkBytes) != nil {
 	}
 }

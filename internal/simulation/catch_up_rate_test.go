@@ -94,3 +94,34 @@ func TestMoveCompletesAheadOfAReplicaThatIsSlowerThanTheWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestIngestCommandsOfACatchUpNameItsMinimumRate(t *testing.T) {
+	runScenario(t, newOverwriteConfig(), requestInterval, func(s *simulation) {
+		defer s.startOverwrites()()
+		var highestRate uint64
+		s.onCommit = func(_ *group, command *clusterpb.Command) {
+			highestRate = max(highestRate, command.GetIngest().GetMinBytesPerSecond())
+		}
+		s.runFor(10 * time.Second)
+		if s.waitForCommit(s.startFirstMove(&bulkmoverpb.MoveOptions{}), 30*time.Second); highestRate < overwriteBytesPerSecond {
+			s.failf("the highest min_bytes_per_second is %d, below the write rate", highestRate)
+		}
+	})
+}
+
+// The copy takes longer than the 30 s of writes that the change index holds, and paced batches are slower than the writes.
+func TestLongRepairStaysWithinTheChangeIndex(t *testing.T) {
+	config := newOverwriteConfig()
+	config.bytesPerSecond, config.changeIndexLimit, config.partitions[0].keyCount = 80e6, 4000, 64000
+	runScenario(t, config, time.Hour, func(s *simulation) {
+		s.runFor(checkpointInterval + time.Second)
+		defer s.startOverwrites()()
+		s.delayChanges(func() {})
+		s.runFor(time.Minute)
+		s.models[0].owner.listFollowers()[0].wipeDisk()()
+		s.waitUntil("the repair has finished", 5*time.Minute, func() bool { return s.counts["repair finished"] > 0 })
+		if count := s.counts["repair from an empty store"]; count != 1 {
+			s.failf("the repair started %d times from an empty store, expected once", count)
+		}
+	})
+}

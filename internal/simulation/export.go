@@ -78,7 +78,7 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 		case changes.From > through:
 			s.failf("the export {%v} starts after index %d, where it must end", request, through)
 		default:
-			response.Transfer = &clusterpb.Transfer{Changes: s.exportChanges(changes.From, through)}
+			response.Transfer = &clusterpb.Transfer{Changes: s.exportChanges(changes.From, through, changes.SnapshotBounds)}
 		}
 		return response, nil
 	}
@@ -95,7 +95,7 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 	return response, nil
 }
 
-func (s *store) exportChanges(from, through uint64) *clusterpb.ChangeBatch {
+func (s *store) exportChanges(from, through uint64, bounds partition.SnapshotBounds) *clusterpb.ChangeBatch {
 	batch := &clusterpb.ChangeBatch{From: from, Through: through, SnapshotIndex: s.state.AppliedIndex, ExporterSummary: s.state.Summary}
 	keys, sizeBytes := map[int]bool{}, uint64(0)
 	first := sort.Search(len(s.changeIndex), func(position int) bool { return s.changeIndex[position].index > from })
@@ -108,11 +108,14 @@ func (s *store) exportChanges(from, through uint64) *clusterpb.ChangeBatch {
 			break
 		}
 		for _, key := range change.keys {
-			if !keys[key] {
+			if bounds.ContainsWrite(encodeKey(key), change.index) {
+				s.counts["write omitted from a change batch"]++
+			} else if !keys[key] {
 				keys[key], sizeBytes = true, sizeBytes+s.model.getRecordBytes(key)
 			}
 		}
 	}
+	batch.SnapshotBounds = bounds.SelectForBatch(from, batch.Through)
 	var records []record
 	for _, key := range listKeys(keys) {
 		records = append(records, record{key, s.values[key]})

@@ -78,3 +78,31 @@ func TestMoveConvergesUnderOverwrites(t *testing.T) {
 		})
 	}
 }
+
+// Half of the uniform writes during a steady copy precede their key's chunk.
+func TestSlowCopyOmitsWritesThatPrecedeTheirChunk(t *testing.T) {
+	for _, kind := range []string{"move", "repair"} {
+		t.Run(kind, func(t *testing.T) {
+			config := newConfig(1, 0)
+			config.bytesPerSecond, config.changeIndexLimit = 80e6, 100_000
+			config.partitions = []partitionShape{{keyCount: 32000, largeRecordBytes: overwriteRecordBytes, smallRecordBytes: 100}}
+			runScenario(t, config, time.Hour, func(s *simulation) {
+				s.runFor(checkpointInterval + time.Second)
+				defer s.startOverwrites()()
+				startedAt := s.now
+				if kind == "move" {
+					s.waitForCommit(s.startFirstMove(&bulkmoverpb.MoveOptions{}), 5*time.Minute)
+				} else {
+					s.models[0].owner.listFollowers()[0].wipeDisk()()
+					s.waitUntil("the repair has finished", 5*time.Minute, func() bool { return s.counts["repair finished"] > 0 })
+				}
+				writeCount := (s.now - startedAt).Seconds() * overwriteBytesPerSecond / overwriteRecordBytes
+				omittedShare := float64(s.counts["write omitted from a change batch"]) / writeCount
+				t.Logf("the %s took %s and omitted %.2f of the writes", kind, s.now-startedAt, omittedShare)
+				if rejectedCount := s.counts["change batch rejected"]; omittedShare < 0.35 || rejectedCount > 0 {
+					s.failf("%.2f of the writes were omitted and %d batches rejected, expected at least 0.35 and none", omittedShare, rejectedCount)
+				}
+			})
+		})
+	}
+}

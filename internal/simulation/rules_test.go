@@ -114,6 +114,9 @@ func TestRepairFinishesOnlyAtItsNewestSnapshot(t *testing.T) {
 		s.waitUntil("the repair plans its chunks", time.Minute, func() bool { return len(*splits) > 0 })
 		writeLargeRecord()
 		held := s.holdCalls(func(to *node, request proto.Message) bool {
+			if changes := asExport(request).GetChanges(); changes != nil {
+				changes.SnapshotBounds = nil // The batch then lists the uncovered key, and has a download to hold.
+			}
 			return asExport(request).GetRange() != nil || isRequestOf[*clusterpb.StageFileRequest](to, request)
 		})
 		deliverCalls(*splits)

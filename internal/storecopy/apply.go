@@ -63,7 +63,7 @@ func (c *Copy) applyIngest(store *partition.Store, index uint64, ingest *cluster
 	transfer := ingest.Transfer
 	for _, file := range store.ListNeededFiles(transfer) {
 		if !c.set.config.Staging.Has(c.id, file) {
-			return c.fetchMissingFile(index, file)
+			return c.fetchMissingFile(index, file, ingest.MinBytesPerSecond)
 		}
 	}
 	if err := store.ApplyTransfer(index, transfer, c.getStagedPath); err != nil {

@@ -27,7 +27,7 @@ func exportStagedChanges(t *testing.T, engine *partition.Engine) (*clusterpb.Cha
 	view, err := source.NewExportView()
 	requireNoError(t, err)
 	defer view.Close()
-	changes, buffer, err := view.ExportChanges(t.Context(), 1, 0, 8<<20, pacing.Unlimited{})
+	changes, buffer, err := view.ExportChanges(t.Context(), &clusterpb.ExportRequest_Changes{From: 1}, 8<<20, pacing.Unlimited{})
 	requireNoError(t, err)
 	return changes, buffer.TakeBytes()
 }

@@ -16,6 +16,9 @@ const (
 	peerCallTimeout    = time.Second
 	// A download that delivers no byte for this long is given up.
 	downloadIdleTimeout = 5 * time.Second
+	// Missing files are fetched one at a time, between applies, and peers keep each for only seconds. Below
+	// this multiple of the catch-up's own rate, a short lag would grow until it needs a repair.
+	fetchRateFactor = 2
 )
 
 // StageFile downloads a file into staging, unless it is there already.
@@ -56,14 +59,16 @@ func (d *download) Read(buffer []byte) (int, error) {
 // fetchMissingFile tries once to get a file that the command at index needs. It joins a download
 // from the exporter that is still running, and otherwise asks each peer. If none has the file and
 // one has applied the command, it drops the command so that a repair follows.
-func (c *Copy) fetchMissingFile(index uint64, file *clusterpb.File) error {
+func (c *Copy) fetchMissingFile(index uint64, file *clusterpb.File, stagedBytesPerSecond uint64) error {
 	c.isWaitingForFile.Store(true)
 	c.changed.Broadcast()
 	addresses := c.set.group.GetPeers().ListAddresses()
 	for offset := range addresses {
 		// The first peer varies with the file, which spreads the load.
 		address := addresses[(file.ChecksumLow%uint64(len(addresses))+uint64(offset))%uint64(len(addresses))]
-		request := &clusterpb.StageFileRequest{StoreId: c.id, File: file, Address: address, Priority: clusterpb.Priority_PRIORITY_REPAIR}
+		request := &clusterpb.StageFileRequest{
+			StoreId: c.id, File: file, Address: address, Priority: clusterpb.Priority_PRIORITY_REPAIR, MinBytesPerSecond: fetchRateFactor * stagedBytesPerSecond,
+		}
 		if c.set.StageFile(c.ctx, request) == nil {
 			return nil
 		}

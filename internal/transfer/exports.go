@@ -204,7 +204,7 @@ func buildExport(
 	var buffer *partition.Buffer
 	transfer := &clusterpb.Transfer{}
 	if changes := request.GetChanges(); changes != nil {
-		transfer.Changes, buffer, err = view.ExportChanges(ctx, changes.From, changes.MaxThrough, maxBytes, pacer)
+		transfer.Changes, buffer, err = view.ExportChanges(ctx, changes, maxBytes, pacer)
 	} else {
 		transfer.Chunks = make([]*clusterpb.Chunk, 1)
 		transfer.Chunks[0], buffer, err = view.ExportChunk(ctx, request.GetRange(), maxBytes, pacer)

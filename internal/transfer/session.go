@@ -8,6 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/partition"
 )
 
 // WindowChunks is the most chunks that a session has between export and apply.
@@ -46,13 +47,13 @@ type Item struct {
 	Index                 uint64
 	StartedAt, ExportedAt time.Time
 	Priority              clusterpb.Priority
+	// MinBytesPerSecond is 0 unless the item is a change batch of a catch-up.
+	MinBytesPerSecond uint64
 
 	// keyRange is nil for a change batch.
 	keyRange *clusterpb.KeyRange
 	// minIndex is a lower bound on the item's snapshot index.
 	minIndex uint64
-	// minBytesPerSecond is 0 unless the item is a change batch of a catch-up.
-	minBytesPerSecond uint64
 	// changes is the request for a change batch.
 	changes      *clusterpb.ExportRequest_Changes
 	exporter     string
@@ -90,9 +91,10 @@ type SessionConfig struct {
 type Position struct {
 	Coverage       keyrange.Set
 	ChangesThrough uint64
+	SnapshotBounds partition.SnapshotBounds
 	// MinIndex is the oldest exporter snapshot that the receiver can use.
 	MinIndex uint64
-	// WrittenBytesPerSecond is the rate at which the receiver falls behind once it has every range, and 0 before.
+	// WrittenBytesPerSecond is the rate at which the receiver falls behind in a catch-up, and 0 while it copies chunks.
 	WrittenBytesPerSecond uint64
 }
 
@@ -270,7 +272,7 @@ func (s *Session) recordFailure(exporter string, err error) {
 func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Item {
 	item.minIndex, item.StartedAt = s.latestIndex, s.calls.Now
 	request.StoreId, request.MinIndex, request.Priority = s.config.ExporterStoreID, item.minIndex, item.Priority
-	request.MinBytesPerSecond = item.minBytesPerSecond
+	request.MinBytesPerSecond = item.MinBytesPerSecond
 	item.exportCallID = StartCall(s.calls, item.exporter, request, exportTimeout, func(response *clusterpb.ExportResponse, err error) {
 		if !item.IsChunk() {
 			s.updateDemotion(item)
@@ -304,7 +306,7 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 	for _, file := range item.Transfer.ListStagedFiles() {
 		item.heldFile = file
 		request := &clusterpb.StageFileRequest{
-			StoreId: s.config.ReceiverStoreID, File: file, Address: item.exporter, Priority: item.Priority, MinBytesPerSecond: item.minBytesPerSecond,
+			StoreId: s.config.ReceiverStoreID, File: file, Address: item.exporter, Priority: item.Priority, MinBytesPerSecond: item.MinBytesPerSecond,
 		}
 		for _, address := range s.receivers {
 			stage := &stage{address: address}

@@ -106,7 +106,7 @@ func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
 // snapshot at or past minIndex. It returns nil if it cannot now. The batch ends at or before the
 // snapshot of each chunk in flight, so that the receiver does not reject those chunks.
 func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *Item {
-	changes := &clusterpb.ExportRequest_Changes{From: s.abandonUnreachableChanges()}
+	changes := &clusterpb.ExportRequest_Changes{From: s.abandonUnreachableChanges(), SnapshotBounds: s.position.SnapshotBounds}
 	exporter, batches := s.selectChangesExporter(priority), s.ListChanges()
 	if exporter == "" || len(batches) >= WindowChangeBatches || len(batches) > 0 && batches[len(batches)-1].Phase == Exporting {
 		return nil
@@ -127,6 +127,6 @@ func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *It
 		}
 	}
 	item := &Item{changes: changes, exporter: exporter, Priority: priority}
-	item.minBytesPerSecond = uint64(minCatchUpFactor * float64(s.position.WrittenBytesPerSecond))
+	item.MinBytesPerSecond = uint64(minCatchUpFactor * float64(s.position.WrittenBytesPerSecond))
 	return s.startExport(item, &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Changes_{Changes: changes}})
 }

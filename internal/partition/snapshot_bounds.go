@@ -1,0 +1,93 @@
+package partition
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+// A checkpoint with this many bytes of bounds takes no more. A missing bound only makes batches larger.
+const (
+	maxSnapshotBoundBytes      = 128 << 10
+	snapshotBoundOverheadBytes = 1 << 10
+)
+
+// SnapshotBounds tells which writes a receiver's chunks already contain, so that change batches can omit them.
+// Its start keys ascend, and its indexes do not descend. No method modifies it.
+type SnapshotBounds []*clusterpb.SnapshotBound
+
+// ListRequestBounds returns the bounds for a request for changes. The last has no limit: the requester
+// must end the batch at or before the snapshot of every chunk that is applied before it.
+func ListRequestBounds(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint) SnapshotBounds {
+	bounds := SnapshotBounds(checkpoint.GetSnapshotBounds())
+	sizeBytes := 0
+	for _, bound := range bounds {
+		sizeBytes += len(bound.StartKey) + snapshotBoundOverheadBytes
+	}
+	uncovered := &clusterpb.SnapshotBound{Index: math.MaxUint64}
+	if len(coverage) > 0 {
+		uncovered.StartKey = coverage[len(coverage)-1].End
+	}
+	if sizeBytes >= maxSnapshotBoundBytes || len(coverage) > 0 && len(uncovered.StartKey) == 0 {
+		return bounds
+	}
+	return append(slices.Clip(bounds), uncovered)
+}
+
+// findBound returns the position of the first bound at or past the log index, or -1.
+func (b SnapshotBounds) findBound(index uint64) int {
+	return slices.IndexFunc(b, func(bound *clusterpb.SnapshotBound) bool { return bound.Index >= index })
+}
+
+// ContainsWrite reports whether a write at index, of key or any later key, needs no change batch.
+func (b SnapshotBounds) ContainsWrite(key []byte, index uint64) bool {
+	position := b.findBound(index)
+	return position >= 0 && bytes.Compare(key, b[position].StartKey) >= 0
+}
+
+// SelectForBatch returns the bounds that can omit a write in (from, through].
+func (b SnapshotBounds) SelectForBatch(from, through uint64) SnapshotBounds {
+	if position := b.findBound(through); position >= 0 {
+		b = b[:position+1]
+	}
+	return b.lowerIndexes(through, from, func(*clusterpb.SnapshotBound) bool { return true })
+}
+
+// lowerIndexes limits the affected bounds to maxIndex, and omits every bound at or below changesThrough.
+func (b SnapshotBounds) lowerIndexes(maxIndex, changesThrough uint64, isAffected func(*clusterpb.SnapshotBound) bool) (lowered SnapshotBounds) {
+	for _, bound := range b {
+		if bound.Index > maxIndex && isAffected(bound) {
+			bound = &clusterpb.SnapshotBound{StartKey: bound.StartKey, Index: maxIndex}
+		}
+		if bound.Index > changesThrough {
+			lowered = append(lowered, bound)
+		}
+	}
+	return lowered
+}
+
+// hasOmittedWrites reports whether a receiver's chunks contain every write that batch omits for its bounds.
+func hasOmittedWrites(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) bool {
+	return !slices.ContainsFunc(batch.SnapshotBounds, func(bound *clusterpb.SnapshotBound) bool {
+		return keyrange.Overlaps(coverage, &clusterpb.KeyRange{Start: bound.StartKey}) &&
+			!SnapshotBounds(checkpoint.SnapshotBounds).ContainsWrite(bound.StartKey, bound.Index)
+	})
+}
+
+// getBoundsAfterChunk takes the coverage and the checkpoint before an accepted chunk.
+func getBoundsAfterChunk(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, chunk *clusterpb.Chunk) SnapshotBounds {
+	bounds := ListRequestBounds(coverage, checkpoint).lowerIndexes(chunk.SnapshotIndex, checkpoint.ChangesThrough, func(bound *clusterpb.SnapshotBound) bool {
+		return keyrange.Overlaps(keyrange.Set{chunk.Range}, &clusterpb.KeyRange{Start: bound.StartKey})
+	})
+	return slices.DeleteFunc(bounds, func(bound *clusterpb.SnapshotBound) bool { return bound.Index == math.MaxUint64 })
+}
+
+// getBoundsAfterChanges takes the checkpoint before an accepted batch, whose values can replace a chunk's newer ones.
+func getBoundsAfterChanges(checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) SnapshotBounds {
+	return SnapshotBounds(checkpoint.SnapshotBounds).lowerIndexes(batch.SnapshotIndex, batch.Through, func(bound *clusterpb.SnapshotBound) bool {
+		return !SnapshotBounds(batch.SnapshotBounds).ContainsWrite(bound.StartKey, batch.Through)
+	})
+}
