@@ -26,6 +26,11 @@ const (
 	maxOutageBackoff = 100 * time.Millisecond
 	// The backoff after REASON_OVERLOADED doubles up to this, so that retries do not add to the load.
 	maxOverloadBackoff = 250 * time.Millisecond
+	// That of a write is longer, because each retry resends its payload.
+	minOverloadWriteBackoff, maxOverloadWriteBackoff = 100 * time.Millisecond, 500 * time.Millisecond
+	// Such a write is not retried this close to its deadline, once half of its time has passed: the deadline
+	// would often interrupt the attempt, and make the outcome unknown.
+	overloadDeadlineMargin = 2 * time.Second
 
 	// refreshInterval is how often a call that keeps failing looks its partition up again.
 	refreshInterval = time.Second
@@ -34,6 +39,8 @@ const (
 	// movedLookupTimeout is how long a call waits for such a lookup before it retries that owner.
 	movedLookupTimeout = 25 * time.Millisecond
 )
+
+var errDeadlineNear = fmt.Errorf("a retry could end with %w", context.DeadlineExceeded)
 
 // callKind tells what a call may do after an attempt whose outcome is unknown.
 type callKind int
@@ -95,7 +102,11 @@ func (c *call) run(ctx context.Context) error {
 			}
 			continue
 		}
-		result := c.attempt(ctx, owner, target)
+		result, isRerouted := c.attemptWithinLimit(ctx, owner, target)
+		if isRerouted {
+			c.next = nil
+			continue
+		}
 		if result.err == nil {
 			return nil
 		}
@@ -267,7 +278,12 @@ func (c *call) waitForNextRound(ctx context.Context) error {
 		}
 	}
 	c.backoff = computeBackoff(c.backoff, elapsed)
-	if c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED {
+	if isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED; isOverloaded && c.kind == kindWrite {
+		c.backoff = min(max(elapsed, minOverloadWriteBackoff), maxOverloadWriteBackoff)
+		if deadline, ok := ctx.Deadline(); ok && time.Until(deadline)-c.backoff < min(elapsed, overloadDeadlineMargin) {
+			return errDeadlineNear
+		}
+	} else if isOverloaded {
 		c.backoff = max(c.backoff, min(elapsed, maxOverloadBackoff))
 	}
 	c.visited, c.next = c.visited[:0], nil

@@ -21,6 +21,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/writelimit"
 )
 
 // suspicionDuration is how long calls avoid a node that has stalled, unless it answers sooner.
@@ -35,8 +36,10 @@ type node struct {
 	settings *settings
 	// clientContext ends before close is called, so that no connection is created afterwards.
 	clientContext context.Context
-	// queueFull is the outcome of multiplex.ErrQueueFull, built once because an overload repeats it.
+	// queueFull is the outcome of multiplex.ErrQueueFull and of a timeout at writeLimiter, built once because an overload repeats it.
 	queueFull outcome
+	// writeLimiter keeps the writes that the node cannot complete soon in the client, and out of the stream that reads share.
+	writeLimiter writelimit.Limiter
 
 	mutex       sync.Mutex // serializes the creation and the closing of connections
 	connections atomic.Pointer[[]*connection]
@@ -53,7 +56,11 @@ type connection struct {
 
 func newNode(clientContext context.Context, address string, settings *settings) *node {
 	err := bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil, "%s is overloaded or paused: %v", address, multiplex.ErrQueueFull)
-	return &node{address: address, settings: settings, clientContext: clientContext, queueFull: outcome{err: err, refusal: bulkmoverpb.GetRefusal(err)}}
+	return &node{
+		address: address, settings: settings, clientContext: clientContext,
+		queueFull:    outcome{err: err, refusal: bulkmoverpb.GetRefusal(err)},
+		writeLimiter: writelimit.Limiter{MaxCount: maxSentWrites},
+	}
 }
 
 func buildDialOptions(settings *settings) []grpc.DialOption {

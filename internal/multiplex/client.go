@@ -20,9 +20,9 @@ import (
 const (
 	// reopenInterval spaces the attempts to open a stream at a node that rejects it.
 	reopenInterval = time.Second
-	// No message is sent while maxSentCalls are unanswered. It is a fraction of a node's limit, so that
+	// MaxSentCalls unanswered calls stop further messages. It is a fraction of a node's limit, so that
 	// a burst waits in the client, where it costs nothing, instead of being refused and repeated.
-	maxSentCalls = maxRunningBytes / workerBytes / 4
+	MaxSentCalls = maxRunningBytes / workerBytes / 4
 	// With busySentCalls unanswered, messages are busyInterval apart. Each message wakes threads
 	// in three nodes, so this saves a sixth of the CPU time of a busy stream (journal/request-path.md).
 	busySentCalls = 32
@@ -231,7 +231,7 @@ func (s *clientStream) getSendIntervalLocked() time.Duration {
 }
 
 func (s *clientStream) canSendLocked() bool {
-	return len(s.unsent.items) > 0 && s.sentCount < maxSentCalls
+	return len(s.unsent.items) > 0 && s.sentCount < MaxSentCalls
 }
 
 // markSentLocked returns the message for those of calls that have not ended. Its timeout is their longest.

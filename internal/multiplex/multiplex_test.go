@@ -218,7 +218,7 @@ func TestBurstWaitsInTheClient(t *testing.T) {
 		<-resume
 		return &bulkmoverpb.Record{}, nil
 	}).Serve)
-	const maxArrivedCount = maxSentCalls + bulkmoverpb.MaxMultiplexedCalls
+	const maxArrivedCount = MaxSentCalls + bulkmoverpb.MaxMultiplexedCalls
 	var callers sync.WaitGroup
 	for range maxArrivedCount + 100 {
 		callers.Go(func() {

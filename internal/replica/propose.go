@@ -15,7 +15,10 @@ import (
 )
 
 const (
-	proposalOverheadBytes = 2 << 10
+	// Small writes at both of these limits leave room for reads among a node's multiplexed calls.
+	maxPendingWriteCount, maxWaitingWriteBytes = 8192, 48 << 20
+	// writeLimitTimeout is how long a write waits for the write limit before it is refused.
+	writeLimitTimeout = 500 * time.Millisecond
 	// A proposal can be lost without a change of term, and a replica that is cut off never learns
 	// the outcome. These bound the wait; leaderlessTimeoutFactor counts election timeouts.
 	proposalTimeout         = 30 * time.Second
@@ -118,7 +121,7 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 	submitted := &proposal{data: data, configurationChange: change, term: term, release: func() {}, done: make(chan struct{})}
 	// Catalog commands are few and small, and must get through when writes are refused.
 	if command.GetWrite() != nil {
-		if submitted.release, err = r.reserveWrite(int64(len(data))); err != nil {
+		if submitted.release, err = r.reserveWrite(ctx, command.GetWrite().Partition, len(data)); err != nil {
 			return Result{}, err
 		}
 	}
@@ -138,26 +141,22 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 	}
 }
 
-// reserveWrite charges a write of sizeBytes to the proposal budget and to the log's cap, until release.
+// reserveWrite charges a write of sizeBytes to the write limit and to the log's cap, until release.
 // The writes in progress count as part of the log, so at most one write takes it past the cap.
-func (r *Replica) reserveWrite(sizeBytes int64) (release func(), err error) {
-	releaseBudget, pendingBytes := r.proposalBudget.reserveBytes(sizeBytes + proposalOverheadBytes)
-	if releaseBudget == nil {
+func (r *Replica) reserveWrite(ctx context.Context, partitionName string, sizeBytes int) (release func(), err error) {
+	reservation := r.writeLimiter.Reserve(ctx, partitionName, sizeBytes, writeLimitTimeout)
+	if reservation == nil {
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-			"node %d has %d bytes of writes in progress", r.config.NodeID, pendingBytes)
+			"node %d receives writes faster than group %d completes them", r.config.NodeID, r.config.Group)
 	}
-	release = func() {
-		r.pendingWriteBytes.Add(-sizeBytes)
-		releaseBudget()
-	}
-	earlierBytes := uint64(r.pendingWriteBytes.Add(sizeBytes) - sizeBytes)
+	earlierBytes := uint64(reservation.EarlierBytes)
 	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > LogCapFactor*r.config.LogRetentionBytes {
-		release()
+		reservation.Release(false)
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority has flushed every partition",
 			r.config.Group, logBytes, earlierBytes)
 	}
-	return release, nil
+	return func() { reservation.Release(true) }, nil
 }
 
 // submitProposals passes the proposals of this iteration to raft, the ordinary ones in as few messages as

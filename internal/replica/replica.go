@@ -30,6 +30,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/staging"
 	"github.com/porchester-graph/bulkmover/internal/storecopy"
 	"github.com/porchester-graph/bulkmover/internal/transport"
+	"github.com/porchester-graph/bulkmover/internal/writelimit"
 )
 
 var (
@@ -99,13 +100,12 @@ type Replica struct {
 	// has been enqueued. appliedBytes counts the bytes of all entries applied by this process.
 	appliedIndex, appliedTerm, appliedBytes uint64
 
-	messages       chan *raftpb.Message
-	proposals      chan *proposal
-	requests       chan func(*loop)
-	proposalBudget writeBudget
-	// pendingWriteBytes is the encoded size of the writes between admission and apply.
-	pendingWriteBytes atomic.Int64
-	reads             readQueue
+	messages  chan *raftpb.Message
+	proposals chan *proposal
+	requests  chan func(*loop)
+	// writeLimiter counts the writes between admission and apply, by their encoded size.
+	writeLimiter writelimit.Limiter
+	reads        readQueue
 
 	// membershipMutex serializes configuration changes: raft ignores a second one in progress.
 	membershipMutex sync.Mutex
@@ -124,7 +124,8 @@ func Open(config Config) (*Replica, error) {
 	r := &Replica{
 		config: config, logger: config.Logger, catalog: catalog.New(nil), stopped: notify.NewLatch(),
 		messages: make(chan *raftpb.Message, inboxLength), proposals: make(chan *proposal, inboxLength), requests: make(chan func(*loop)),
-		reads: readQueue{wake: make(chan struct{}, 1)},
+		reads:        readQueue{wake: make(chan struct{}, 1)},
+		writeLimiter: writelimit.Limiter{MaxCount: maxPendingWriteCount, MaxWaitingBytes: maxWaitingWriteBytes},
 	}
 	r.leadership.Store(&Leadership{})
 	r.disk.Store(&diskSpace{})

@@ -110,13 +110,13 @@ func TestOneStepTruncatesDownToTheRetention(t *testing.T) {
 func TestWritesInProgressCountTowardsTheLogCap(t *testing.T) {
 	r, _ := newTestReplica(t, newVoters(3))
 	r.config.LogRetentionBytes = 1 << 20
-	release, err := r.reserveWrite(LogCapFactor<<20 + 1)
+	release, err := r.reserveWrite(t.Context(), "users", LogCapFactor<<20+1)
 	requireNoError(t, err)
-	if _, err := r.reserveWrite(1); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
+	if _, err := r.reserveWrite(t.Context(), "users", 1); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
 		t.Errorf("a write past the cap returns %v; expected REASON_OVERLOADED", err)
 	}
 	release()
-	_, err = r.reserveWrite(1)
+	_, err = r.reserveWrite(t.Context(), "users", 1)
 	requireNoError(t, err)
 }
 

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/internal/multiplex"
+)
+
+const (
+	// maxSentWrites leaves a quarter of a node's stream to reads.
+	maxSentWrites = multiplex.MaxSentCalls * 3 / 4
+	// minWriteLimitTimeout is the wait of a write that may not retry. A healthy group takes a burst within it.
+	minWriteLimitTimeout = 500 * time.Millisecond
+)
+
+// attemptWithinLimit is attempt, after a write to a partition has waited for target's write limit. It sends
+// nothing, and sets isRerouted, if the partition's route or preferred node changed during that wait.
+func (c *call) attemptWithinLimit(ctx context.Context, owner *group, target *node) (result outcome, isRerouted bool) {
+	request, isMessage := c.request.(proto.Message)
+	if c.kind != kindWrite || c.partition == "" || !isMessage {
+		return c.attempt(ctx, owner, target), false
+	}
+	answerCount := target.answerCount.Load()
+	reservation := target.writeLimiter.Reserve(ctx, c.partition, proto.Size(request), c.getWriteLimitTimeout())
+	if reservation == nil {
+		// A node that answered other calls meanwhile is not unreachable.
+		c.isAnswered = c.isAnswered || target.answerCount.Load() != answerCount
+		return target.queueFull, false
+	}
+	if reservation.HasWaited() && (c.entry.route.Load() != c.route || owner.selectNode() != target) {
+		reservation.Release(false)
+		return outcome{}, true
+	}
+	result = c.attempt(ctx, owner, target)
+	reservation.Release(result.err == nil)
+	return result, false
+}
+
+func (c *call) getWriteLimitTimeout() time.Duration {
+	switch {
+	case c.disableRetries:
+		return minWriteLimitTimeout
+	case c.retryTimeout > 0:
+		return max(c.retryTimeout-time.Since(c.startedAt), minWriteLimitTimeout)
+	}
+	return math.MaxInt64
+}
