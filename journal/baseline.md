@@ -86,6 +86,7 @@ bulkmover bench --dir /dev/shm --size 5GB --other-size 500MB --warmup 8s --basel
 The last column suggested a regression, so those two commits then alternated on that workload. `9ce3852` exceeded the run's limit of 190 s, loading included, and then reached 262 and 232 MB/s.
 `177d113` reached 143, 144 and 112. **A regression is not excluded**, and the run that did not end left no output. The commits between the two are the write limit, the followers' flush
 for their leader and the rules for slow replicas. None was timed by itself.
+Four more runs of `9ce3852` gave 25 to 443 MB/s ([omitted-writes.md](omitted-writes.md)), so that difference was within its own range.
 
 ## Without traffic
 

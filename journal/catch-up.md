@@ -59,7 +59,7 @@ lost its staged files and crashed just after the cutover, and another lost its d
 
 - Change batches that bypass pacing. The move would always complete, but no longer yield to the destination's clients.
 - Leaving keys outside the coverage out of a batch. It would halve the changes sent during the copy, but a receiver would have to check
-  each batch's range against its coverage.
+  each batch's range against its coverage. It was built later: [omitted-writes.md](omitted-writes.md).
 
 ## Elections without a fault
 
@@ -152,6 +152,15 @@ In the last run the move had caught up after 160 s, but its cutovers failed: the
 - Omitting from a batch the keys that are written again later. At a backlog of 12,000 to 28,000 entries it advanced 26% further per byte. The design's invariant permits it, but the
   simulation checks a stronger one, that each key has its value at the checkpoint or a later one. That check is worth more than the gain.
 - Starting chunks before change batches. It also ends the starvation, but every owner of a session must remember it, and one simulation no longer reached its case.
+
+### Two more gaps in the minimum rate
+
+- **A replica that missed a batch fetched it with no minimum rate,** while its peers keep a file for 10 s. In finding 10, two destination replicas needed repairs of 23 and 32 s
+  with no fault, and the second delayed the move's end. This is their probable cause, by reading. An `Ingest` now names its batch's rate, and a fetch asks for twice that.
+  The change has no figure of its own.
+- **A long repair could start over indefinitely.** Its batches had no minimum while chunks remained, and queue behind them. In a simulation of 8 GB, with a change index of about 30 s and slow batches, it did not
+  end in 5 minutes. With a backlog and its checkpoint in the older half of the change index, a repair now sends only changes, at the minimum rate, and that run starts once.
+  A move has an index of 4 GiB and half of its rate for changes, and aborts with the reason if that is too little.
 
 ## Slow disks
 
