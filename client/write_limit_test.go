@@ -20,6 +20,10 @@ func TestExcessWritesStayInTheClientAndDelayNoOtherCall(t *testing.T) {
 	const writeCount = 2 * multiplex.MaxSentCalls
 	for _, valueBytes := range []int{500, 16 << 10, 2 * multiplex.MaxPayloadBytes} {
 		cluster := startMockCluster(t)
+		// Without followers in the route, no write is diverted once the leader is suspect.
+		route := cluster.source.getRoute(0, 1)
+		route.Addresses = route.Addresses[:1]
+		cluster.control.setLeader(0, respondWith(route))
 		c, value, resumed := cluster.newWarmClient(t, WithoutRetries()), make([]byte, valueBytes), make(chan struct{})
 		ctx := newTestContext(t)
 		cluster.source.setLeader(0, func(ctx context.Context, request any) (proto.Message, error) {

@@ -8,7 +8,6 @@ import (
 	"context"
 	"math"
 	"math/bits"
-	"sync"
 	"time"
 )
 
@@ -33,14 +32,15 @@ type Limiter struct {
 	// MaxWaitingBytes, unless 0, bounds the waiting writes other than the first of each flow.
 	MaxWaitingBytes int
 
-	mutex   sync.Mutex
-	pending usage
+	// executor runs every unexported method, and so guards the fields below.
+	executor serialExecutor
+	pending  usage
 	// completedBytes decays with the time constant targetDelay. It is the value at decayedAt.
 	completedBytes float64
 	decayedAt      time.Time
 	// flows holds the flows with a write in progress or waiting.
 	flows map[flowKey]*flow
-	// waitingFlows holds each *flow with a waiter, next turn first. It is empty unless isFullLocked.
+	// waitingFlows holds each *flow with a waiter, next turn first. It is empty unless isFull.
 	waitingFlows list.List
 	waitingBytes int
 }
@@ -74,73 +74,56 @@ type Reservation struct {
 	flow       *flow
 	sizeBytes  int
 	admittedAt time.Time
-	// admitted is closed at the admission of a write that waits, and position is set until then.
-	admitted chan struct{}
+	// position is set while the write waits.
 	position *list.Element
+	// decided is closed once isAdmitted and hasWaited are final.
+	decided               chan struct{}
+	isAdmitted, hasWaited bool
 }
 
 // Reserve admits a write of sizeBytes to partition, or returns nil. It waits for at most timeout, and
 // for at most half of the time until ctx's deadline, which leaves the other half to complete the write.
 func (l *Limiter) Reserve(ctx context.Context, partition string, sizeBytes int, timeout time.Duration) *Reservation {
-	r := l.admitOrEnqueue(flowKey{partition, (bits.Len(uint(sizeBytes)) + 1) / 2}, sizeBytes)
-	if r == nil || !r.HasWaited() {
-		return r
+	r := &Reservation{limiter: l, sizeBytes: sizeBytes, decided: make(chan struct{})}
+	l.executor.submitTask(func() { l.addWrite(r, flowKey{partition, (bits.Len(uint(sizeBytes)) + 1) / 2}) })
+	select {
+	case <-r.decided:
+	default:
+		r.waitForDecision(ctx, timeout)
 	}
+	if !r.isAdmitted {
+		return nil
+	}
+	return r
+}
+
+func (r *Reservation) waitForDecision(ctx context.Context, timeout time.Duration) {
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = min(timeout, time.Until(deadline)/2)
 	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
-	case <-r.admitted:
-		return r
+	case <-r.decided:
+		return
 	case <-timer.C:
 	case <-ctx.Done():
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if r.position == nil {
-		return r
-	}
-	l.dequeueLocked(r)
-	l.deleteIfIdleLocked(r.flow)
-	return nil
+	r.limiter.executor.submitTask(func() { r.limiter.refuseIfWaiting(r) })
+	<-r.decided
 }
 
 // HasWaited reports whether the write was not admitted immediately.
-func (r *Reservation) HasWaited() bool { return r.admitted != nil }
+func (r *Reservation) HasWaited() bool { return r.hasWaited }
 
 // Release ends the write, and must be called once. Only a completed write raises the limit.
 func (r *Reservation) Release(isCompleted bool) {
-	l := r.limiter
-	l.mutex.Lock()
-	l.decayLocked()
-	if isCompleted {
-		// Only part of a slower write was completed in the last targetDelay.
-		fraction := float64(targetDelay) / float64(max(l.decayedAt.Sub(r.admittedAt), targetDelay))
-		l.completedBytes += fraction * float64(r.sizeBytes+writeOverheadBytes)
-	}
-	l.pending, r.flow.pending = l.pending.addWrites(r.sizeBytes, -1), r.flow.pending.addWrites(r.sizeBytes, -1)
-	l.deleteIfIdleLocked(r.flow)
-	var admitted []*Reservation
-	for next := l.selectWaiterLocked(r.flow); next != nil; next = l.selectWaiterLocked(r.flow) {
-		l.dequeueLocked(next)
-		l.admitLocked(next)
-		admitted = append(admitted, next)
-	}
-	l.mutex.Unlock()
-	// Waking a goroutine can take a system call, so the mutex is released first.
-	for _, next := range admitted {
-		close(next.admitted)
-	}
+	r.limiter.executor.submitTask(func() { r.limiter.removeWrite(r, isCompleted) })
 }
 
-// admitOrEnqueue returns nil if the write can neither start nor wait.
-func (l *Limiter) admitOrEnqueue(key flowKey, sizeBytes int) *Reservation {
-	r := &Reservation{limiter: l, sizeBytes: sizeBytes}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.decayLocked()
+// addWrite admits, queues or refuses r.
+func (l *Limiter) addWrite(r *Reservation, key flowKey) {
+	l.decayCompletedBytes()
 	if l.flows == nil {
 		l.flows = map[flowKey]*flow{}
 	}
@@ -149,26 +132,49 @@ func (l *Limiter) admitOrEnqueue(key flowKey, sizeBytes int) *Reservation {
 		l.flows[key] = r.flow
 	}
 	switch isFirst := r.flow.turn == nil; {
-	case !l.isFullLocked() || isFirst && l.isWithinShareLocked(r):
-		l.admitLocked(r)
-		return r
+	case !l.isFull() || isFirst && l.isWithinShare(r):
+		l.admitWrite(r)
+		return
 	case isFirst:
 		r.flow.turn = l.waitingFlows.PushBack(r.flow)
 	case l.MaxWaitingBytes > 0 && l.waitingBytes >= l.MaxWaitingBytes:
-		return nil
+		close(r.decided)
+		return
 	}
-	r.admitted, r.position = make(chan struct{}), r.flow.waiters.PushBack(r)
-	l.waitingBytes += sizeBytes + waiterOverheadBytes
-	return r
+	r.hasWaited, r.position = true, r.flow.waiters.PushBack(r)
+	l.waitingBytes += r.sizeBytes + waiterOverheadBytes
 }
 
-// selectWaiterLocked returns the next waiter to admit after a write of released has ended, or nil.
-func (l *Limiter) selectWaiterLocked(released *flow) *Reservation {
-	if released.turn != nil && l.isWithinShareLocked(released.getFirstWaiter()) {
+func (l *Limiter) refuseIfWaiting(r *Reservation) {
+	if r.position != nil {
+		l.dequeueWaiter(r)
+		l.deleteIdleFlow(r.flow)
+		close(r.decided)
+	}
+}
+
+func (l *Limiter) removeWrite(r *Reservation, isCompleted bool) {
+	l.decayCompletedBytes()
+	if isCompleted {
+		// Only part of a slower write was completed in the last targetDelay.
+		fraction := float64(targetDelay) / float64(max(l.decayedAt.Sub(r.admittedAt), targetDelay))
+		l.completedBytes += fraction * float64(r.sizeBytes+writeOverheadBytes)
+	}
+	l.pending, r.flow.pending = l.pending.addWrites(r.sizeBytes, -1), r.flow.pending.addWrites(r.sizeBytes, -1)
+	l.deleteIdleFlow(r.flow)
+	for next := l.selectWaiter(r.flow); next != nil; next = l.selectWaiter(r.flow) {
+		l.dequeueWaiter(next)
+		l.admitWrite(next)
+	}
+}
+
+// selectWaiter returns the next waiter to admit after a write of released has ended, or nil.
+func (l *Limiter) selectWaiter(released *flow) *Reservation {
+	if released.turn != nil && l.isWithinShare(released.getFirstWaiter()) {
 		return released.getFirstWaiter()
 	}
 	turn := l.waitingFlows.Front()
-	if turn == nil || l.isFullLocked() {
+	if turn == nil || l.isFull() {
 		return nil
 	}
 	l.waitingFlows.MoveToBack(turn)
@@ -177,32 +183,34 @@ func (l *Limiter) selectWaiterLocked(released *flow) *Reservation {
 
 func (f *flow) getFirstWaiter() *Reservation { return f.waiters.Front().Value.(*Reservation) }
 
-func (l *Limiter) decayLocked() {
+func (l *Limiter) decayCompletedBytes() {
 	now := time.Now()
 	l.completedBytes *= math.Exp(-float64(now.Sub(l.decayedAt)) / float64(targetDelay))
 	l.decayedAt = now
 }
 
-func (l *Limiter) getLimitBytesLocked() int {
+func (l *Limiter) getLimitBytes() int {
 	return min(minLimitBytes+int(l.completedBytes), maxLimitBytes)
 }
 
-func (l *Limiter) isFullLocked() bool {
-	return l.pending.costBytes >= l.getLimitBytesLocked() || l.pending.count >= l.MaxCount
+func (l *Limiter) isFull() bool {
+	return l.pending.costBytes >= l.getLimitBytes() || l.pending.count >= l.MaxCount
 }
 
-func (l *Limiter) isWithinShareLocked(r *Reservation) bool {
+func (l *Limiter) isWithinShare(r *Reservation) bool {
 	used := r.flow.pending.addWrites(r.sizeBytes, 1)
-	return used.costBytes <= l.getLimitBytesLocked()/len(l.flows) && used.count <= l.MaxCount/len(l.flows) &&
+	return used.costBytes <= l.getLimitBytes()/len(l.flows) && used.count <= l.MaxCount/len(l.flows) &&
 		l.pending.sizeBytes+r.sizeBytes <= maxPendingBytes
 }
 
-func (l *Limiter) admitLocked(r *Reservation) {
+func (l *Limiter) admitWrite(r *Reservation) {
 	r.EarlierBytes, r.admittedAt = l.pending.sizeBytes, l.decayedAt
 	l.pending, r.flow.pending = l.pending.addWrites(r.sizeBytes, 1), r.flow.pending.addWrites(r.sizeBytes, 1)
+	r.isAdmitted = true
+	close(r.decided)
 }
 
-func (l *Limiter) dequeueLocked(r *Reservation) {
+func (l *Limiter) dequeueWaiter(r *Reservation) {
 	r.flow.waiters.Remove(r.position)
 	r.position = nil
 	l.waitingBytes -= r.sizeBytes + waiterOverheadBytes
@@ -212,7 +220,7 @@ func (l *Limiter) dequeueLocked(r *Reservation) {
 	}
 }
 
-func (l *Limiter) deleteIfIdleLocked(f *flow) {
+func (l *Limiter) deleteIdleFlow(f *flow) {
 	if f.pending.count == 0 && f.turn == nil {
 		delete(l.flows, f.key)
 	}

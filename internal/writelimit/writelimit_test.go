@@ -216,6 +216,7 @@ func TestNothingRemainsAfterRandomWrites(t *testing.T) {
 			})
 		}
 		writers.Wait()
+		synctest.Wait()
 		if limiter.pending != (usage{}) || limiter.waitingBytes != 0 || len(limiter.flows) != 0 || limiter.waitingFlows.Len() != 0 {
 			t.Errorf("the limiter is not empty: %+v", limiter)
 		}
