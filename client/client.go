@@ -5,8 +5,8 @@
 //
 // Every call is linearizable, and a write that returns nil is durable on a majority of its group.
 // A failed write matches exactly one of [ErrRetryable], [ErrInvalid] and [ErrOutcomeUnknown]. The
-// client retries refusals until the call's context ends, and never resends a write whose outcome
-// is unknown.
+// client retries refusals until the call's context ends, or a write under overload until near its
+// deadline. It never resends a write whose outcome is unknown.
 package client
 
 import (

@@ -6,9 +6,9 @@ Under 30 MB/s of overwrites, one source acknowledged no probe for 40 s, although
 the machine lost about one core to its host. Reads took 7 ms on average, so the Raft loop was not stuck. The budget of 128 MiB held over 4 s of writes, and nearly every write waited in that queue past its deadline.
 A cutover's commands wait in the same queue.
 
-## Options
+## A limit from the delay
 
-Only the last was built.
+Only the last was built. The fair queue below has replaced it.
 
 | Option | Why not |
 | --- | --- |
@@ -24,7 +24,78 @@ In a model with 1.08 and 17 times more writes than the group completes, delays s
 The first seconds of a sudden overload can still fill the whole budget. The limit is shared by a group's partitions.
 
 On real processes with the leader's link limited, acknowledged overwrites rose from 0 to 15-19 MB/s, and the gap of unary probes fell from 57 s to 0.6 s. The Go client that sent the load
-still had gaps of 14 s (finding 11). Its own queue of 64 MiB per node is the suspect.
+still had gaps of 14 s (finding 11).
+
+## A fair queue at both ends
+
+### Where the time went
+
+All runs had 12 nodes on 5 or 10 cores of a busy machine, and calls with a deadline of 5 s. A probe is one small write at a time.
+
+- **16 KiB values:** resends raised the leader's input to 90 MB/s. Each attempt, reads included, waited up to 0.6 s in the stream's queue, and a probe needed up to 6 attempts.
+- **1 KB values:** the leader refused nothing at first, because 4,096 unanswered calls stop the stream. The queue alone delayed every call by 4 s. The guess that a window should adapt to refusals was therefore wrong.
+- **4 MiB batches:** the onset filled all 128 MiB, and every client had a gap of 4.4 s.
+
+### Options
+
+| Option | Result |
+| --- | --- |
+| A client window that shrinks on refusals | Not built: see 1 KB values. |
+| A small initial limit that refuses | Not built: it refuses a healthy group's bursts. |
+| One client limit per group | Not built: writes at a paused leader would block those for its successor. |
+| **`writelimit` in the replica, and per node in the client** | 4 MiB plus the recent completions; a share per partition and size; the excess waits. Alone, it gave gaps of 0.63 s with 16 KiB values, and no resends. |
+| **No retry near the deadline, and a longer backoff** | With 16 clients, the share of unknown outcomes fell from 21% to 0. Resends did not fall. |
+| **A write costs at most 20 MiB** | Without it, 32 MiB batches ran at 105 MB/s against 124 before. |
+| One size class under 256 bytes | Probes of 30 bytes had a gap of 7.3 s behind 200-byte writes; 0.56 s without that class. |
+| A mutex in the limiter | With 80,000 writes/s offered by a client on 4 threads, acknowledged writes fell under 800/s (2 runs), as they did to 0 before. |
+| **`serialExecutor` instead** | 25,000/s or more in the same test (2 runs). |
+
+The limiter also counts the bytes in progress for the log's cap, which had its own counter.
+
+### Results
+
+One run each, before and after. The first two rows are the independent checker's, which passed; their earlier figures are those of finding 11. Rows with * were measured with the mutex.
+
+| Load | Link, Mbit/s | Longest probe gap, s | Unknown outcomes | Acknowledged, MB/s | Worst read p50 in that client, ms |
+| --- | --- | --- | --- | --- | --- |
+| 30 MB/s of 16 KiB | 340 | 13.8 to 0.63 | 6% to 0 | 15 to 17 | |
+| 30 MB/s of 16 KiB | 410 | 12.7 to 0.75 | 6% to 0 | 19 to 21 | |
+| 40 MB/s of 16 KiB, 16 clients | 340 | 5.0 to 0.51 | 10,815 to 0 | 18 to 19 | 987 to 19 |
+| 32 writers of 4 MiB batches * | 340 | 4.4 to 0.44 | 48 to 0 | 17 to 20 | 16 to 14 |
+| 15,000/s of 200 bytes * | 50 | 3.0 to 0.57 | 0 to 0 | 2.3 to 2.2 | 2,682 to 49 |
+| 60 MB/s of 1 MB values * | 340 | To 0.67 | To 0 | To 20 | To 20 |
+| 80,000/s of 200 bytes | No limit | 13.0 to 1.1 | 54,802 to 0 | 1.6 to 6.8 | 5,872 to 46 |
+
+With 16 clients, the run before had 5 cores and the run after had 10; on 5, with the mutex, the gap was 0.73 s. A healthy group, in mostly alternating runs:
+
+| Measure | Before | After |
+| --- | --- | --- |
+| 4 writers of 32 MiB batches *, MB/s | 140, 131, 142 | 157, 135, 148 |
+| 2,000 writers of 16 KiB *, MB/s | 153, 137, 148 | 153, 149, 147 |
+| 8,000 writers of 200 bytes, writes/s | 67,000, 65,000, 67,000, 63,000 | 58,000 *, 56,000 *, 66,000 *, 57,000 |
+| `import` in key order, median and range of 9, MB/s | 193 (139 to 232) | 178 (143 to 214) |
+| `import` in random order, MB/s | 71, 72, 88 | 72, 70, 66 |
+| Write p99 at 40,000 reads/s and 15,000 writes/s, ms | 105, 39, 21 | 27, 18, 6 |
+| Gap at a cutover under 20,000 writes/s, ms | 262, 128, 254 | 155, 140, 213 |
+| Gap at a paused leader under 20,000 writes/s, ms | 868, 862 | 865, 867 |
+| Unknown outcomes at that pause | 5,029, 5,120 | 3,070, 3,070 |
+
+### What remains
+
+- A client that saturates its cores with small writes loses about 10%. With the mutex, the limiter took a quarter of its CPU time there.
+- A probe of the same partition, size and client as the excess is part of it, and had gaps of 2.4 to 7.3 s.
+- One 32 MiB batch occupies a link of 340 Mbit/s for 1.6 s, and gaps were then up to 2.2 s.
+- Each client may send 4 MiB, so 16 clients still sent 200 MB/s to a leader that completed 19.
+
+### A move off the overloaded source
+
+400 MB under the first row's load, with the mutex. Every answer was right. The leader exports change batches over its saturated link, which delays its log.
+
+| The leader exports | Move, s | Longest gap, s |
+| --- | --- | --- |
+| Change batches, as on `f5a9c0a` | 121 to 149 (6 runs) | 1.7, 1.7, 2.0, 2.7, 2.8, 3.4 |
+| Only the final batch, while it is spared | Every cutover failed for 240 s (2 runs) | |
+| None, while it is spared | 38, 48, 69 | 0.77, 1.1, 0.95 |
 
 ## A leader's log at its cap
 
