@@ -475,9 +475,11 @@ type Chunk struct {
 	// Computed by reading the finished file back.
 	Summary *Summary `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
 	// Absent if the range has no record. Inline only for a mover with --log-chunks.
-	File          *File `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	File *File `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
+	// False in the log entries of protocol version 1, so that a replay adds no bound that other replicas lack.
+	AddsSnapshotBound bool `protobuf:"varint,5,opt,name=adds_snapshot_bound,json=addsSnapshotBound,proto3" json:"adds_snapshot_bound,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -536,6 +538,13 @@ func (x *Chunk) GetFile() *File {
 		return x.File
 	}
 	return nil
+}
+
+func (x *Chunk) GetAddsSnapshotBound() bool {
+	if x != nil {
+		return x.AddsSnapshotBound
+	}
+	return false
 }
 
 // ChangeBatch is the value or deletion, at snapshot_index, of each key written in (from, through].
@@ -843,12 +852,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\fchecksum_low\x18\x02 \x01(\x06R\vchecksumLow\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vinline_data\x18\x04 \x01(\fR\n" +
-	"inlineData\"\xcd\x01\n" +
+	"inlineData\"\xfd\x01\n" +
 	"\x05Chunk\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\x12%\n" +
 	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\x127\n" +
 	"\asummary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12.\n" +
-	"\x04file\x18\x04 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"\xaa\x02\n" +
+	"\x04file\x18\x04 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12.\n" +
+	"\x13adds_snapshot_bound\x18\x05 \x01(\bR\x11addsSnapshotBound\"\xaa\x02\n" +
 	"\vChangeBatch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12%\n" +

@@ -35,7 +35,7 @@ func (v *View) ExportChunk(
 	if err != nil {
 		return nil, nil, err
 	}
-	chunk := &clusterpb.Chunk{Range: keyRange, SnapshotIndex: v.state.AppliedIndex, Summary: &clusterpb.Summary{}}
+	chunk := &clusterpb.Chunk{Range: keyRange, SnapshotIndex: v.state.AppliedIndex, Summary: &clusterpb.Summary{}, AddsSnapshotBound: true}
 	if recordCount == 0 {
 		return chunk, nil, nil
 	}

@@ -79,7 +79,11 @@ func hasOmittedWrites(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, b
 
 // getBoundsAfterChunk takes the coverage and the checkpoint before an accepted chunk.
 func getBoundsAfterChunk(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, chunk *clusterpb.Chunk) SnapshotBounds {
-	bounds := ListRequestBounds(coverage, checkpoint).lowerIndexes(chunk.SnapshotIndex, checkpoint.ChangesThrough, func(bound *clusterpb.SnapshotBound) bool {
+	bounds := SnapshotBounds(checkpoint.SnapshotBounds)
+	if chunk.AddsSnapshotBound {
+		bounds = ListRequestBounds(coverage, checkpoint)
+	}
+	bounds = bounds.lowerIndexes(chunk.SnapshotIndex, checkpoint.ChangesThrough, func(bound *clusterpb.SnapshotBound) bool {
 		return keyrange.Overlaps(keyrange.Set{chunk.Range}, &clusterpb.KeyRange{Start: bound.StartKey})
 	})
 	return slices.DeleteFunc(bounds, func(bound *clusterpb.SnapshotBound) bool { return bound.Index == math.MaxUint64 })

@@ -43,6 +43,16 @@ func TestChangeBatchOmitsTheWritesThatChunksContain(t *testing.T) {
 	}
 }
 
+func TestChunkOfProtocolVersion1AddsNoBound(t *testing.T) {
+	source := newSource(t)
+	destination := newDestination(source)
+	source.write(newPut("a", nil))
+	part := source.exportChunk(newRange("", "b"), 1<<20)
+	part.transfer.Chunks[0].AddsSnapshotBound = false
+	destination.receive(part)
+	requireEqualMessages(t, destination.GetState().Move, &clusterpb.Checkpoint{ChangesThrough: 1, MaxExportIndex: 2})
+}
+
 func TestSnapshotBoundsAreLimitedInBytes(t *testing.T) {
 	source, start := newSource(t), ""
 	destination := newDestination(source)

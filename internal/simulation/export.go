@@ -87,7 +87,7 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 		return nil, fmt.Errorf("export {%v}: %w", request, partition.ErrNotCovered)
 	}
 	records, covered := s.readRecords(request.GetRange(), min(cmp.Or(request.MaxChunkBytes, transfer.MaxChunkFileBytes), transfer.MaxChunkFileBytes))
-	chunk := &clusterpb.Chunk{Range: covered, SnapshotIndex: s.state.AppliedIndex, Summary: &clusterpb.Summary{}, File: s.buildFile(records)}
+	chunk := &clusterpb.Chunk{Range: covered, SnapshotIndex: s.state.AppliedIndex, Summary: &clusterpb.Summary{}, File: s.buildFile(records), AddsSnapshotBound: true}
 	for _, member := range records {
 		s.updateSummary(chunk.Summary, member, partition.AddRecord)
 	}

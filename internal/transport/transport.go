@@ -25,7 +25,7 @@ import (
 
 const (
 	// protocolVersion changes when nodes of two releases can no longer interoperate.
-	protocolVersion       = "1"
+	protocolVersion       = "2"
 	protocolVersionHeader = "bulkmover-protocol"
 	// The -bin suffix makes gRPC encode the value, so a cluster ID need not be ASCII.
 	clusterIDHeader   = "bulkmover-cluster-bin"
