@@ -110,7 +110,8 @@ type Session struct {
 	OnExport func(*Item)
 	// LastError is the most recent failure of an export or a download.
 	LastError error
-	// SparedExporter, if set, exports one chunk at a time, and no backlog of changes, while two other exporters are usable.
+	// SparedExporter, if set, exports one chunk at a time while two other exporters are usable. It exports no
+	// change batch that is likely to be a staged file while another exporter is usable and not demoted.
 	SparedExporter string
 
 	position Position
@@ -124,9 +125,9 @@ type Session struct {
 	belowFloor map[string]bool
 	// latestIndex is the newest exporter snapshot seen. Every new item is at least that new.
 	latestIndex uint64
-	// hasChangeBacklog is true if the latest change batch ended at its size limit.
-	hasChangeBacklog bool
-	plan             plan
+	// hasChangeBacklog is true if the latest change batch ended at its size limit, and hasStagedChanges if it had a staged file.
+	hasChangeBacklog, hasStagedChanges bool
+	plan                               plan
 }
 
 // NewSession returns an idle session.
@@ -301,6 +302,7 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 		item.keyRange = item.Transfer.Chunks[0].Range
 	} else {
 		clear(s.belowFloor)
+		s.hasStagedChanges = len(item.Transfer.ListStagedFiles()) > 0
 		s.hasChangeBacklog = item.Transfer.Changes.Through < min(cmp.Or(item.changes.MaxThrough, item.minIndex), item.minIndex)
 	}
 	for _, file := range item.Transfer.ListStagedFiles() {

@@ -81,24 +81,23 @@ func (s *Session) updateDemotion(item *Item) {
 	}
 }
 
-// selectChangesExporter returns the first usable exporter for a cutover. Otherwise it returns the idlest one that
-// is not demoted, or the fastest if all are.
+// selectChangesExporter returns the idlest exporter that is not demoted, or the fastest if all are. A cutover
+// takes the first usable one instead, unless that is spared.
 func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
 	usable := slices.DeleteFunc(slices.Clone(s.exporters), func(address string) bool { return s.belowFloor[address] || s.isInBackoff(address) })
 	if len(usable) == 0 {
 		return ""
 	}
-	if priority == clusterpb.Priority_PRIORITY_CUTOVER {
+	isSpared := func(address string) bool {
+		return address == s.SparedExporter && (s.hasChangeBacklog || s.hasStagedChanges)
+	}
+	if priority == clusterpb.Priority_PRIORITY_CUTOVER && !isSpared(usable[0]) {
 		return usable[0]
 	}
 	fastest := slices.MinFunc(usable, func(a, b string) int {
 		return cmp.Compare(s.demotions[a].exportDuration, s.demotions[b].exportDuration)
 	})
-	isDemoted := func(address string) bool { return s.calls.Now.Before(s.demotions[address].endsAt) }
-	candidates := slices.DeleteFunc(usable, isDemoted)
-	if s.hasChangeBacklog && len(candidates) > 2 {
-		candidates = slices.DeleteFunc(candidates, func(address string) bool { return address == s.SparedExporter })
-	}
+	candidates := slices.DeleteFunc(usable, func(address string) bool { return isSpared(address) || s.calls.Now.Before(s.demotions[address].endsAt) })
 	return cmp.Or(s.selectExporter(candidates), fastest)
 }
 

@@ -37,6 +37,26 @@ func TestSparedExporterGetsNoBacklogOfChanges(t *testing.T) {
 	}
 }
 
+func TestFinalBatchAvoidsASparedExporterOnlyForAFastAlternative(t *testing.T) {
+	session := NewSession(&Calls{}, SessionConfig{})
+	session.exporters, session.SparedExporter = []string{"leader", "first", "second"}, "leader"
+	requireExporter := func(expected string) {
+		t.Helper()
+		if actual := session.selectChangesExporter(clusterpb.Priority_PRIORITY_CUTOVER); actual != expected {
+			t.Fatalf("the exporter is %q; expected %q", actual, expected)
+		}
+	}
+	requireExporter("leader")
+	session.acceptExport(&Item{changes: &clusterpb.ExportRequest_Changes{}}, &clusterpb.ExportResponse{
+		State: &clusterpb.StoreState{}, Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{File: &clusterpb.File{Size: 1 << 20}}},
+	})
+	for _, follower := range session.exporters[1:] {
+		requireExporter(follower)
+		session.updateDemotion(&Item{exporter: follower, StartedAt: session.calls.Now.Add(-time.Second)})
+	}
+	requireExporter("leader")
+}
+
 func TestCatchUpRequestsHalfMoreThanTheWriteRate(t *testing.T) {
 	calls := NewCalls(time.Now())
 	session := NewSession(calls, SessionConfig{})
