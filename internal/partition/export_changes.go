@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -14,6 +15,8 @@ import (
 const (
 	maxChangeBatchKeys = 32 << 10
 	MaxInlineBytes     = 256 << 10
+	// The search of a backlog for rewritten keys may read this much more than the values that it saves.
+	lookaheadAllowanceBytes = 256 << 10
 )
 
 // errValuesGrew means that the current values of a batch's keys exceed its size limit.
@@ -35,7 +38,7 @@ func (c *changedKeys) addKey(key []byte, valueBytes int) {
 	}
 }
 
-func (c *changedKeys) removeKey(key []byte, _ int) {
+func (c *changedKeys) removeKey(key []byte) {
 	c.totalBytes -= c.recordBytes[string(key)]
 	delete(c.recordBytes, string(key))
 }
@@ -61,10 +64,10 @@ func (v *View) ExportChanges(
 		return nil, nil, fmt.Errorf("export changes: from %d is above max_through %d or the applied index %d", from, maxThrough, state.AppliedIndex)
 	}
 	meter := &pacingMeter{ctx: ctx, pacer: pacer}
-	keys := &changedKeys{recordBytes: make(map[string]int)}
+	keys, hasBacklog := &changedKeys{recordBytes: make(map[string]int)}, false
 	err := v.scanChangeRecords(from, batch.Through, meter, func(record changeRecord) (bool, error) {
 		if keys.totalBytes > 0 && (keys.totalBytes >= maxBytes || len(keys.recordBytes) >= maxChangeBatchKeys) {
-			batch.Through = record.index - 1
+			batch.Through, hasBacklog = record.index-1, true
 			return false, nil
 		}
 		return true, record.visitKeys(func(key []byte, valueBytes int) {
@@ -73,6 +76,9 @@ func (v *View) ExportChanges(
 			}
 		})
 	})
+	if err == nil && hasBacklog {
+		err = v.omitRewrittenKeys(keys, batch.Through, lookaheadAllowanceBytes, meter)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,12 +86,8 @@ func (v *View) ExportChanges(
 	var buffer *Buffer
 	batch.File, buffer, err = v.buildChangeFile(keys, maxBytes, meter)
 	if errors.Is(err, errValuesGrew) {
-		// A key that is written again after through belongs to a later batch, so this one may omit
-		// it. The remaining keys have exactly the sizes that the change index lists.
-		err = v.scanChangeRecords(batch.Through, state.AppliedIndex, meter, func(record changeRecord) (bool, error) {
-			return true, record.visitKeys(keys.removeKey)
-		})
-		if err == nil {
+		// The remaining keys have exactly the sizes that the change index lists.
+		if err = v.omitRewrittenKeys(keys, batch.Through, math.MaxInt, meter); err == nil {
 			batch.File, buffer, err = v.buildChangeFile(keys, maxBytes, meter)
 		}
 	}
@@ -93,6 +95,19 @@ func (v *View) ExportChanges(
 		return nil, nil, err
 	}
 	return batch, buffer, nil
+}
+
+// omitRewrittenKeys removes the keys that are written again after through, which a later batch carries. It stops
+// once it has read allowanceBytes more than it has removed. See journal/omitted-writes.md.
+func (v *View) omitRewrittenKeys(keys *changedKeys, through uint64, allowanceBytes int, meter *pacingMeter) error {
+	initialBytes, scannedBytes := keys.totalBytes, 0
+	return v.scanChangeRecords(through, v.state.AppliedIndex, meter, func(record changeRecord) (bool, error) {
+		err := record.visitKeys(func(key []byte, _ int) {
+			scannedBytes += len(key) + recordOverheadBytes
+			keys.removeKey(key)
+		})
+		return keys.totalBytes > 0 && scannedBytes-(initialBytes-keys.totalBytes) < allowanceBytes, err
+	})
 }
 
 // scanChangeRecords visits the change records in (from, through] until visit returns false.
