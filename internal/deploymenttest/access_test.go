@@ -99,7 +99,7 @@ func openConnection(t *testing.T, address string, transportCredentials credentia
 
 // callMethod sends an empty request with a peer's headers. isSent is false if no connection was established.
 func (c *testCluster) callMethod(t *testing.T, connection *grpc.ClientConn, method string) (isSent bool, err error) {
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(newStepContext(t), "bulkmover-protocol", "1", "bulkmover-cluster-bin", c.GetClusterID()))
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(newStepContext(t), "bulkmover-protocol", "2", "bulkmover-cluster-bin", c.GetClusterID()))
 	defer cancel()
 	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 	if err != nil {

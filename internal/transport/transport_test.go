@@ -99,7 +99,7 @@ func TestServerRefusesAnotherCluster(t *testing.T) {
 func TestServerRefusesAnotherProtocolVersion(t *testing.T) {
 	ctx := metadata.NewIncomingContext(context.Background(), metadata.Pairs(protocolVersionHeader, "0", clusterIDHeader, testConfig.ClusterID))
 	err := testConfig.checkCaller(ctx, clusterpb.Peer_Join_FullMethodName)
-	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), `"0"; this node has "1"`) {
+	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), `"0"; this node has "2"`) {
 		t.Errorf("error = %v; expected a refusal that names both versions", err)
 	}
 }
