@@ -164,6 +164,23 @@ func TestCountLimitIsSharedBetweenPartitions(t *testing.T) {
 	}
 }
 
+func TestBytesInProgressAreBoundedAtAnyThroughput(t *testing.T) {
+	for _, test := range []struct{ partitionCount, sizeBytes, expectedBytes int }{{1, 1 << 20, 64 << 20}, {1, 32 << 20, 128 << 20}, {100, 1 << 20, 128 << 20}} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter, admittedBytes := &Limiter{MaxCount: testMaxCount}, 0
+			for range 1000 {
+				limiter.Reserve(t.Context(), hotPartition, 1<<20, 0).Release(true)
+			}
+			for index := range test.partitionCount {
+				admittedBytes += test.sizeBytes * len(reserveUntilRefused(limiter, fmt.Sprint(index), test.sizeBytes))
+			}
+			if admittedBytes != test.expectedBytes {
+				t.Errorf("%+v: %d bytes were admitted", test, admittedBytes)
+			}
+		})
+	}
+}
+
 func TestOnlyCompletedWritesRaiseTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for isCompleted, expected := range map[bool]int{false: 4, true: 8} {
