@@ -150,7 +150,8 @@ In the last run the move had caught up after 160 s, but its cutovers failed: the
 ### Tried and not kept
 
 - Omitting from a batch the keys that are written again later. At a backlog of 12,000 to 28,000 entries it advanced 26% further per byte. The design's invariant permits it, but the
-  simulation checks a stronger one, that each key has its value at the checkpoint or a later one. That check is worth more than the gain.
+  simulation checks a stronger one, that each key has its value at the checkpoint or a later one. That check seemed worth more than the gain,
+  until larger backlogs showed otherwise ([omitted-writes.md](omitted-writes.md)).
 - Starting chunks before change batches. It also ends the starvation, but every owner of a session must remember it, and one simulation no longer reached its case.
 
 ### Two more gaps in the minimum rate

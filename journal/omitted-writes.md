@@ -1,4 +1,4 @@
-# Omitting the writes that precede their chunk
+# The writes that change batches omit
 
 ## Problem
 
@@ -23,8 +23,6 @@ A copy that is further ahead of its batches than that omits less.
 A chunk that fills a gap lowers the bounds before its end. So does a batch from an older snapshot, for the keys that it may overwrite. My first design lacked that second rule, and
 would have lost a write. With it removed, 60 seeds of the simulation reported no lost write, but `TestOmittedWritesAreNeverLost` fails. That test also fails without the first rule, and without the receiver's check.
 
-Unlike omitting rewritten keys ([catch-up.md](catch-up.md)), this keeps the simulation's invariant as it is.
-
 ## Results
 
 In a simulated copy of 4 GB, 42% of all the writes during a move were omitted, and 40% during a repair. No batch was rejected.
@@ -46,3 +44,28 @@ On `native` with 5 GB and the full traffic, on an otherwise idle machine:
 | **`0efb10e`** | 190, 222, 201, 90 | 0.88, 0.92, 1.16, 1.33 | 0.84, 0.17, 1.49, 2.13 |
 
 The ranges overlap, and the ratios under 1 mean that those baselines had slow periods. This workload varies too much for four runs to give a factor.
+
+## A wrong answer with mixed versions
+
+`0efb10e` changed how a log entry applies, and I left the protocol version at 1. In the independent check's rolling upgrade, one replica lacked the bounds that a batch relied on, rejected
+it and all later ones, and **served stale data once it led**. The version is now 2, and a chunk of version 1 adds no bound on replay, so every replica has the same list.
+
+The commit requires the digest from a majority. The remaining replica is trusted to apply the same log in the same way, and nothing compares its digest at the activation.
+That check would turn any such bug into a repair. It is not built.
+
+## Keys that are written again
+
+The bounds were not enough. On saturated cores, pacing held a copy of 1 GB to 10 MB/s, and its backlog of 153,000 writes took 171 s more, for a partition of 62,000 keys.
+
+A batch that ends at its size limit now omits the keys that the rest of the backlog writes again, so each is sent about once. The search stops when it has read 256 KiB more than it has saved, so
+it costs little on a large partition with uniform writes, and gains nothing there. I had rejected this ([catch-up.md](catch-up.md)) after measuring it only on small backlogs.
+
+The simulation's exporter does not model it, and keeps its stronger invariant. `TestBacklogOfOverwritesSendsEachKeyOnce` covers it on real stores, with bounds: under 1.03 MB for 0.82 MB of records,
+against 4.6 MB without it.
+
+| Commit | Backlog after the copy, writes | Catch-up, s | Whole move, s |
+| --- | --- | --- | --- |
+| `0a8c06b` | 153,000, 116,000 | 171, 230 | 273, 320 |
+| **`045a6f8`** | 16,000, 54,000 | 14, 26 | 32, 116 |
+
+These are the checker's runs, and do not isolate the change: the first row shared its cores with another cluster, and the second also spares the leader ([overload.md](overload.md)).

@@ -96,6 +96,9 @@ With 16 clients, the run before had 5 cores and the run after had 10; on 5, with
 | Change batches, as on `f5a9c0a` | 121 to 149 (6 runs) | 1.7, 1.7, 2.0, 2.7, 2.8, 3.4 |
 | Only the final batch, while it is spared | Every cutover failed for 240 s (2 runs) | |
 | None, while it is spared | 38, 48, 69 | 0.77, 1.1, 0.95 |
+| **None while it is spared, the latest batch was a staged file, and a follower is not demoted** (`045a6f8`) | 37, 50, 45 | 0.71, 0.98, 1.03 |
+
+The extra conditions leave a light load's final batch on the leader, which is often spared, and keep it off a follower that applies late.
 
 ## A leader's log at its cap
 
