@@ -76,7 +76,7 @@ func (m *Mover) stepCopy() {
 	if m.waitReason = m.findCopyWaitReason(); m.waitReason != "" {
 		return
 	}
-	m.spareLimitedLeader()
+	m.spareLeader(hasChunksLeft)
 	if !hasChunksLeft {
 		m.copy.stragglers.recordLag(m.calls.Now, m.session.HasChangeBacklog(),
 			getIncrease(state.Move.GetChangesThrough(), m.sources.GetNewestReport().GetState().GetAppliedIndex()))
@@ -89,11 +89,14 @@ func (m *Mover) stepCopy() {
 	}
 }
 
-func (m *Mover) spareLimitedLeader() {
+// spareLeader always spares it in a catch-up. Its link can be saturated without a limit from pacing, if it was
+// so in the baseline too, and the minimum rate would ignore that limit.
+func (m *Mover) spareLeader(hasChunksLeft bool) {
 	if leader := m.sources.Find(m.config.NodeID); leader.GetState() != nil && leader.Report.LimitedBy != "" {
-		m.session.SparedExporter, m.copy.leaderSparedUntil = m.config.Address, m.calls.Now.Add(leaderExportPause)
-	} else if m.calls.Now.After(m.copy.leaderSparedUntil) {
-		m.session.SparedExporter = ""
+		m.copy.leaderSparedUntil = m.calls.Now.Add(leaderExportPause)
+	}
+	if m.session.SparedExporter = ""; !hasChunksLeft || m.calls.Now.Before(m.copy.leaderSparedUntil) {
+		m.session.SparedExporter = m.config.Address
 	}
 }
 
@@ -293,7 +296,12 @@ func (m *Mover) startChanges(interval time.Duration) {
 			return
 		}
 	}
-	if m.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
+	var minIndex uint64
+	if !m.session.HasChangeBacklog() && keyrange.IsFull(m.destination.state.Coverage) {
+		// An exporter that applies late then has a slow batch, instead of delaying only the final one.
+		minIndex = m.sources.GetNewestReport().GetState().GetAppliedIndex()
+	}
+	if m.session.StartChanges(minIndex, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
 		m.copy.lastChangesAt = m.calls.Now
 	}
 }

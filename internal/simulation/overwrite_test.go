@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
@@ -103,6 +105,33 @@ func TestSlowCopyOmitsWritesThatPrecedeTheirChunk(t *testing.T) {
 					s.failf("%.2f of the writes were omitted and %d batches rejected, expected at least 0.35 and none", omittedShare, rejectedCount)
 				}
 			})
+		})
+	}
+}
+
+func TestCatchUpUsesTheSourceLeaderOnlyIfItsFollowersApplyLate(t *testing.T) {
+	for _, applyDelay := range []time.Duration{0, 3 * time.Second} {
+		runScenario(t, newOverwriteConfig(), requestInterval, func(s *simulation) {
+			defer s.startOverwrites()()
+			move := s.startFirstMove(&bulkmoverpb.MoveOptions{HoldCutover: true})
+			s.runFor(10 * time.Second)
+			for _, follower := range move.source.listFollowers() {
+				follower.applyDelay = applyDelay
+				defer func() { follower.applyDelay = 0 }()
+			}
+			countsByLeadership := map[bool]int{}
+			s.interceptCall = func(to *node, request proto.Message, _ func()) bool {
+				if asExport(request).GetChanges() != nil {
+					countsByLeadership[to.isLeader()]++
+				}
+				return false
+			}
+			s.runFor(20 * time.Second)
+			if isLeaderUsed := countsByLeadership[true] > countsByLeadership[false]/10; isLeaderUsed != (applyDelay > 0) {
+				s.failf("with an apply delay of %s, the batches by their exporter's leadership are %v", applyDelay, countsByLeadership)
+			}
+			move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = false })
+			s.waitForCommit(move, 30*time.Second)
 		})
 	}
 }

@@ -315,6 +315,9 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 			item.stages = append(item.stages, stage)
 			stage.callID = StartCall(s.calls, address, request, exportTimeout, func(_ *bulkmoverpb.Empty, err error) {
 				stage.isStaged = err == nil
+				if !item.IsChunk() && item.exporter == s.SparedExporter {
+					s.updateDemotion(item) // A saturated link shows only in the download.
+				}
 				if err != nil {
 					// The exporter may be the cause, for example if this receiver cannot reach it.
 					s.recordFailure(item.exporter, err)

@@ -19,6 +19,9 @@ const (
 	slowChangesTimeout = 250 * time.Millisecond
 	demotionFactor     = 20
 	maxDemotion        = 30 * time.Second
+	// Pacing alone can demote every other exporter, so a spared one counts as at least this slow. Without a
+	// backlog the duration is shorter, because a longer export rules out a cutover.
+	sparedExportDuration, sparedBacklogExportDuration = 500 * time.Millisecond, time.Second
 )
 
 type demotion struct {
@@ -94,9 +97,17 @@ func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
 	if priority == clusterpb.Priority_PRIORITY_CUTOVER && !isSpared(usable[0]) {
 		return usable[0]
 	}
-	fastest := slices.MinFunc(usable, func(a, b string) int {
-		return cmp.Compare(s.demotions[a].exportDuration, s.demotions[b].exportDuration)
-	})
+	sparedDuration := sparedExportDuration
+	if s.hasChangeBacklog {
+		sparedDuration = sparedBacklogExportDuration
+	}
+	getDuration := func(address string) time.Duration {
+		if isSpared(address) {
+			return max(s.demotions[address].exportDuration, sparedDuration)
+		}
+		return s.demotions[address].exportDuration
+	}
+	fastest := slices.MinFunc(usable, func(a, b string) int { return cmp.Compare(getDuration(a), getDuration(b)) })
 	candidates := slices.DeleteFunc(usable, func(address string) bool { return isSpared(address) || s.calls.Now.Before(s.demotions[address].endsAt) })
 	return cmp.Or(s.selectExporter(candidates), fastest)
 }

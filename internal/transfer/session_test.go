@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
@@ -50,11 +51,33 @@ func TestFinalBatchAvoidsASparedExporterOnlyForAFastAlternative(t *testing.T) {
 	session.acceptExport(&Item{changes: &clusterpb.ExportRequest_Changes{}}, &clusterpb.ExportResponse{
 		State: &clusterpb.StoreState{}, Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{File: &clusterpb.File{Size: 1 << 20}}},
 	})
-	for _, follower := range session.exporters[1:] {
-		requireExporter(follower)
-		session.updateDemotion(&Item{exporter: follower, StartedAt: session.calls.Now.Add(-time.Second)})
+	for _, duration := range []time.Duration{300 * time.Millisecond, time.Second} {
+		for _, follower := range session.exporters[1:] {
+			requireExporter(follower)
+			session.updateDemotion(&Item{exporter: follower, StartedAt: session.calls.Now.Add(-duration)})
+		}
 	}
 	requireExporter("leader")
+}
+
+func TestSparedExporterLosesABacklogAfterASlowDownload(t *testing.T) {
+	calls := NewCalls(time.Now())
+	session := NewSession(calls, SessionConfig{})
+	session.SparedExporter, session.hasChangeBacklog = "leader", true
+	session.Step(Position{}, []string{"leader", "follower"}, []string{"receiver"})
+	session.updateDemotion(&Item{exporter: "follower", StartedAt: calls.Now.Add(-2 * time.Second)})
+	first := session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES)
+	exports, _ := calls.Drain()
+	calls.Deliver(exports[0].ID, &clusterpb.ExportResponse{
+		State:    &clusterpb.StoreState{AppliedIndex: 2},
+		Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{Through: 1, File: &clusterpb.File{Size: 8 << 20}}},
+	}, nil)
+	stages, _ := calls.Drain()
+	calls.Now = calls.Now.Add(3 * time.Second)
+	calls.Deliver(stages[0].ID, &bulkmoverpb.Empty{}, nil)
+	if next := session.selectChangesExporter(clusterpb.Priority_PRIORITY_MOVE_CHANGES); first.exporter != "leader" || next != "follower" {
+		t.Errorf("the exporters are %q and %q; expected the leader, then the follower", first.exporter, next)
+	}
 }
 
 func TestCatchUpRequestsHalfMoreThanTheWriteRate(t *testing.T) {
