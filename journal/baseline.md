@@ -88,6 +88,13 @@ The last column suggested a regression, so those two commits then alternated on 
 for their leader and the rules for slow replicas. None was timed by itself.
 Four more runs of `9ce3852` gave 25 to 443 MB/s ([omitted-writes.md](omitted-writes.md)), so that difference was within its own range.
 
+`045a6f8` then alternated with the baseline, 5 GB of `blobs`. Its other figures are in [docs/performance.md](../docs/performance.md).
+
+| Profile | Baseline, MB/s | Its steal time, core-seconds | `045a6f8`, MB/s | Its steal time |
+| --- | --- | --- | --- | --- |
+| `reference` | 102, 132, 172 | 974, 38, 1 | 211, 213, 210 | 61, 46, 44 |
+| `native` | 188, 136, 360 | 544, 76, 9 | 470, 604, 403 | 173, 7, 31 |
+
 ## Without traffic
 
 Commit `e724986` with the nodes' `GOMAXPROCS` tuning, 5 GB of `blobs`; the three-way copy ran at 582 MB/s.

@@ -96,9 +96,21 @@ With 16 clients, the run before had 5 cores and the run after had 10; on 5, with
 | Change batches, as on `f5a9c0a` | 121 to 149 (6 runs) | 1.7, 1.7, 2.0, 2.7, 2.8, 3.4 |
 | Only the final batch, while it is spared | Every cutover failed for 240 s (2 runs) | |
 | None, while it is spared | 38, 48, 69 | 0.77, 1.1, 0.95 |
-| **None while it is spared, the latest batch was a staged file, and a follower is not demoted** (`045a6f8`) | 37, 50, 45 | 0.71, 0.98, 1.03 |
+| None while it is spared, the latest batch was a staged file, and a follower is not demoted (`045a6f8`) | 37, 50, 45 | 0.71, 0.98, 1.03 |
 
 The extra conditions leave a light load's final batch on the leader, which is often spared, and keep it off a follower that applies late.
+
+With a follower also paused at the freeze, the checker then saw one gap of 2.19 s. A trace of the batches showed that the leader was often not spared at all: its baseline
+was overloaded too, so pacing reported no limit. It also took every batch while both followers were demoted, because its exports were fast and only its downloads slow.
+
+| Variant | Longest gap, s |
+| --- | --- |
+| `045a6f8` | 1.56, 0.87, 1.90 |
+| A spared exporter counts as slow when all others are demoted | 1.15, 1.06, 1.05 |
+| The same, and the leader is always spared | 0.94, 1.11, 0.79 |
+| The same, but always only in a catch-up, which leaves the copy as it was measured | 1.14, 0.71, 0.85, 1.19, 0.97, 1.03 |
+
+`61b3dcd` is the last row, and also counts a spared exporter's download time. [promises.md](promises.md) has its runs.
 
 ## A leader's log at its cap
 
