@@ -6,9 +6,12 @@ The fault tests were written with the system, so they can share its wrong assump
 README, `docs/` and the two public `.proto` files, by a model that had not written the system. It is not in this repository, and
 imports only `api/bulkmoverpb` and `client`.
 
-**The last round, on `177d113`, found no wrong answer and no lost write, but failed two checks of availability under 30 MB/s of overwrites.**
-One move exceeded 240 s (finding 10), and a Go client that overloaded a group had a write gap of 13.8 s (finding 11). Neither is fixed.
-Findings 8 and 9 did not recur, and finding 7 is fixed in part. No earlier round found a wrong answer either.
+**The last round, on `61b3dcd`, found no violation.** It repeated most of a full round on `045a6f8`, which differs only in the choice of a change batch's exporter and snapshot.
+Findings 10 and 11 did not recur. Two new findings were fixed before `61b3dcd`:
+
+- A rolling upgrade during a move **lost acknowledged writes on one replica, which then served wrong answers** (finding 12). No other run has found a wrong answer.
+  Its cause is fixed, but a replica still does not check its own digest when it activates.
+- A move off an overloaded source had a write gap of 2.19 s (finding 13).
 
 ## Method
 
@@ -32,6 +35,7 @@ On one machine, 12 nodes each had a network namespace and a tmpfs. A fault fired
 | Disk | Empty or old, on one node or each in turn; full, on one node or all three; damaged tables; deleted staged files |
 | Network | One node, one direction, one link, a whole group; random combinations with kills and pauses |
 | Operator | Cancel, also during a kill; pause; reverse; leader transfer; a repeated request ID |
+| Under 30 MB/s of overwrites | At 15, 45 and 75% of the copy: either leader killed, both groups killed, a paused or isolated mover, a deleted incoming store. An empty disk; a reverse move; a change of binary; a leader's link limited |
 | Six 2-core machines with TLS | Power loss of one machine or a whole group, pauses, partitions, one-way partitions, clock steps of 26 h both ways, 5% loss, 40 IOPS |
 
 ## Runs
@@ -60,21 +64,42 @@ On one machine, 12 nodes each had a network namespace and a tmpfs. A fault fired
 | `9ce3852` | One, default, overwrites, a lagging leader | 7 | 6 of 7 | 3,305,690 | 1,780,958 | Finding 9 |
 | `9ce3852` | Six, default, overwrites | 2 | 3 | 1,609,487 | 709,850 | Finding 7 |
 | `9ce3852` | One, default, overload, two runs | 2 | 0 | 389,610 | 266,953 | Finding 7 |
-| **`177d113`** | One, small | 81 | 112 | 753,523 | 632,990 | Clean |
-| **`177d113`** | One, default | 56 | 82 | 774,374 | 650,904 | Clean |
-| **`177d113`** | One, default, overwrites, a lagging leader | 7 | 7 | 2,272,051 | 1,185,276 | Clean |
-| **`177d113`** | One, default, overwrites, a replica at 25 MB/s | 1 | 1 | 205,591 | 98,765 | Clean |
-| **`177d113`** | One, default, overload, two runs | 2 | 0 | 460,703 | 243,734 | Finding 11 |
-| **`177d113`** | Six, small | 30 | 100 | 165,252 | 133,935 | Clean |
-| **`177d113`** | Six, default, overwrites | 2 | 3 | 1,223,822 | 508,386 | Finding 10 |
+| `177d113` | One, small | 81 | 112 | 753,523 | 632,990 | Clean |
+| `177d113` | One, default | 56 | 82 | 774,374 | 650,904 | Clean |
+| `177d113` | One, default, overwrites, a lagging leader | 7 | 7 | 2,272,051 | 1,185,276 | Clean |
+| `177d113` | One, default, overwrites, a replica at 25 MB/s | 1 | 1 | 205,591 | 98,765 | Clean |
+| `177d113` | One, default, overload, two runs | 2 | 0 | 460,703 | 243,734 | Finding 11 |
+| `177d113` | Six, small | 30 | 100 | 165,252 | 133,935 | Clean |
+| `177d113` | Six, default, overwrites | 2 | 3 | 1,223,822 | 508,386 | Finding 10 |
+| `0a8c06b` | One, small, overwrites, faults in the copy | 19 | 7 | 1,954,311 | 870,030 | Clean; one move took 232 s |
+| `0a8c06b` | One, default, overwrites, a source follower under repair | 10 | 2 | 1,824,292 | 789,131 | Finding 10 |
+| `177d113` to `0a8c06b` | One, small, overwrites, a rolling upgrade | 5 | 1 | 610,436 | 559,469 | Finding 12 |
+| `045a6f8` | One, small | 125 | 195 | 1,162,452 | 984,338 | Clean |
+| `045a6f8` | One, default | 68 | 107 | 1,056,558 | 886,410 | Clean |
+| `177d113` to `045a6f8` | One, small, overwrites, an upgrade, then faults in the copy | 20 | 8 | 1,173,323 | 587,503 | Clean |
+| `045a6f8` | One, default, overwrites | 6 | 7 | 1,202,968 | 644,278 | Clean |
+| `045a6f8` | One, default, overwrites, a source follower under repair | 10 | 2 | 648,904 | 324,493 | Clean |
+| `045a6f8` | One, default, overwrites, a lagging leader, two runs | 8 | 8 | 1,703,384 | 882,684 | Clean |
+| `045a6f8` | One, default, overload, two runs | 2 | 0 | 502,263 | 274,074 | Clean |
+| `045a6f8` | One, default, moves under overload | 3 | 3 | 528,836 | 307,483 | Clean |
+| `045a6f8` | The same with a pause at the freeze, three runs | 12 | 12 | 2,149,054 | 1,218,043 | Finding 13 |
+| **`61b3dcd`** | One, small | 128 | 199 | 1,053,003 | 885,451 | Clean |
+| **`61b3dcd`** | One, default, overwrites, a source follower under repair | 10 | 2 | 705,414 | 339,386 | Clean |
+| **`61b3dcd`** | One, default, overwrites, a lagging leader | 7 | 7 | 1,314,950 | 683,365 | Clean |
+| **`61b3dcd`** | One, default, moves under overload, 12 with a pause at the freeze, three runs | 14 | 14 | 2,285,925 | 1,263,017 | Clean |
+| **`61b3dcd`** | Six, default, overwrites | 2 | 3 | 454,630 | 206,313 | Clean |
 
 The 35 faults on six machines on `8deeaee` were 24 power losses and 11 pauses. For `9ce3852` each tmpfs grew from 4 to 16 GiB, so that compactions could be deferred.
 
 The 30 faults on six machines on `177d113` were 12 power losses of one machine, 10 of all six, and 8 pauses. Its two full rounds on one machine ran
 for 420 and 450 s, against about 600 s before, and each had every kind of fault. That machine had 22 to 26% steal time in one sample of 6 s.
 
-On `177d113`, `go test ./internal/simulation -run RandomFaults -seeds 1500` passed. So did `bulkmover fault-test --moves 40` with seed 8270906, and with
+The full rounds on `045a6f8` and `61b3dcd` ran for 600 s each, and each had every kind of fault. One further upgrade run on `0a8c06b` was stopped without a result:
+its fixed bulk rate equalled its write rate, so it could not converge.
+
+On `177d113` and `045a6f8`, `go test ./internal/simulation -run RandomFaults -seeds 1500` passed. So did `bulkmover fault-test --moves 40` with a new seed (8270906, then 8271105), and with
 seed 8270807, which had failed on `9ce3852` (finding 8). A seed does not fix the timing, so that pass alone does not prove the fix.
+The simulation does not model the omission of rewritten keys, so only the runs with processes cover it.
 
 ### The checker can fail
 
@@ -87,18 +112,18 @@ seed 8270807, which had failed on `9ce3852` (finding 8). A seed does not fix the
 
 ## The eight promises
 
-The figures are from `177d113` unless a row says otherwise.
+The figures are from `045a6f8` unless a row says otherwise.
 
 | Promise | Result | Evidence | Not checked |
 | --- | --- | --- | --- |
-| 1. Atomic moves | Held | No read or scan saw a partial partition, and every final digest matched. The 8 aborted moves on one machine left no file. The omitted deletions above (`b1a9c59`) show that the digest stops a bad copy. | That the two digests have separate origins, which a client cannot see |
-| 2. Durable | Held | Directly after `completed`, the whole source and the destination's leader were killed, and a full scan was right (four times). 100 completed moves kept their outcome and data in a run with 22 power losses. | Torn sectors |
-| 3. No lost writes | Held; **the 2 s check failed under overload** | No acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 868 ms on one machine, and 860 ms in the overwrite run on six. Finding 11 has the longer gaps, with no move running. | Distant sites, other election timeouts, clock steps, a cutover under overload, the 2 s bound in the run with power losses |
-| 4. Foreground p99 within 2x | Held | The destination's ratios were 1.65, 1.09 and 1.14 (below). | Quiet machines, several moves at once, fewer cores, a jump in traffic, overwrites. [scale.md](scale.md) has runs that **miss** it. |
-| 5. Resumable | Held; **one move exceeded 240 s** | A 1,200 MB move had three leader kills, and completed before the planned fourth. Each replica received 1,239 to 1,338 MB, and reported progress never fell. Moves completed after a kill of all nodes. Finding 10 is the move that exceeded the limit. | A pause that outlasts the change index |
+| 1. Atomic moves | Held | No read or scan saw a partial partition, and every final digest matched. The 10 aborted moves on one machine left no file. The omitted deletions above (`b1a9c59`) show that the digest stops a bad copy. | That the two digests have separate origins, which a client cannot see |
+| 2. Durable | Held | Directly after `completed`, the whole source and the destination's leader were killed, and a full scan was right (six times). On `177d113`, 100 completed moves kept their outcome and data in a run with 22 power losses. | Torn sectors; power loss since `177d113` |
+| 3. No lost writes | Held on `61b3dcd`; **findings 12 and 13 broke it before** | On `61b3dcd`, no acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 874 ms on one machine, and 538 ms in the overwrite run on six. In 14 moves under overload it was 1,175 ms. | Distant sites, other election timeouts, clock steps, the 2 s bound with power losses, overload by large batches |
+| 4. Foreground p99 within 2x | Held on `177d113`; **not repeated** | The destination's ratios were 1.65, 1.09 and 1.14 (below). | Later commits, quiet machines, several moves at once, fewer cores, a jump in traffic, overwrites. [scale.md](scale.md) has runs that **miss** it. |
+| 5. Resumable | Held | A 1,200 MB move had four leader kills. Each replica received 1,290 to 1,350 MB (1,277 to 1,329 MB on `61b3dcd`), and reported progress never fell. Moves completed after a kill of all nodes. No move on either commit exceeded 240 s. | A pause that outlasts the change index |
 | 6. No amplification | Held without writes | For an idle 500 MB move, each destination process wrote 509 MB to disk (`/proc/PID/io`), and its log stayed under 0.01 MB. | Amplification under ordinary writes (finding 5 has that of overwrites); the count of 8 chunks, which the API does not show |
-| 7. No lost work in flight | Held | After those three kills, the export equalled the input and all replicas agreed. They cost 138 MB in all, under one window. Deleted staged files did not fail a move. | That exactly 8 chunks were in flight |
-| 8. Lagging followers | Held | A follower that held 1,200 MB and missed 600 MB received 609 MB, with a kill halfway. The group's peaks were 266 MB of log, 603 MB of staging and 1.40 GB of RSS. | 500 GB. One size does not show that the peaks are bounded. |
+| 7. No lost work in flight | Held | After those four kills, the export equalled the input and all replicas agreed. They cost 150 MB in all, under one window. Deleted staged files did not fail a move. | That exactly 8 chunks were in flight |
+| 8. Lagging followers | Held | A follower that held 1,200 MB and missed 600 MB received 609 MB, with a kill halfway. The group's peaks were 276 MB of log, 603 MB of staging and 1.38 GB of RSS. 27 repairs ended in the two runs with faults in the copy, and no node logged a digest mismatch. | 500 GB. One size does not show that the peaks are bounded. |
 
 ### Foreground latency
 
@@ -130,7 +155,7 @@ Steal time on `177d113`, in the baseline and then in the move:
 
 ## Other claims
 
-Each full round, including that on `177d113`, ran about 200 commands as the docs give them, or with bad input. The stream limits
+Each full round, including that on `045a6f8`, ran about 200 commands as the docs give them, or with bad input. The stream limits
 were checked only on earlier commits.
 
 | Page | Held | Not checked |
@@ -140,11 +165,20 @@ were checked only on earlier commits.
 | client | Error classes; forwarding; keys, values and batches at and over their limits; a dropped and recreated partition; the digest's formula; the limits on streams | Throughput, the limits on unary calls, reflection |
 | moves | Dry run, manual cutover, pause, cancel, reverse, request IDs; refusal without space; a pause for disk space that ends by itself | Queue limits, the bytes of a reverse move |
 | rebalancing | `top`, `group drain`, and `plan` and `apply` of an empty plan | The choice of moves |
-| deployment, membership, rolling-restart | `cluster init`, invalid topologies and settings, another node's data directory; replacing and removing nodes; adding and removing a group; restarts with SIGTERM | Release archives, ssh, systemd, groups of five, mixed versions |
+| deployment, membership, rolling-restart | `cluster init`, invalid topologies and settings, another node's data directory; replacing and removing nodes; adding and removing a group; restarts with SIGTERM | Release archives, ssh, systemd, groups of five, the refusal of another protocol version |
 | lost-quorum | Two empty disks form no majority; `node export` and the rebuild restore equal digests, with moves open both ways. Without the control group, traffic continues, a move completes, and a new client works. | Recovery in mid-cutover |
 | security | The client, monitor and admin roles on gRPC and HTTP; renewal without a restart | Expiry, replacing the CA, the peer services' role |
 | monitoring | `/readyz`, and every metric's name but that of hot partitions | Values, alerts, the dashboard, the page's content |
 | performance, benchmarking, architecture | | Move rates, p99 ratios, request and import rates, memory, scale, internals |
+
+| Claim | Evidence on `045a6f8` |
+| --- | --- |
+| Change batches omit only writes that a chunk or a later batch contains | No digest differed and no write was lost. The runs with faults in the copy also wrote and deleted unique keys in every range, so that no overwrite could hide a loss. |
+| Data and moves carry over from peer protocol 1 | All nodes were killed on `177d113` at 15% of a copy, and started on `045a6f8`. That move, its reverse and six more completed. One run. |
+| An overloaded group refuses the excess as retryable, and keeps a share for other partitions and sizes | Held without a move (finding 11). No overwrite had an unknown outcome, and no refused one applied. |
+| The Go client's excess waits in the client | The leader received 17 and 21 MB/s, which is what it acknowledged. |
+| A lagging or slow destination replica blocks no cutover | The eight cases of the next table completed 5 to 25 s after their release. With cut links, the leader caught up instead of being replaced. |
+| Not measured | The write limit's sizes and timeouts, `WithoutRetries` under overload, the doubled rate of a missed batch, a repair near the end of its peers' change index |
 
 | Claim | Evidence on `177d113` |
 | --- | --- |
@@ -161,6 +195,15 @@ were checked only on earlier commits.
 | `cutover_ms` | Within 3.2 ms of the gap that the client saw in 20 cutovers. Twelve had a leader killed or the leaders' link cut, but only one of those faults came early enough to delay the cutover (435 ms, seen as 438). |
 
 ## Changes to existing tests
+
+Between `37349a6` and `61b3dcd`, one change weakened a check, and a later one restored it.
+
+- **The replacement of `TestWriteLimitExpiresAfterAStall` did not fix the ceiling of 128 MiB.** With `maxLimitBytes` at 64 GiB, the tests of `writelimit`, `replica` and `client` passed.
+  `TestBytesInProgressAreBoundedAtAnyThroughput` (`7c724f1`) fails for that, and for a larger `maxPendingBytes`.
+- `TestRepairFinishesOnlyAtItsNewestSnapshot` removes the bounds from its request, so that its scenario still occurs. It still fails if `canFinish` omits `IsComparable`.
+- `TestOverloadedGroupRefusesWritesInsteadOfDelayingThem` moved, and now also bounds the delay at the onset. The random simulation requires one more event.
+- `TestFinalBatchAvoidsASparedExporterOnlyForAFastAlternative` gained a case and kept its own.
+- The other changes follow names, signatures and the protocol version.
 
 Between `70fddac` and `8deeaee`, no change weakened a check. Nor did any between `9ce3852` and `177d113`: they add five tests, and one report field to the
 simulation, computed as in the product. Between `8dd7360` and `9ce3852`, one did.
@@ -187,7 +230,7 @@ simulation, computed as in the product. Between `8dd7360` and `9ce3852`, one did
 3. A reverse move that was accepted about 0.1 s before the kept copy expired aborted, with the partition intact. That is correct but was
    undocumented. docs/moves.md now says so, and the checker accepts that one reason from 1 s before the expiry.
 4. `rebalance apply` rejected a byte order mark, `80Mb/s` was read as 80 MB/s, and four errors were misleading or late (`52c45e8`).
-5. **A move under 30 MB/s of 16 KiB overwrites converged slowly or not at all.** On `9ce3852` all three moves on six machines met the 240 s, one narrowly; on `177d113` one did not. Every answer in these runs was right.
+5. **A move under 30 MB/s of 16 KiB overwrites converged slowly or not at all.** On `9ce3852` all three moves on six machines met the 240 s, one narrowly; on `177d113` one did not; on `61b3dcd` each took at most 41 s. Every answer in these runs was right.
 
    | Commit | Machines | Partition | Killed in the catch-up | Result |
    | --- | --- | --- | --- | --- |
@@ -203,6 +246,10 @@ simulation, computed as in the product. Between `8dd7360` and `9ce3852`, one did
    | `177d113` | Six of 8 cores, 250 MiB/s | 2 GB | The source's leader | **240.4 s** (finding 10) |
    | `177d113` | The same | 2 GB | The destination's leader | 107 s |
    | `177d113` | The same | 2 GB | None | 36 s |
+   | `045a6f8` | One of 11 cores | 400 MB | None; then six kills, each after a pause of 10 s | 9 s; 28 to 49 s |
+   | `61b3dcd` | Six of 8 cores, 250 MiB/s | 2 GB | The source's leader | 41 s |
+   | `61b3dcd` | The same | 2 GB | The destination's leader | 37 s |
+   | `61b3dcd` | The same | 2 GB | None | 37 s |
 
    Each move started 12 s after the previous one's end. The next two paragraphs concern the two older commits.
 
@@ -215,7 +262,7 @@ simulation, computed as in the product. Between `8dd7360` and `9ce3852`, one did
    the second as the node's repair ended. So it was probably the documented wait for a replica that is catching up.
 6. `lag_writes` was 0 with 7,488 records missing, if the partition had not been written for 5 s. `2bc8577` fixed that.
 7. **With no fault, a move under overwrites left both partitions of its source without an acknowledged probe for 40 s,** and for 24 s with the Go client's
-   deadline of 5 s. `e9309f9` fixed it in part (finding 11). There was no election or warning. The leader counted 33,345 puts with an unknown outcome and 13,352 refused as overloaded, and about
+   deadline of 5 s. `e9309f9` fixed it in part, and `f5a9c0a` the rest (finding 11). There was no election or warning. The leader counted 33,345 puts with an unknown outcome and 13,352 refused as overloaded, and about
    28,000 writes with an unknown outcome had applied. The checker did not record when the gap began; the client machine's CPU use suggests the 30 s before the cutover.
    The leader then had 6 to 19% steal time, and its disk had been at its cap for over a minute shortly before. The probable cause is a standing queue: the proposal budget
    of 128 MiB holds over 4 s of these writes, so a leader that is slightly too slow applies them after their deadlines.
@@ -225,11 +272,24 @@ simulation, computed as in the product. Between `8dd7360` and `9ce3852`, one did
 9. **One slow destination replica blocked a cutover for over 240 s.** Fixed in `5734920`. Its inbound link was limited to 15 MB/s under 30 MB/s of overwrites. It lost the leadership,
    as intended, and started a repair that could not converge. The other two were current. By reading `hasStalled`, a replica under repair reports no coverage, so each
    change of its size counts as progress. The limit was removed after 262 s, and the move still waited 218 s later, when the checker stopped writing. It completed 11 s after that.
-10. **A move under overwrites, with the source's leader killed, took 240.4 s.** Not fixed. The copy took 99 s and left a lag of 150,000 writes, against 32 s and 30,000 on `9ce3852`.
+10. **A move under overwrites, with the source's leader killed, took 240.4 s** on `177d113`. The copy took 99 s and left a lag of 150,000 writes, against 32 s and 30,000 on `9ce3852`.
     With no fault, one source follower had fallen behind during the initial load, and its repair took 208 s. It therefore had no usable copy for the move's first 149 s, which probably
     slowed the move. The data nodes had 1 to 13% steal time. All 30 MB/s were acknowledged in each of the three moves. With one run per commit, this does not show a regression.
-11. **A Go client that overloads a group has write gaps of up to 13.8 s.** Not fixed. To test finding 7 directly, the leader's outbound link was limited for 60 s under
-    30 MB/s of overwrites, with no move. One Go client sent the overwrites, and one probe at a time to each partition. All four runs failed the 2 s check, and no refused write applied.
+
+    A run on one machine recreated it with 1 GB on 11 cores. A source follower's stores were deleted, a destination follower paused three times for 3 s, and the source's leader killed.
+    On `0a8c06b` a third cluster shared those cores for most of the run, so the two commits are not strictly comparable. `4623398`, between them, omits rewritten keys from a backlog.
+
+    | Commit | Copy, s | Lag after it, writes | Catch-up, s | Total, s |
+    | --- | --- | --- | --- | --- |
+    | `0a8c06b` | 102 | 153,000 | 171 | **273** |
+    | `0a8c06b` | 90 | 116,000 | 230 | **320** |
+    | `045a6f8` | 18 | 16,000 | 14 | 32 |
+    | `045a6f8` | 91 | 54,000 | 26 | 116 |
+
+    On `61b3dcd` that run's moves took 85 and 93 s. On six machines they took 41, 37 and 37 s, with copies of 24 to 26 s and 1 to 18% steal time.
+    No source follower fell behind in that run, so it was easier than the original. Pacing still sets the copy's time, and nothing bounds that by 240 s.
+11. **A Go client that overloads a group had write gaps of up to 13.8 s.** Fixed in `f5a9c0a`. To test finding 7 directly, the leader's outbound link was limited for 60 s under
+    30 MB/s of overwrites, with no move. One Go client sent the overwrites, and one probe at a time to each partition. The first four runs failed the 2 s check. No refused write applied.
     The rates and shares are those of the last 40 s.
 
     | Commit | Link, Mbit/s | Acknowledged, MB/s | Overwrites with an unknown outcome | Gap of unary probes | Gap in that Go client | Gap in a separate Go client |
@@ -238,9 +298,28 @@ simulation, computed as in the product. Between `8dd7360` and `9ce3852`, one did
     | `9ce3852` | 410 | 0 | 73% | 56 s | 48 s | 35 s |
     | `177d113` | 340 | 15 | 6% | 0.63 s | **13.8 s** | Not measured |
     | `177d113` | 410 | 19 | 6% | 0.39 s | **12.7 s** | **2.3 s** in the first 10 s, then 0.81 s |
+    | `045a6f8` | 340 | 17 | 0 | 0.46 s | 0.62 s | 0.51 s |
+    | `045a6f8` | 410 | 21 | 0 | 0.27 s | 0.58 s | 0.52 s |
 
-    So the group now keeps serving, and it took every write again once the limit was removed. In the last run, the median acknowledged overwrite took 2.4 s with its retries, and the leader
-    received 76 MB/s. The probable cause of the gaps is that the probes compete with that client's retries.
+    On `177d113` the probes competed with their client's retries, and the leader received 76 MB/s. The probes are small. One of the overwrites' own size, partition and client
+    is part of the excess, and has no bound ([overload.md](overload.md)).
+12. **A rolling upgrade from `177d113` to `0a8c06b` during a move gave wrong answers.** Fixed in `6cd26c6`. `0efb10e` made a change batch's acceptance depend on bounds that only the new binary records,
+    and changed no version. The destination replica that was upgraded during the copy rejected a committed batch, and diverged at the same log index with no warning.
+    The move took 456 s. Once that replica led, acknowledged writes were missing and versions repeated. No run with one version diverged.
+
+    The peer protocol is now version 2, so that upgrade needs a stop of all nodes, and older chunks add no bound on replay. **A replica still does not compare its own digest when it activates.**
+    One outside the cutover's majority that diverged for another reason could be served. `partition verify` detected this one.
+13. **A move off an overloaded source had a write gap of 2.19 s** on `045a6f8`. Fixed in `61b3dcd`. The load and the link were those of finding 11, and one source follower paused for 3 s at the first freeze.
+    The group's other partition had the same gap, so the cause was the leader's link and not the freeze. The leader is now spared from exports in every catch-up.
+
+    | Commit | Link, Mbit/s | Longest gap of each move, s | Time of a move, s |
+    | --- | --- | --- | --- |
+    | `045a6f8` | 340 | 1.20, 1.97, **2.19**, 1.38, 0.93, 1.07 | 33 to 81 |
+    | `045a6f8` | 410 | 0.75, 0.69, 1.05, 1.12 | 18 to 41 |
+    | `61b3dcd` | 340 | 0.87, 1.03, 0.85, 1.18, 1.13, 0.89 | 14 to 49 |
+    | `61b3dcd` | 410 | 0.72, 0.73, 0.68, 0.83 | 15 to 31 |
+
+    With no pause, or with either leader paused, the gap was at most 1.42 s on `045a6f8` and 1.16 s on `61b3dcd`. The earlier commit failed one of six moves, so six passes do not prove the fix.
 
 `cutover_ms` ended when the mover delivered the decision. With the leaders' link cut, it was 6,051 ms for a gap of 71 ms,
 which would fire `BulkmoverCutoverSlow`. It now ends when any destination replica reports the activation.
