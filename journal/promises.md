@@ -84,8 +84,11 @@ On one machine, 12 nodes each had a network namespace and a tmpfs. A fault fired
 | `045a6f8` | One, default, moves under overload | 3 | 3 | 528,836 | 307,483 | Clean |
 | `045a6f8` | The same with a pause at the freeze, three runs | 12 | 12 | 2,149,054 | 1,218,043 | Finding 13 |
 | **`61b3dcd`** | One, small | 128 | 199 | 1,053,003 | 885,451 | Clean |
+| **`61b3dcd`** | One, default | 71 | 112 | 1,041,028 | 873,555 | Clean |
+| `177d113` to **`61b3dcd`** | One, small, overwrites, an upgrade, then faults in the copy | 20 | 8 | 1,134,106 | 521,363 | Clean |
 | **`61b3dcd`** | One, default, overwrites, a source follower under repair | 10 | 2 | 705,414 | 339,386 | Clean |
 | **`61b3dcd`** | One, default, overwrites, a lagging leader | 7 | 7 | 1,314,950 | 683,365 | Clean |
+| **`61b3dcd`** | One, default, overload | 1 | 0 | 233,922 | 128,170 | Clean |
 | **`61b3dcd`** | One, default, moves under overload, 12 with a pause at the freeze, three runs | 14 | 14 | 2,285,925 | 1,263,017 | Clean |
 | **`61b3dcd`** | Six, default, overwrites | 2 | 3 | 454,630 | 206,313 | Clean |
 
@@ -99,7 +102,7 @@ its fixed bulk rate equalled its write rate, so it could not converge.
 
 On `177d113` and `045a6f8`, `go test ./internal/simulation -run RandomFaults -seeds 1500` passed. So did `bulkmover fault-test --moves 40` with a new seed (8270906, then 8271105), and with
 seed 8270807, which had failed on `9ce3852` (finding 8). A seed does not fix the timing, so that pass alone does not prove the fix.
-The simulation does not model the omission of rewritten keys, so only the runs with processes cover it.
+On `61b3dcd`, the simulation and seed 8270807 passed again. The simulation does not model the omission of rewritten keys, so only the runs with processes cover it.
 
 ### The checker can fail
 
@@ -118,7 +121,7 @@ The figures are from `045a6f8` unless a row says otherwise.
 | --- | --- | --- | --- |
 | 1. Atomic moves | Held | No read or scan saw a partial partition, and every final digest matched. The 10 aborted moves on one machine left no file. The omitted deletions above (`b1a9c59`) show that the digest stops a bad copy. | That the two digests have separate origins, which a client cannot see |
 | 2. Durable | Held | Directly after `completed`, the whole source and the destination's leader were killed, and a full scan was right (six times). On `177d113`, 100 completed moves kept their outcome and data in a run with 22 power losses. | Torn sectors; power loss since `177d113` |
-| 3. No lost writes | Held on `61b3dcd`; **findings 12 and 13 broke it before** | On `61b3dcd`, no acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 874 ms on one machine, and 538 ms in the overwrite run on six. In 14 moves under overload it was 1,175 ms. | Distant sites, other election timeouts, clock steps, the 2 s bound with power losses, overload by large batches |
+| 3. No lost writes | Held on `61b3dcd`; **findings 12 and 13 broke it before** | On `61b3dcd`, no acknowledged write was lost and no refused one applied. The longest gap with one node killed or paused was 876 ms on one machine, and 538 ms in the overwrite run on six. In 14 moves under overload it was 1,175 ms. | Distant sites, other election timeouts, clock steps, the 2 s bound with power losses, overload by large batches |
 | 4. Foreground p99 within 2x | Held on `177d113`; **not repeated** | The destination's ratios were 1.65, 1.09 and 1.14 (below). | Later commits, quiet machines, several moves at once, fewer cores, a jump in traffic, overwrites. [scale.md](scale.md) has runs that **miss** it. |
 | 5. Resumable | Held | A 1,200 MB move had four leader kills. Each replica received 1,290 to 1,350 MB (1,277 to 1,329 MB on `61b3dcd`), and reported progress never fell. Moves completed after a kill of all nodes. No move on either commit exceeded 240 s. | A pause that outlasts the change index |
 | 6. No amplification | Held without writes | For an idle 500 MB move, each destination process wrote 509 MB to disk (`/proc/PID/io`), and its log stayed under 0.01 MB. | Amplification under ordinary writes (finding 5 has that of overwrites); the count of 8 chunks, which the API does not show |
@@ -155,7 +158,7 @@ Steal time on `177d113`, in the baseline and then in the move:
 
 ## Other claims
 
-Each full round, including that on `045a6f8`, ran about 200 commands as the docs give them, or with bad input. The stream limits
+Each full round, including those on `045a6f8` and `61b3dcd`, ran about 200 commands as the docs give them, or with bad input. The stream limits
 were checked only on earlier commits.
 
 | Page | Held | Not checked |
@@ -174,7 +177,7 @@ were checked only on earlier commits.
 | Claim | Evidence on `045a6f8` |
 | --- | --- |
 | Change batches omit only writes that a chunk or a later batch contains | No digest differed and no write was lost. The runs with faults in the copy also wrote and deleted unique keys in every range, so that no overwrite could hide a loss. |
-| Data and moves carry over from peer protocol 1 | All nodes were killed on `177d113` at 15% of a copy, and started on `045a6f8`. That move, its reverse and six more completed. One run. |
+| Data and moves carry over from peer protocol 1 | All nodes were killed on `177d113` at 15% of a copy, and started on `045a6f8`. That move, its reverse and six more completed. So did those of one run with `61b3dcd`. |
 | An overloaded group refuses the excess as retryable, and keeps a share for other partitions and sizes | Held without a move (finding 11). No overwrite had an unknown outcome, and no refused one applied. |
 | The Go client's excess waits in the client | The leader received 17 and 21 MB/s, which is what it acknowledged. |
 | A lagging or slow destination replica blocks no cutover | The eight cases of the next table completed 5 to 25 s after their release. With cut links, the leader caught up instead of being replaced. |
