@@ -95,6 +95,8 @@ Four more runs of `9ce3852` gave 25 to 443 MB/s ([omitted-writes.md](omitted-wri
 | `reference` | 102, 132, 172 | 974, 38, 1 | 211, 213, 210 | 61, 46, 44 |
 | `native` | 188, 136, 360 | 544, 76, 9 | 470, 604, 403 | 173, 7, 31 |
 
+On `reference` again, `61b3dcd` gave 221, 217 and 213 MB/s, against the baseline's 121, 168 and 145.
+
 ## Without traffic
 
 Commit `e724986` with the nodes' `GOMAXPROCS` tuning, 5 GB of `blobs`; the three-way copy ran at 582 MB/s.
