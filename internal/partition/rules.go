@@ -16,7 +16,7 @@ func acceptsChunk(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, chunk
 // ends at or before its own snapshot, and omits no write that the receiver lacks.
 func acceptsChanges(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) bool {
 	return checkpoint != nil && batch != nil && batch.From == checkpoint.ChangesThrough &&
-		batch.From <= batch.Through && batch.Through <= batch.SnapshotIndex && hasOmittedWrites(coverage, checkpoint, batch)
+		batch.From <= batch.Through && batch.Through <= batch.SnapshotIndex && containsOmittedWrites(coverage, checkpoint, batch)
 }
 
 // IsComparable reports whether a receiver that has the exporter's coverage must hold exactly the

@@ -69,8 +69,8 @@ func (b SnapshotBounds) lowerIndexes(maxIndex, changesThrough uint64, isAffected
 	return lowered
 }
 
-// hasOmittedWrites reports whether a receiver's chunks contain every write that batch omits for its bounds.
-func hasOmittedWrites(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) bool {
+// containsOmittedWrites reports whether a receiver's chunks contain every write that batch omits for its bounds.
+func containsOmittedWrites(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) bool {
 	return !slices.ContainsFunc(batch.SnapshotBounds, func(bound *clusterpb.SnapshotBound) bool {
 		return keyrange.Overlaps(coverage, &clusterpb.KeyRange{Start: bound.StartKey}) &&
 			!SnapshotBounds(checkpoint.SnapshotBounds).ContainsWrite(bound.StartKey, bound.Index)
