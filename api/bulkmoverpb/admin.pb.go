@@ -485,8 +485,12 @@ type NodeStatus struct {
 	// Bytes of gRPC messages since the process started, without framing or TLS.
 	NetworkSentBytes     uint64 `protobuf:"varint,17,opt,name=network_sent_bytes,json=networkSentBytes,proto3" json:"network_sent_bytes,omitempty"`
 	NetworkReceivedBytes uint64 `protobuf:"varint,18,opt,name=network_received_bytes,json=networkReceivedBytes,proto3" json:"network_received_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Equal for the nodes whose data directories share a file system; empty if unknown.
+	FileSystemId string `protobuf:"bytes,19,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	// The part of this node's reservations for incoming moves that is not written yet.
+	ReservedDiskBytes uint64 `protobuf:"varint,20,opt,name=reserved_disk_bytes,json=reservedDiskBytes,proto3" json:"reserved_disk_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -645,6 +649,20 @@ func (x *NodeStatus) GetNetworkReceivedBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetFileSystemId() string {
+	if x != nil {
+		return x.FileSystemId
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetReservedDiskBytes() uint64 {
+	if x != nil {
+		return x.ReservedDiskBytes
+	}
+	return 0
+}
+
 type Load struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	ReadsPerSecond      float64                `protobuf:"fixed64,1,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
@@ -740,10 +758,14 @@ type Partition struct {
 	// 32 hexadecimal digits.
 	Digest string `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The size of one replica's files.
-	StoredBytes   uint64 `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Load          *Load  `protobuf:"bytes,9,opt,name=load,proto3" json:"load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoredBytes uint64 `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Load        *Load  `protobuf:"bytes,9,opt,name=load,proto3" json:"load,omitempty"`
+	// Tells the partition from an earlier one of the same name. A move does not change it.
+	CreationId uint64 `protobuf:"varint,10,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	// The memory that holds one replica's writes until they are in its files.
+	UnflushedBytes uint64 `protobuf:"varint,11,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
@@ -837,6 +859,20 @@ func (x *Partition) GetLoad() *Load {
 		return x.Load
 	}
 	return nil
+}
+
+func (x *Partition) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
+}
+
+func (x *Partition) GetUnflushedBytes() uint64 {
+	if x != nil {
+		return x.UnflushedBytes
+	}
+	return 0
 }
 
 type CreatePartitionRequest struct {
@@ -1490,8 +1526,11 @@ type StartMoveRequest struct {
 	// When set, the move returns the partition of that completed move to its source, which must still
 	// hold its copy; partition and destination_group are ignored.
 	ReversesMoveId uint64 `protobuf:"varint,6,opt,name=reverses_move_id,json=reversesMoveId,proto3" json:"reverses_move_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When set, the request is refused unless the partition has this creation_id, and is in this group.
+	ExpectedCreationId  uint64 `protobuf:"varint,7,opt,name=expected_creation_id,json=expectedCreationId,proto3" json:"expected_creation_id,omitempty"`
+	ExpectedSourceGroup uint64 `protobuf:"varint,8,opt,name=expected_source_group,json=expectedSourceGroup,proto3" json:"expected_source_group,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StartMoveRequest) Reset() {
@@ -1566,9 +1605,26 @@ func (x *StartMoveRequest) GetReversesMoveId() uint64 {
 	return 0
 }
 
+func (x *StartMoveRequest) GetExpectedCreationId() uint64 {
+	if x != nil {
+		return x.ExpectedCreationId
+	}
+	return 0
+}
+
+func (x *StartMoveRequest) GetExpectedSourceGroup() uint64 {
+	if x != nil {
+		return x.ExpectedSourceGroup
+	}
+	return 0
+}
+
 type MoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Only for CancelMove. If the source group was rebuilt without the partition, this deletes the
+	// destination's complete copy, which may be the only one.
+	DiscardCopy   bool `protobuf:"varint,2,opt,name=discard_copy,json=discardCopy,proto3" json:"discard_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1608,6 +1664,13 @@ func (x *MoveRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *MoveRequest) GetDiscardCopy() bool {
+	if x != nil {
+		return x.DiscardCopy
+	}
+	return false
 }
 
 type ListMovesRequest struct {
@@ -1702,12 +1765,15 @@ func (x *ListMovesResponse) GetMoves() []*Move {
 
 // UpdateMoveRequest changes the MoveOptions fields that are present.
 type UpdateMoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Paused        *bool                  `protobuf:"varint,2,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
-	MaxRate       *uint64                `protobuf:"varint,3,opt,name=max_rate,json=maxRate,proto3,oneof" json:"max_rate,omitempty"`
-	HoldCutover   *bool                  `protobuf:"varint,4,opt,name=hold_cutover,json=holdCutover,proto3,oneof" json:"hold_cutover,omitempty"`
-	KeepSourceMs  *uint64                `protobuf:"varint,5,opt,name=keep_source_ms,json=keepSourceMs,proto3,oneof" json:"keep_source_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Paused       *bool                  `protobuf:"varint,2,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
+	MaxRate      *uint64                `protobuf:"varint,3,opt,name=max_rate,json=maxRate,proto3,oneof" json:"max_rate,omitempty"`
+	HoldCutover  *bool                  `protobuf:"varint,4,opt,name=hold_cutover,json=holdCutover,proto3,oneof" json:"hold_cutover,omitempty"`
+	KeepSourceMs *uint64                `protobuf:"varint,5,opt,name=keep_source_ms,json=keepSourceMs,proto3,oneof" json:"keep_source_ms,omitempty"`
+	// When set, the request is refused if the move is paused, or holds its cutover and is not in
+	// MOVE_STATE_READY.
+	RequireReady  bool `protobuf:"varint,6,opt,name=require_ready,json=requireReady,proto3" json:"require_ready,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1775,6 +1841,13 @@ func (x *UpdateMoveRequest) GetKeepSourceMs() uint64 {
 		return *x.KeepSourceMs
 	}
 	return 0
+}
+
+func (x *UpdateMoveRequest) GetRequireReady() bool {
+	if x != nil {
+		return x.RequireReady
+	}
+	return false
 }
 
 type NodeAddress struct {
@@ -1882,8 +1955,10 @@ func (x *AddGroupRequest) GetNodes() []*NodeAddress {
 }
 
 type RemoveGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Also removes an unavailable group that retains source copies. Those moves can no longer be reversed.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1923,6 +1998,13 @@ func (x *RemoveGroupRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *RemoveGroupRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type ReplaceNodeRequest struct {
@@ -2282,7 +2364,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x04 \x01(\x04R\x0epartitionCount\x12#\n" +
 	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\x12&\n" +
 	"\x04load\x18\x06 \x01(\v2\x12.bulkmover.v1.LoadR\x04load\x12>\n" +
-	"\x0ehot_partitions\x18\a \x03(\v2\x17.bulkmover.v1.PartitionR\rhotPartitions\"\xae\x05\n" +
+	"\x0ehot_partitions\x18\a \x03(\v2\x17.bulkmover.v1.PartitionR\rhotPartitions\"\x84\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2304,7 +2386,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fcache_hit_count\x18\x0f \x01(\x04R\rcacheHitCount\x12(\n" +
 	"\x10cache_miss_count\x18\x10 \x01(\x04R\x0ecacheMissCount\x12,\n" +
 	"\x12network_sent_bytes\x18\x11 \x01(\x04R\x10networkSentBytes\x124\n" +
-	"\x16network_received_bytes\x18\x12 \x01(\x04R\x14networkReceivedBytes\"\x86\x02\n" +
+	"\x16network_received_bytes\x18\x12 \x01(\x04R\x14networkReceivedBytes\x12$\n" +
+	"\x0efile_system_id\x18\x13 \x01(\tR\ffileSystemId\x12.\n" +
+	"\x13reserved_disk_bytes\x18\x14 \x01(\x04R\x11reservedDiskBytes\"\x86\x02\n" +
 	"\x04Load\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x121\n" +
@@ -2312,7 +2396,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x16write_bytes_per_second\x18\x04 \x01(\x01R\x13writeBytesPerSecond\x12\x1e\n" +
 	"\vread_p99_ms\x18\x05 \x01(\x01R\treadP99Ms\x12 \n" +
 	"\fwrite_p99_ms\x18\x06 \x01(\x01R\n" +
-	"writeP99Ms\"\x8a\x02\n" +
+	"writeP99Ms\"\xd4\x02\n" +
 	"\tPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -2322,7 +2406,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\x06 \x01(\x04R\flogicalBytes\x12\x16\n" +
 	"\x06digest\x18\a \x01(\tR\x06digest\x12!\n" +
 	"\fstored_bytes\x18\b \x01(\x04R\vstoredBytes\x12&\n" +
-	"\x04load\x18\t \x01(\v2\x12.bulkmover.v1.LoadR\x04load\"B\n" +
+	"\x04load\x18\t \x01(\v2\x12.bulkmover.v1.LoadR\x04load\x12\x1f\n" +
+	"\vcreation_id\x18\n" +
+	" \x01(\x04R\n" +
+	"creationId\x12'\n" +
+	"\x0funflushed_bytes\x18\v \x01(\x04R\x0eunflushedBytes\"B\n" +
 	"\x16CreatePartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\"&\n" +
@@ -2392,7 +2480,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x13unlimited_copy_rate\x18\r \x01(\x01R\x11unlimitedCopyRate\x12.\n" +
 	"\x13concurrent_move_ids\x18\x0e \x03(\x04R\x11concurrentMoveIds\x12\x1f\n" +
 	"\vwould_queue\x18\x0f \x01(\bR\n" +
-	"wouldQueue\"\xf4\x01\n" +
+	"wouldQueue\"\xda\x02\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
@@ -2400,19 +2488,23 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12(\n" +
-	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\x1d\n" +
+	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\x120\n" +
+	"\x14expected_creation_id\x18\a \x01(\x04R\x12expectedCreationId\x122\n" +
+	"\x15expected_source_group\x18\b \x01(\x04R\x13expectedSourceGroup\"@\n" +
 	"\vMoveRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\":\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
+	"\fdiscard_copy\x18\x02 \x01(\bR\vdiscardCopy\":\n" +
 	"\x10ListMovesRequest\x12&\n" +
 	"\x0fmax_ended_count\x18\x01 \x01(\rR\rmaxEndedCount\"=\n" +
 	"\x11ListMovesResponse\x12(\n" +
-	"\x05moves\x18\x01 \x03(\v2\x12.bulkmover.v1.MoveR\x05moves\"\xef\x01\n" +
+	"\x05moves\x18\x01 \x03(\v2\x12.bulkmover.v1.MoveR\x05moves\"\x94\x02\n" +
 	"\x11UpdateMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x12\x1e\n" +
 	"\bmax_rate\x18\x03 \x01(\x04H\x01R\amaxRate\x88\x01\x01\x12&\n" +
 	"\fhold_cutover\x18\x04 \x01(\bH\x02R\vholdCutover\x88\x01\x01\x12)\n" +
-	"\x0ekeep_source_ms\x18\x05 \x01(\x04H\x03R\fkeepSourceMs\x88\x01\x01B\t\n" +
+	"\x0ekeep_source_ms\x18\x05 \x01(\x04H\x03R\fkeepSourceMs\x88\x01\x01\x12#\n" +
+	"\rrequire_ready\x18\x06 \x01(\bR\frequireReadyB\t\n" +
 	"\a_pausedB\v\n" +
 	"\t_max_rateB\x0f\n" +
 	"\r_hold_cutoverB\x11\n" +
@@ -2422,9 +2514,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"R\n" +
 	"\x0fAddGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"$\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\":\n" +
 	"\x12RemoveGroupRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x9f\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x9f\x01\n" +
 	"\x12ReplaceNodeRequest\x12\x1e\n" +
 	"\vold_node_id\x18\x01 \x01(\x04R\toldNodeId\x124\n" +
 	"\bnew_node\x18\x02 \x01(\v2\x19.bulkmover.v1.NodeAddressR\anewNode\x12\x14\n" +

@@ -505,9 +505,11 @@ type MoveRecord struct {
 	Revision  uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// When set, the source must abort the move with this reason unless it has committed.
-	AbortReason   string `protobuf:"bytes,4,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AbortReason string `protobuf:"bytes,4,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
+	// Set while the move is aborted, by a fence at its destination, and its source has not applied the abort.
+	IsAbortPending bool `protobuf:"varint,5,opt,name=is_abort_pending,json=isAbortPending,proto3" json:"is_abort_pending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MoveRecord) Reset() {
@@ -568,6 +570,13 @@ func (x *MoveRecord) GetAbortReason() string {
 	return ""
 }
 
+func (x *MoveRecord) GetIsAbortPending() bool {
+	if x != nil {
+		return x.IsAbortPending
+	}
+	return false
+}
+
 var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
@@ -605,14 +614,15 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +
-	"\x0eSTATE_DROPPING\x10\x02\"\x92\x01\n" +
+	"\x0eSTATE_DROPPING\x10\x02\"\xbc\x01\n" +
 	"\n" +
 	"MoveRecord\x12&\n" +
 	"\x04move\x18\x01 \x01(\v2\x12.bulkmover.v1.MoveR\x04move\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12!\n" +
-	"\fabort_reason\x18\x04 \x01(\tR\vabortReasonB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\fabort_reason\x18\x04 \x01(\tR\vabortReason\x12(\n" +
+	"\x10is_abort_pending\x18\x05 \x01(\bR\x0eisAbortPendingB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_control_proto_rawDescOnce sync.Once
