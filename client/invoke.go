@@ -24,6 +24,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.KV_Delete_FullMethodName:         kindWrite,
 	bulkmoverpb.KV_CompareAndSwap_FullMethodName: kindWrite,
 	bulkmoverpb.KV_Batch_FullMethodName:          kindWrite,
+	bulkmoverpb.KV_AdvanceFence_FullMethodName:   kindIdempotentWrite,
 
 	bulkmoverpb.Directory_Lookup_FullMethodName: kindRead,
 

@@ -73,7 +73,7 @@ func (x CallBatch_Call_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CallBatch_Call_Method.Descriptor instead.
 func (CallBatch_Call_Method) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14, 0, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16, 0, 0}
 }
 
 type Refusal_Reason int32
@@ -144,7 +144,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Record struct {
@@ -574,9 +574,12 @@ func (x *DeleteRequest) GetKey() []byte {
 }
 
 type BatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Mutations     []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Mutations []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// When set, the batch applies only if this is the partition's fence, which AdvanceFence and every move
+	// change. Otherwise it is refused with REASON_INVALID and current_fence.
+	Fence         []byte `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +628,102 @@ func (x *BatchRequest) GetMutations() []*Mutation {
 	return nil
 }
 
+func (x *BatchRequest) GetFence() []byte {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type AdvanceFenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceFenceRequest) Reset() {
+	*x = AdvanceFenceRequest{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceFenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceFenceRequest) ProtoMessage() {}
+
+func (x *AdvanceFenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceFenceRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceFenceRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AdvanceFenceRequest) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+type AdvanceFenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An opaque value for BatchRequest.fence.
+	Fence         []byte `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceFenceResponse) Reset() {
+	*x = AdvanceFenceResponse{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceFenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceFenceResponse) ProtoMessage() {}
+
+func (x *AdvanceFenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceFenceResponse.ProtoReflect.Descriptor instead.
+func (*AdvanceFenceResponse) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AdvanceFenceResponse) GetFence() []byte {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The partition's version after the write.
@@ -635,7 +734,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +746,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +759,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{9}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteResponse) GetVersion() uint64 {
@@ -684,7 +783,7 @@ type CompareAndSwapRequest struct {
 
 func (x *CompareAndSwapRequest) Reset() {
 	*x = CompareAndSwapRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +795,7 @@ func (x *CompareAndSwapRequest) String() string {
 func (*CompareAndSwapRequest) ProtoMessage() {}
 
 func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +808,7 @@ func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{10}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompareAndSwapRequest) GetPartition() string {
@@ -757,7 +856,7 @@ type CompareAndSwapResponse struct {
 
 func (x *CompareAndSwapResponse) Reset() {
 	*x = CompareAndSwapResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +868,7 @@ func (x *CompareAndSwapResponse) String() string {
 func (*CompareAndSwapResponse) ProtoMessage() {}
 
 func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +881,7 @@ func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapResponse.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompareAndSwapResponse) GetSwapped() bool {
@@ -814,7 +913,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +925,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +938,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanRequest) GetPartition() string {
@@ -889,7 +988,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1000,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1013,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanResponse) GetRecords() []*Record {
@@ -950,7 +1049,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1061,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1074,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CallBatch) GetTimeoutMs() uint32 {
@@ -1001,7 +1100,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1112,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1125,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResultBatch) GetResults() []*ResultBatch_Result {
@@ -1038,16 +1137,18 @@ func (x *ResultBatch) GetResults() []*ResultBatch_Result {
 
 // Refusal is the status detail of a request that did not and will not take effect.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=bulkmover.v1.Refusal_Reason" json:"reason,omitempty"`
-	Route         *Route                 `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=bulkmover.v1.Refusal_Reason" json:"reason,omitempty"`
+	Route  *Route                 `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	// The partition's fence, if a batch was refused because it carried another.
+	CurrentFence  []byte `protobuf:"bytes,10,opt,name=current_fence,json=currentFence,proto3" json:"current_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1160,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1173,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1085,6 +1186,13 @@ func (x *Refusal) GetReason() Refusal_Reason {
 func (x *Refusal) GetRoute() *Route {
 	if x != nil {
 		return x.Route
+	}
+	return nil
+}
+
+func (x *Refusal) GetCurrentFence() []byte {
+	if x != nil {
+		return x.CurrentFence
 	}
 	return nil
 }
@@ -1104,7 +1212,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1224,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1237,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -1173,7 +1281,7 @@ type CallBatch_Call struct {
 
 func (x *CallBatch_Call) Reset() {
 	*x = CallBatch_Call{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1293,7 @@ func (x *CallBatch_Call) String() string {
 func (*CallBatch_Call) ProtoMessage() {}
 
 func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1306,7 @@ func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch_Call.ProtoReflect.Descriptor instead.
 func (*CallBatch_Call) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *CallBatch_Call) GetId() uint64 {
@@ -1238,7 +1346,7 @@ type ResultBatch_Result struct {
 
 func (x *ResultBatch_Result) Reset() {
 	*x = ResultBatch_Result{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1358,7 @@ func (x *ResultBatch_Result) String() string {
 func (*ResultBatch_Result) ProtoMessage() {}
 
 func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1371,7 @@ func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch_Result.ProtoReflect.Descriptor instead.
 func (*ResultBatch_Result) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *ResultBatch_Result) GetId() uint64 {
@@ -1325,10 +1433,15 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\"?\n" +
 	"\rDeleteRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"b\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"x\n" +
 	"\fBatchRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
-	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\")\n" +
+	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\fR\x05fence\"3\n" +
+	"\x13AdvanceFenceRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\",\n" +
+	"\x14AdvanceFenceResponse\x12\x14\n" +
+	"\x05fence\x18\x01 \x01(\fR\x05fence\")\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xad\x01\n" +
 	"\x15CompareAndSwapRequest\x12\x1c\n" +
@@ -1372,10 +1485,12 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
-	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xa3\x02\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xc8\x02\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
-	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\"\xb6\x01\n" +
+	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12#\n" +
+	"\rcurrent_fence\x18\n" +
+	" \x01(\fR\fcurrentFence\"\xb6\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x14\n" +
@@ -1389,14 +1504,15 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch2\xb0\x04\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch2\x87\x05\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.bulkmover.v1.GetRequest\x1a\x19.bulkmover.v1.GetResponse\x12I\n" +
 	"\bMultiGet\x12\x1d.bulkmover.v1.MultiGetRequest\x1a\x1e.bulkmover.v1.MultiGetResponse\x12<\n" +
 	"\x03Put\x12\x18.bulkmover.v1.PutRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12B\n" +
 	"\x06Delete\x12\x1b.bulkmover.v1.DeleteRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12[\n" +
 	"\x0eCompareAndSwap\x12#.bulkmover.v1.CompareAndSwapRequest\x1a$.bulkmover.v1.CompareAndSwapResponse\x12@\n" +
-	"\x05Batch\x12\x1a.bulkmover.v1.BatchRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12=\n" +
+	"\x05Batch\x12\x1a.bulkmover.v1.BatchRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12U\n" +
+	"\fAdvanceFence\x12!.bulkmover.v1.AdvanceFenceRequest\x1a\".bulkmover.v1.AdvanceFenceResponse\x12=\n" +
 	"\x04Scan\x12\x19.bulkmover.v1.ScanRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12C\n" +
 	"\tMultiplex\x12\x17.bulkmover.v1.CallBatch\x1a\x19.bulkmover.v1.ResultBatch(\x010\x01B7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbb\x06proto3"
 
@@ -1413,7 +1529,7 @@ func file_bulkmoverpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(CallBatch_Call_Method)(0),     // 0: bulkmover.v1.CallBatch.Call.Method
 	(Refusal_Reason)(0),            // 1: bulkmover.v1.Refusal.Reason
@@ -1426,45 +1542,49 @@ var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(*PutRequest)(nil),             // 8: bulkmover.v1.PutRequest
 	(*DeleteRequest)(nil),          // 9: bulkmover.v1.DeleteRequest
 	(*BatchRequest)(nil),           // 10: bulkmover.v1.BatchRequest
-	(*WriteResponse)(nil),          // 11: bulkmover.v1.WriteResponse
-	(*CompareAndSwapRequest)(nil),  // 12: bulkmover.v1.CompareAndSwapRequest
-	(*CompareAndSwapResponse)(nil), // 13: bulkmover.v1.CompareAndSwapResponse
-	(*ScanRequest)(nil),            // 14: bulkmover.v1.ScanRequest
-	(*ScanResponse)(nil),           // 15: bulkmover.v1.ScanResponse
-	(*CallBatch)(nil),              // 16: bulkmover.v1.CallBatch
-	(*ResultBatch)(nil),            // 17: bulkmover.v1.ResultBatch
-	(*Refusal)(nil),                // 18: bulkmover.v1.Refusal
-	(*Route)(nil),                  // 19: bulkmover.v1.Route
-	(*CallBatch_Call)(nil),         // 20: bulkmover.v1.CallBatch.Call
-	(*ResultBatch_Result)(nil),     // 21: bulkmover.v1.ResultBatch.Result
+	(*AdvanceFenceRequest)(nil),    // 11: bulkmover.v1.AdvanceFenceRequest
+	(*AdvanceFenceResponse)(nil),   // 12: bulkmover.v1.AdvanceFenceResponse
+	(*WriteResponse)(nil),          // 13: bulkmover.v1.WriteResponse
+	(*CompareAndSwapRequest)(nil),  // 14: bulkmover.v1.CompareAndSwapRequest
+	(*CompareAndSwapResponse)(nil), // 15: bulkmover.v1.CompareAndSwapResponse
+	(*ScanRequest)(nil),            // 16: bulkmover.v1.ScanRequest
+	(*ScanResponse)(nil),           // 17: bulkmover.v1.ScanResponse
+	(*CallBatch)(nil),              // 18: bulkmover.v1.CallBatch
+	(*ResultBatch)(nil),            // 19: bulkmover.v1.ResultBatch
+	(*Refusal)(nil),                // 20: bulkmover.v1.Refusal
+	(*Route)(nil),                  // 21: bulkmover.v1.Route
+	(*CallBatch_Call)(nil),         // 22: bulkmover.v1.CallBatch.Call
+	(*ResultBatch_Result)(nil),     // 23: bulkmover.v1.ResultBatch.Result
 }
 var file_bulkmoverpb_kv_proto_depIdxs = []int32{
 	5,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
 	3,  // 1: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
 	2,  // 2: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
-	20, // 3: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
-	21, // 4: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
+	22, // 3: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
+	23, // 4: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
 	1,  // 5: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
-	19, // 6: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
+	21, // 6: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
 	0,  // 7: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
 	4,  // 8: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
 	6,  // 9: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
 	8,  // 10: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
 	9,  // 11: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
-	12, // 12: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
+	14, // 12: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
 	10, // 13: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
-	14, // 14: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
-	16, // 15: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
-	5,  // 16: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
-	7,  // 17: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
-	11, // 18: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
-	11, // 19: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
-	13, // 20: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
-	11, // 21: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
-	15, // 22: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
-	17, // 23: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
+	11, // 14: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
+	16, // 15: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
+	18, // 16: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
+	5,  // 17: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
+	7,  // 18: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
+	13, // 19: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
+	13, // 20: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
+	15, // 21: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
+	13, // 22: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
+	12, // 23: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
+	17, // 24: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
+	19, // 25: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1481,7 +1601,7 @@ func file_bulkmoverpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_kv_proto_rawDesc), len(file_bulkmoverpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

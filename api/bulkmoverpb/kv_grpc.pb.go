@@ -25,6 +25,7 @@ const (
 	KV_Delete_FullMethodName         = "/bulkmover.v1.KV/Delete"
 	KV_CompareAndSwap_FullMethodName = "/bulkmover.v1.KV/CompareAndSwap"
 	KV_Batch_FullMethodName          = "/bulkmover.v1.KV/Batch"
+	KV_AdvanceFence_FullMethodName   = "/bulkmover.v1.KV/AdvanceFence"
 	KV_Scan_FullMethodName           = "/bulkmover.v1.KV/Scan"
 	KV_Multiplex_FullMethodName      = "/bulkmover.v1.KV/Multiplex"
 )
@@ -45,6 +46,9 @@ type KVClient interface {
 	CompareAndSwap(ctx context.Context, in *CompareAndSwapRequest, opts ...grpc.CallOption) (*CompareAndSwapResponse, error)
 	// Batch applies all of its mutations, in order, or none.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// AdvanceFence gives the partition a new fence. Once it has returned, no batch that carries an earlier
+	// fence applies, however long that batch is delayed. It changes no record, and may be repeated.
+	AdvanceFence(ctx context.Context, in *AdvanceFenceRequest, opts ...grpc.CallOption) (*AdvanceFenceResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Multiplex carries many small calls on one stream, for a fraction of the CPU time of unary calls.
@@ -122,6 +126,16 @@ func (c *kVClient) Batch(ctx context.Context, in *BatchRequest, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *kVClient) AdvanceFence(ctx context.Context, in *AdvanceFenceRequest, opts ...grpc.CallOption) (*AdvanceFenceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdvanceFenceResponse)
+	err := c.cc.Invoke(ctx, KV_AdvanceFence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanResponse)
@@ -161,6 +175,9 @@ type KVServer interface {
 	CompareAndSwap(context.Context, *CompareAndSwapRequest) (*CompareAndSwapResponse, error)
 	// Batch applies all of its mutations, in order, or none.
 	Batch(context.Context, *BatchRequest) (*WriteResponse, error)
+	// AdvanceFence gives the partition a new fence. Once it has returned, no batch that carries an earlier
+	// fence applies, however long that batch is delayed. It changes no record, and may be repeated.
+	AdvanceFence(context.Context, *AdvanceFenceRequest) (*AdvanceFenceResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Multiplex carries many small calls on one stream, for a fraction of the CPU time of unary calls.
@@ -195,6 +212,9 @@ func (UnimplementedKVServer) CompareAndSwap(context.Context, *CompareAndSwapRequ
 }
 func (UnimplementedKVServer) Batch(context.Context, *BatchRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
+}
+func (UnimplementedKVServer) AdvanceFence(context.Context, *AdvanceFenceRequest) (*AdvanceFenceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdvanceFence not implemented")
 }
 func (UnimplementedKVServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
@@ -331,6 +351,24 @@ func _KV_Batch_Handler(srv interface{}, ctx context.Context, dec func(interface{
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_AdvanceFence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdvanceFenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).AdvanceFence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_AdvanceFence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).AdvanceFence(ctx, req.(*AdvanceFenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ScanRequest)
 	if err := dec(in); err != nil {
@@ -386,6 +424,10 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Batch",
 			Handler:    _KV_Batch_Handler,
+		},
+		{
+			MethodName: "AdvanceFence",
+			Handler:    _KV_AdvanceFence_Handler,
 		},
 		{
 			MethodName: "Scan",

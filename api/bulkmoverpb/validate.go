@@ -26,6 +26,11 @@ func ValidateRequest(request any) (partition string, err error) {
 		}
 	case *BatchRequest:
 		partition, err = request.GetPartition(), ValidateMutations(request.GetMutations())
+		if size := len(request.GetFence()); size != 0 && size != FenceBytes {
+			err = NewInvalid("fence is %d bytes; AdvanceFence returns %d", size, FenceBytes)
+		}
+	case *AdvanceFenceRequest:
+		partition = request.GetPartition()
 	case *CreatePartitionRequest:
 		return "", ValidatePartitionName(request.GetName())
 	case *PartitionRequest:

@@ -178,7 +178,7 @@ func (x ChangeMember_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMember_Action.Descriptor instead.
 func (ChangeMember_Action) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{23, 0}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Catalog is the replicated state that every replica of a group holds in full. It is the whole
@@ -407,8 +407,10 @@ type PartitionRecord struct {
 	Incoming *IncomingMove `protobuf:"bytes,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// The undecided outgoing move; 0 if none.
 	OutgoingMoveId uint64 `protobuf:"varint,7,opt,name=outgoing_move_id,json=outgoingMoveId,proto3" json:"outgoing_move_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The log index of the last AdvanceFence since this group became the owner; 0 if none.
+	FenceIndex    uint64 `protobuf:"varint,20,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -486,6 +488,13 @@ func (x *PartitionRecord) GetIncoming() *IncomingMove {
 func (x *PartitionRecord) GetOutgoingMoveId() uint64 {
 	if x != nil {
 		return x.OutgoingMoveId
+	}
+	return 0
+}
+
+func (x *PartitionRecord) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
 	}
 	return 0
 }
@@ -881,6 +890,7 @@ type Command struct {
 	//	*Command_CreatePartition
 	//	*Command_DropPartition
 	//	*Command_VerifyPartition
+	//	*Command_AdvanceFence
 	//	*Command_PutMove
 	//	*Command_Freeze
 	//	*Command_Unfreeze
@@ -967,6 +977,15 @@ func (x *Command) GetVerifyPartition() *VerifyPartition {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_VerifyPartition); ok {
 			return x.VerifyPartition
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAdvanceFence() *AdvanceFence {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AdvanceFence); ok {
+			return x.AdvanceFence
 		}
 	}
 	return nil
@@ -1109,6 +1128,10 @@ type Command_VerifyPartition struct {
 	VerifyPartition *VerifyPartition `protobuf:"bytes,4,opt,name=verify_partition,json=verifyPartition,proto3,oneof"`
 }
 
+type Command_AdvanceFence struct {
+	AdvanceFence *AdvanceFence `protobuf:"bytes,9,opt,name=advance_fence,json=advanceFence,proto3,oneof"`
+}
+
 type Command_PutMove struct {
 	// At the source. put_move starts the move, or updates it if the revision is higher.
 	PutMove *MoveSpec `protobuf:"bytes,10,opt,name=put_move,json=putMove,proto3,oneof"`
@@ -1171,6 +1194,8 @@ func (*Command_CreatePartition) isCommand_Kind() {}
 func (*Command_DropPartition) isCommand_Kind() {}
 
 func (*Command_VerifyPartition) isCommand_Kind() {}
+
+func (*Command_AdvanceFence) isCommand_Kind() {}
 
 func (*Command_PutMove) isCommand_Kind() {}
 
@@ -1349,6 +1374,51 @@ func (x *VerifyPartition) GetPartition() string {
 	return ""
 }
 
+// AdvanceFence makes the catalog refuse every later Write that carries an earlier fence.
+type AdvanceFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceFence) Reset() {
+	*x = AdvanceFence{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceFence) ProtoMessage() {}
+
+func (x *AdvanceFence) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceFence.ProtoReflect.Descriptor instead.
+func (*AdvanceFence) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AdvanceFence) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
 type Freeze struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MoveId        uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
@@ -1359,7 +1429,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[12]
+	mi := &file_clusterpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1441,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[12]
+	mi := &file_clusterpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1454,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Freeze) GetMoveId() uint64 {
@@ -1411,7 +1481,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[13]
+	mi := &file_clusterpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1493,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[13]
+	mi := &file_clusterpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1506,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unfreeze) GetMoveId() uint64 {
@@ -1466,7 +1536,7 @@ type CommitMove struct {
 
 func (x *CommitMove) Reset() {
 	*x = CommitMove{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	mi := &file_clusterpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1548,7 @@ func (x *CommitMove) String() string {
 func (*CommitMove) ProtoMessage() {}
 
 func (x *CommitMove) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	mi := &file_clusterpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1561,7 @@ func (x *CommitMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMove.ProtoReflect.Descriptor instead.
 func (*CommitMove) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitMove) GetMoveId() uint64 {
@@ -1533,7 +1603,7 @@ type AbortMove struct {
 
 func (x *AbortMove) Reset() {
 	*x = AbortMove{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[15]
+	mi := &file_clusterpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1615,7 @@ func (x *AbortMove) String() string {
 func (*AbortMove) ProtoMessage() {}
 
 func (x *AbortMove) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[15]
+	mi := &file_clusterpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1628,7 @@ func (x *AbortMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMove.ProtoReflect.Descriptor instead.
 func (*AbortMove) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbortMove) GetSpec() *MoveSpec {
@@ -1585,7 +1655,7 @@ type MarkDelivered struct {
 
 func (x *MarkDelivered) Reset() {
 	*x = MarkDelivered{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[16]
+	mi := &file_clusterpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1667,7 @@ func (x *MarkDelivered) String() string {
 func (*MarkDelivered) ProtoMessage() {}
 
 func (x *MarkDelivered) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[16]
+	mi := &file_clusterpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1680,7 @@ func (x *MarkDelivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDelivered.ProtoReflect.Descriptor instead.
 func (*MarkDelivered) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkDelivered) GetMoveId() uint64 {
@@ -1636,7 +1706,7 @@ type ReleaseSource struct {
 
 func (x *ReleaseSource) Reset() {
 	*x = ReleaseSource{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[17]
+	mi := &file_clusterpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1718,7 @@ func (x *ReleaseSource) String() string {
 func (*ReleaseSource) ProtoMessage() {}
 
 func (x *ReleaseSource) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[17]
+	mi := &file_clusterpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1731,7 @@ func (x *ReleaseSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseSource.ProtoReflect.Descriptor instead.
 func (*ReleaseSource) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseSource) GetMoveId() uint64 {
@@ -1693,7 +1763,7 @@ type BeginIncoming struct {
 
 func (x *BeginIncoming) Reset() {
 	*x = BeginIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[18]
+	mi := &file_clusterpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1775,7 @@ func (x *BeginIncoming) String() string {
 func (*BeginIncoming) ProtoMessage() {}
 
 func (x *BeginIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[18]
+	mi := &file_clusterpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1788,7 @@ func (x *BeginIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginIncoming.ProtoReflect.Descriptor instead.
 func (*BeginIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BeginIncoming) GetMoveId() uint64 {
@@ -1801,7 +1871,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[19]
+	mi := &file_clusterpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1883,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[19]
+	mi := &file_clusterpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1896,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ingest) GetMoveId() uint64 {
@@ -1882,7 +1952,7 @@ type Activate struct {
 
 func (x *Activate) Reset() {
 	*x = Activate{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[20]
+	mi := &file_clusterpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1964,7 @@ func (x *Activate) String() string {
 func (*Activate) ProtoMessage() {}
 
 func (x *Activate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[20]
+	mi := &file_clusterpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1977,7 @@ func (x *Activate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activate.ProtoReflect.Descriptor instead.
 func (*Activate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Activate) GetMoveId() uint64 {
@@ -1945,7 +2015,7 @@ type DiscardIncoming struct {
 
 func (x *DiscardIncoming) Reset() {
 	*x = DiscardIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[21]
+	mi := &file_clusterpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2027,7 @@ func (x *DiscardIncoming) String() string {
 func (*DiscardIncoming) ProtoMessage() {}
 
 func (x *DiscardIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[21]
+	mi := &file_clusterpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2040,7 @@ func (x *DiscardIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardIncoming.ProtoReflect.Descriptor instead.
 func (*DiscardIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DiscardIncoming) GetMoveId() uint64 {
@@ -2005,7 +2075,7 @@ type ExpectMember struct {
 
 func (x *ExpectMember) Reset() {
 	*x = ExpectMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[22]
+	mi := &file_clusterpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2087,7 @@ func (x *ExpectMember) String() string {
 func (*ExpectMember) ProtoMessage() {}
 
 func (x *ExpectMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[22]
+	mi := &file_clusterpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2100,7 @@ func (x *ExpectMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectMember.ProtoReflect.Descriptor instead.
 func (*ExpectMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExpectMember) GetNode() *bulkmoverpb.NodeAddress {
@@ -2058,7 +2128,7 @@ type ChangeMember struct {
 
 func (x *ChangeMember) Reset() {
 	*x = ChangeMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[23]
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2140,7 @@ func (x *ChangeMember) String() string {
 func (*ChangeMember) ProtoMessage() {}
 
 func (x *ChangeMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[23]
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2153,7 @@ func (x *ChangeMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMember.ProtoReflect.Descriptor instead.
 func (*ChangeMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeMember) GetAction() ChangeMember_Action {
@@ -2139,7 +2209,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x10replaces_node_id\x18\x05 \x01(\x04R\x0ereplacesNodeId\"O\n" +
 	"\fGroupAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xa2\x03\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xc3\x03\n" +
 	"\x0fPartitionRecord\x12A\n" +
 	"\x05state\x18\x01 \x01(\x0e2+.bulkmover.cluster.v1.PartitionRecord.StateR\x05state\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2148,7 +2218,9 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"highest_id\x18\x04 \x01(\x04R\thighestId\x12>\n" +
 	"\bredirect\x18\x05 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\bredirect\x12>\n" +
 	"\bincoming\x18\x06 \x01(\v2\".bulkmover.cluster.v1.IncomingMoveR\bincoming\x12(\n" +
-	"\x10outgoing_move_id\x18\a \x01(\x04R\x0eoutgoingMoveId\"R\n" +
+	"\x10outgoing_move_id\x18\a \x01(\x04R\x0eoutgoingMoveId\x12\x1f\n" +
+	"\vfence_index\x18\x14 \x01(\x04R\n" +
+	"fenceIndex\"R\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ABSENT\x10\x00\x12\x12\n" +
 	"\x0eSTATE_INCOMING\x10\x01\x12\x11\n" +
@@ -2193,12 +2265,14 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xc0\t\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\x8b\n" +
+	"\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
 	"\x0edrop_partition\x18\x03 \x01(\v2#.bulkmover.cluster.v1.DropPartitionH\x00R\rdropPartition\x12R\n" +
-	"\x10verify_partition\x18\x04 \x01(\v2%.bulkmover.cluster.v1.VerifyPartitionH\x00R\x0fverifyPartition\x12;\n" +
+	"\x10verify_partition\x18\x04 \x01(\v2%.bulkmover.cluster.v1.VerifyPartitionH\x00R\x0fverifyPartition\x12I\n" +
+	"\radvance_fence\x18\t \x01(\v2\".bulkmover.cluster.v1.AdvanceFenceH\x00R\fadvanceFence\x12;\n" +
 	"\bput_move\x18\n" +
 	" \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecH\x00R\aputMove\x126\n" +
 	"\x06freeze\x18\v \x01(\v2\x1c.bulkmover.cluster.v1.FreezeH\x00R\x06freeze\x12<\n" +
@@ -2223,6 +2297,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"/\n" +
 	"\x0fVerifyPartition\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\",\n" +
+	"\fAdvanceFence\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\":\n" +
 	"\x06Freeze\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x17\n" +
@@ -2299,7 +2375,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),      // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),      // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -2316,75 +2392,77 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*CreatePartition)(nil),         // 12: bulkmover.cluster.v1.CreatePartition
 	(*DropPartition)(nil),           // 13: bulkmover.cluster.v1.DropPartition
 	(*VerifyPartition)(nil),         // 14: bulkmover.cluster.v1.VerifyPartition
-	(*Freeze)(nil),                  // 15: bulkmover.cluster.v1.Freeze
-	(*Unfreeze)(nil),                // 16: bulkmover.cluster.v1.Unfreeze
-	(*CommitMove)(nil),              // 17: bulkmover.cluster.v1.CommitMove
-	(*AbortMove)(nil),               // 18: bulkmover.cluster.v1.AbortMove
-	(*MarkDelivered)(nil),           // 19: bulkmover.cluster.v1.MarkDelivered
-	(*ReleaseSource)(nil),           // 20: bulkmover.cluster.v1.ReleaseSource
-	(*BeginIncoming)(nil),           // 21: bulkmover.cluster.v1.BeginIncoming
-	(*Ingest)(nil),                  // 22: bulkmover.cluster.v1.Ingest
-	(*Activate)(nil),                // 23: bulkmover.cluster.v1.Activate
-	(*DiscardIncoming)(nil),         // 24: bulkmover.cluster.v1.DiscardIncoming
-	(*ExpectMember)(nil),            // 25: bulkmover.cluster.v1.ExpectMember
-	(*ChangeMember)(nil),            // 26: bulkmover.cluster.v1.ChangeMember
-	nil,                             // 27: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                             // 28: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                             // 29: bulkmover.cluster.v1.Catalog.MovesEntry
-	(*bulkmoverpb.NodeAddress)(nil), // 30: bulkmover.v1.NodeAddress
-	(*bulkmoverpb.MoveOptions)(nil), // 31: bulkmover.v1.MoveOptions
-	(*Summary)(nil),                 // 32: bulkmover.cluster.v1.Summary
-	(*Write)(nil),                   // 33: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),                // 34: bulkmover.cluster.v1.Transfer
+	(*AdvanceFence)(nil),            // 15: bulkmover.cluster.v1.AdvanceFence
+	(*Freeze)(nil),                  // 16: bulkmover.cluster.v1.Freeze
+	(*Unfreeze)(nil),                // 17: bulkmover.cluster.v1.Unfreeze
+	(*CommitMove)(nil),              // 18: bulkmover.cluster.v1.CommitMove
+	(*AbortMove)(nil),               // 19: bulkmover.cluster.v1.AbortMove
+	(*MarkDelivered)(nil),           // 20: bulkmover.cluster.v1.MarkDelivered
+	(*ReleaseSource)(nil),           // 21: bulkmover.cluster.v1.ReleaseSource
+	(*BeginIncoming)(nil),           // 22: bulkmover.cluster.v1.BeginIncoming
+	(*Ingest)(nil),                  // 23: bulkmover.cluster.v1.Ingest
+	(*Activate)(nil),                // 24: bulkmover.cluster.v1.Activate
+	(*DiscardIncoming)(nil),         // 25: bulkmover.cluster.v1.DiscardIncoming
+	(*ExpectMember)(nil),            // 26: bulkmover.cluster.v1.ExpectMember
+	(*ChangeMember)(nil),            // 27: bulkmover.cluster.v1.ChangeMember
+	nil,                             // 28: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                             // 29: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                             // 30: bulkmover.cluster.v1.Catalog.MovesEntry
+	(*bulkmoverpb.NodeAddress)(nil), // 31: bulkmover.v1.NodeAddress
+	(*bulkmoverpb.MoveOptions)(nil), // 32: bulkmover.v1.MoveOptions
+	(*Summary)(nil),                 // 33: bulkmover.cluster.v1.Summary
+	(*Write)(nil),                   // 34: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),                // 35: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	27, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	28, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	29, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	30, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	28, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	29, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	30, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	31, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 5: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 6: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 7: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	5,  // 8: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
 	5,  // 9: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	31, // 10: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	32, // 10: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
 	9,  // 11: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 12: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	32, // 13: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	32, // 14: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	33, // 15: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	33, // 13: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	33, // 14: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	34, // 15: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
 	12, // 16: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
 	13, // 17: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
 	14, // 18: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	9,  // 19: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	15, // 20: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	16, // 21: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	17, // 22: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	18, // 23: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	19, // 24: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	20, // 25: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	21, // 26: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	22, // 27: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	23, // 28: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	24, // 29: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	25, // 30: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	26, // 31: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	32, // 32: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	32, // 33: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 34: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 35: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	34, // 36: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	30, // 37: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 38: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	6,  // 39: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 40: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 41: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	15, // 19: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 20: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	16, // 21: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	17, // 22: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	18, // 23: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	19, // 24: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	20, // 25: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	21, // 26: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	22, // 27: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	23, // 28: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	24, // 29: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	25, // 30: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	26, // 31: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	27, // 32: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	33, // 33: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	33, // 34: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 35: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 36: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	35, // 37: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	31, // 38: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 39: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	6,  // 40: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 41: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 42: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -2398,6 +2476,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_CreatePartition)(nil),
 		(*Command_DropPartition)(nil),
 		(*Command_VerifyPartition)(nil),
+		(*Command_AdvanceFence)(nil),
 		(*Command_PutMove)(nil),
 		(*Command_Freeze)(nil),
 		(*Command_Unfreeze)(nil),
@@ -2418,7 +2497,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -695,7 +695,9 @@ type Write struct {
 	Partition string                  `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Mutations []*bulkmoverpb.Mutation `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// If present and not met, the write changes nothing but the applied index.
-	Condition     *Write_Condition `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	Condition *Write_Condition `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	// If present and not the partition's fence, the catalog refuses the write.
+	Fence         []byte `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +749,13 @@ func (x *Write) GetMutations() []*bulkmoverpb.Mutation {
 func (x *Write) GetCondition() *Write_Condition {
 	if x != nil {
 		return x.Condition
+	}
+	return nil
+}
+
+func (x *Write) GetFence() []byte {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -868,11 +877,12 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0fsnapshot_bounds\x18\x06 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\"|\n" +
 	"\bTransfer\x123\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x1b.bulkmover.cluster.v1.ChunkR\x06chunks\x12;\n" +
-	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\x8f\x02\n" +
+	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xa5\x02\n" +
 	"\x05Write\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12C\n" +
-	"\tcondition\x18\x03 \x01(\v2%.bulkmover.cluster.v1.Write.ConditionR\tcondition\x1am\n" +
+	"\tcondition\x18\x03 \x01(\v2%.bulkmover.cluster.v1.Write.ConditionR\tcondition\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\fR\x05fence\x1am\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eexpected_value\x18\x02 \x01(\fR\rexpectedValue\x12'\n" +

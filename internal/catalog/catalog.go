@@ -99,8 +99,9 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Effect, error) {
 	switch kind := command.GetKind().(type) {
 	case *clusterpb.Command_Write:
-		owned, err := c.ResolveWrite(kind.Write.GetPartition())
-		return Effect{StoreID: owned.StoreID, IsStoreCommand: true}, err
+		return c.admitWrite(kind.Write)
+	case *clusterpb.Command_AdvanceFence:
+		return Effect{}, c.advanceFence(index, kind.AdvanceFence)
 	case *clusterpb.Command_VerifyPartition:
 		owned, err := c.ResolveRead(kind.VerifyPartition.GetPartition())
 		return Effect{StoreID: owned.StoreID, IsStoreCommand: true}, err

@@ -46,16 +46,15 @@ func runImport(in *invocation) error {
 		return err
 	}
 	defer input.Close()
-	// Reports an unknown partition before the input is read, and even if the input is empty.
-	if _, err := in.client.Scan(in.ctx, &bulkmoverpb.ScanRequest{Partition: partition, Limit: 1}); err != nil {
+	// The fence stops the batches that an interrupted import left in flight from overwriting this one's.
+	writer, err := in.client.NewFencedWriter(in.ctx, partition)
+	if err != nil {
 		return err
 	}
 	startedAt := time.Now()
 	progress := newProgressPrinter(in.stderr)
 	pipeline := &importer{
-		writeBatch: func(ctx context.Context, mutations []*bulkmoverpb.Mutation) error {
-			return in.client.Batch(ctx, partition, mutations)
-		},
+		writeBatch: writer.Batch,
 		onProgress: func(recordCount, logicalBytes uint64) {
 			progress.update("", "Imported "+describeThroughput(recordCount, logicalBytes, time.Since(startedAt)))
 		},

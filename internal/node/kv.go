@@ -159,7 +159,13 @@ func (s kvServer) Delete(ctx context.Context, request *bulkmoverpb.DeleteRequest
 }
 
 func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) (*bulkmoverpb.WriteResponse, error) {
-	return s.applyMutations(ctx, request.Partition, request.Mutations...)
+	result, err := s.applyWrite(ctx, &clusterpb.Write{Partition: request.Partition, Mutations: request.Mutations, Fence: request.Fence})
+	return &bulkmoverpb.WriteResponse{Version: result.Version}, err
+}
+
+func (s kvServer) AdvanceFence(ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest) (*bulkmoverpb.AdvanceFenceResponse, error) {
+	fence, err := s.replica.AdvanceFence(ctx, request.Partition)
+	return &bulkmoverpb.AdvanceFenceResponse{Fence: fence}, err
 }
 
 func (s kvServer) CompareAndSwap(ctx context.Context, request *bulkmoverpb.CompareAndSwapRequest) (*bulkmoverpb.CompareAndSwapResponse, error) {

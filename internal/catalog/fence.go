@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// encodeFence returns the fence of a partition that the group owns: the ID of the move or creation that made
+// the group its owner, and the log index of the last AdvanceFence since then. The cluster uses no ID twice,
+// so a fence never returns, and a move does not need to carry it.
+func encodeFence(record *clusterpb.PartitionRecord) []byte {
+	fence := make([]byte, 0, bulkmoverpb.FenceBytes)
+	fence = binary.BigEndian.AppendUint64(fence, cmp.Or(record.Incoming.GetId(), record.StoreId))
+	return binary.BigEndian.AppendUint64(fence, record.FenceIndex)
+}
+
+// GetFence returns the fence of partition name, or the refusal for a read of it.
+func (c *Catalog) GetFence(name string) ([]byte, error) {
+	if _, err := c.ResolveRead(name); err != nil {
+		return nil, err
+	}
+	return encodeFence(c.state.Partitions[name]), nil
+}
+
+func (c *Catalog) advanceFence(index uint64, command *clusterpb.AdvanceFence) error {
+	if _, err := c.ResolveWrite(command.GetPartition()); err != nil {
+		return err
+	}
+	c.state.Partitions[command.GetPartition()].FenceIndex = index
+	return nil
+}
+
+// admitWrite passes write to its store if the group serves the partition, and write carries its fence or none.
+func (c *Catalog) admitWrite(write *clusterpb.Write) (Effect, error) {
+	owned, err := c.ResolveWrite(write.GetPartition())
+	if err != nil {
+		return Effect{}, err
+	}
+	if len(write.GetFence()) > 0 {
+		if fence := encodeFence(c.state.Partitions[write.Partition]); !bytes.Equal(write.Fence, fence) {
+			return Effect{}, bulkmoverpb.NewStaleFenceRefusal(write.Partition, fence)
+		}
+	}
+	return Effect{StoreID: owned.StoreID, IsStoreCommand: true}, nil
+}
