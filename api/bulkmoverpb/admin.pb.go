@@ -1226,8 +1226,10 @@ type MoveProgress struct {
 	PauseAllowanceMs uint64 `protobuf:"varint,12,opt,name=pause_allowance_ms,json=pauseAllowanceMs,proto3" json:"pause_allowance_ms,omitempty"`
 	// Whether the source still holds its copy of a completed move.
 	SourceRetained bool `protobuf:"varint,13,opt,name=source_retained,json=sourceRetained,proto3" json:"source_retained,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The destination nodes that were down or behind when the cutover committed.
+	LeftBehindNodeIds []uint64 `protobuf:"varint,14,rep,packed,name=left_behind_node_ids,json=leftBehindNodeIds,proto3" json:"left_behind_node_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MoveProgress) Reset() {
@@ -1351,6 +1353,13 @@ func (x *MoveProgress) GetSourceRetained() bool {
 	return false
 }
 
+func (x *MoveProgress) GetLeftBehindNodeIds() []uint64 {
+	if x != nil {
+		return x.LeftBehindNodeIds
+	}
+	return nil
+}
+
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for a dry run.
@@ -1375,8 +1384,12 @@ type Move struct {
 	// running moves would make it wait.
 	ConcurrentMoveIds []uint64 `protobuf:"varint,14,rep,packed,name=concurrent_move_ids,json=concurrentMoveIds,proto3" json:"concurrent_move_ids,omitempty"`
 	WouldQueue        bool     `protobuf:"varint,15,opt,name=would_queue,json=wouldQueue,proto3" json:"would_queue,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For the dry run of a reverse move: the logical bytes that it would send, and whether that is the
+	// whole partition because the kept copy is gone or its changes are no longer listed.
+	EstimatedTransferBytes uint64 `protobuf:"varint,16,opt,name=estimated_transfer_bytes,json=estimatedTransferBytes,proto3" json:"estimated_transfer_bytes,omitempty"`
+	IsFullCopy             bool   `protobuf:"varint,17,opt,name=is_full_copy,json=isFullCopy,proto3" json:"is_full_copy,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -1510,6 +1523,20 @@ func (x *Move) GetConcurrentMoveIds() []uint64 {
 func (x *Move) GetWouldQueue() bool {
 	if x != nil {
 		return x.WouldQueue
+	}
+	return false
+}
+
+func (x *Move) GetEstimatedTransferBytes() uint64 {
+	if x != nil {
+		return x.EstimatedTransferBytes
+	}
+	return 0
+}
+
+func (x *Move) GetIsFullCopy() bool {
+	if x != nil {
+		return x.IsFullCopy
 	}
 	return false
 }
@@ -2438,7 +2465,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x19\n" +
 	"\bmax_rate\x18\x02 \x01(\x04R\amaxRate\x12!\n" +
 	"\fhold_cutover\x18\x03 \x01(\bR\vholdCutover\x12$\n" +
-	"\x0ekeep_source_ms\x18\x04 \x01(\x04R\fkeepSourceMs\"\xf5\x04\n" +
+	"\x0ekeep_source_ms\x18\x04 \x01(\x04R\fkeepSourceMs\"\xa6\x05\n" +
 	"\fMoveProgress\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.bulkmover.v1.MoveStateR\x05state\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x1f\n" +
@@ -2457,12 +2484,13 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	" \x01(\x04R\tlagWrites\x12>\n" +
 	"\breplicas\x18\v \x03(\v2\".bulkmover.v1.MoveProgress.ReplicaR\breplicas\x12,\n" +
 	"\x12pause_allowance_ms\x18\f \x01(\x04R\x10pauseAllowanceMs\x12'\n" +
-	"\x0fsource_retained\x18\r \x01(\bR\x0esourceRetained\x1as\n" +
+	"\x0fsource_retained\x18\r \x01(\bR\x0esourceRetained\x12/\n" +
+	"\x14left_behind_node_ids\x18\x0e \x03(\x04R\x11leftBehindNodeIds\x1as\n" +
 	"\aReplica\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xf2\x04\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xce\x05\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12!\n" +
@@ -2480,7 +2508,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x13unlimited_copy_rate\x18\r \x01(\x01R\x11unlimitedCopyRate\x12.\n" +
 	"\x13concurrent_move_ids\x18\x0e \x03(\x04R\x11concurrentMoveIds\x12\x1f\n" +
 	"\vwould_queue\x18\x0f \x01(\bR\n" +
-	"wouldQueue\"\xda\x02\n" +
+	"wouldQueue\x128\n" +
+	"\x18estimated_transfer_bytes\x18\x10 \x01(\x04R\x16estimatedTransferBytes\x12 \n" +
+	"\fis_full_copy\x18\x11 \x01(\bR\n" +
+	"isFullCopy\"\xda\x02\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
