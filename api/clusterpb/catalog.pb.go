@@ -401,7 +401,8 @@ type PartitionRecord struct {
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The highest move or creation ID seen for this name. A start at or below it is rejected.
 	HighestId uint64 `protobuf:"varint,4,opt,name=highest_id,json=highestId,proto3" json:"highest_id,omitempty"`
-	// The group that this one last handed the partition to.
+	// Set from when this group hands the partition over until it owns it again: the latest owner that it
+	// knows. In STATE_INCOMING that owner's epoch is epoch - 1.
 	Redirect *GroupAddress `protobuf:"bytes,5,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	// The move that is bringing, or brought, the partition here.
 	Incoming *IncomingMove `protobuf:"bytes,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
@@ -565,7 +566,9 @@ type IncomingMove struct {
 	// The change index keeps its larger limit until this time, for a reverse move.
 	RetainChangesUntilUnixMs int64 `protobuf:"varint,6,opt,name=retain_changes_until_unix_ms,json=retainChangesUntilUnixMs,proto3" json:"retain_changes_until_unix_ms,omitempty"`
 	// Why the destination gave the move up.
-	Failure       string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Whether this reverse move changes the store that the reversed move kept.
+	UsesKeptStore bool `protobuf:"varint,8,opt,name=uses_kept_store,json=usesKeptStore,proto3" json:"uses_kept_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +650,13 @@ func (x *IncomingMove) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *IncomingMove) GetUsesKeptStore() bool {
+	if x != nil {
+		return x.UsesKeptStore
+	}
+	return false
 }
 
 // MoveSpec is the control group's request to a source group.
@@ -755,9 +765,13 @@ type OutgoingMove struct {
 	Delivered bool    `protobuf:"varint,10,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	CutoverMs float64 `protobuf:"fixed64,11,opt,name=cutover_ms,json=cutoverMs,proto3" json:"cutover_ms,omitempty"`
 	// Whether the mover has nothing left to do: delivered and, after a commit, the store released.
-	Finished      bool `protobuf:"varint,12,opt,name=finished,proto3" json:"finished,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Finished bool `protobuf:"varint,12,opt,name=finished,proto3" json:"finished,omitempty"`
+	// From CommitMove.
+	LeftBehindNodeIds []uint64 `protobuf:"varint,14,rep,packed,name=left_behind_node_ids,json=leftBehindNodeIds,proto3" json:"left_behind_node_ids,omitempty"`
+	// Whether a reverse move has begun on the kept store, whose checkpoint is then that move's.
+	HasReverseCheckpoint bool `protobuf:"varint,15,opt,name=has_reverse_checkpoint,json=hasReverseCheckpoint,proto3" json:"has_reverse_checkpoint,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *OutgoingMove) Reset() {
@@ -877,6 +891,20 @@ func (x *OutgoingMove) GetCutoverMs() float64 {
 func (x *OutgoingMove) GetFinished() bool {
 	if x != nil {
 		return x.Finished
+	}
+	return false
+}
+
+func (x *OutgoingMove) GetLeftBehindNodeIds() []uint64 {
+	if x != nil {
+		return x.LeftBehindNodeIds
+	}
+	return nil
+}
+
+func (x *OutgoingMove) GetHasReverseCheckpoint() bool {
+	if x != nil {
+		return x.HasReverseCheckpoint
 	}
 	return false
 }
@@ -1530,8 +1558,10 @@ type CommitMove struct {
 	// What the frozen source and the destination's leader each reported.
 	Summary            *Summary `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
 	DestinationSummary *Summary `protobuf:"bytes,4,opt,name=destination_summary,json=destinationSummary,proto3" json:"destination_summary,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The destination nodes that were down or behind at the freeze.
+	LeftBehindNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=left_behind_node_ids,json=leftBehindNodeIds,proto3" json:"left_behind_node_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitMove) Reset() {
@@ -1588,6 +1618,13 @@ func (x *CommitMove) GetSummary() *Summary {
 func (x *CommitMove) GetDestinationSummary() *Summary {
 	if x != nil {
 		return x.DestinationSummary
+	}
+	return nil
+}
+
+func (x *CommitMove) GetLeftBehindNodeIds() []uint64 {
+	if x != nil {
+		return x.LeftBehindNodeIds
 	}
 	return nil
 }
@@ -1757,8 +1794,11 @@ type BeginIncoming struct {
 	// For a restart: an index of the source's log at which the move was undecided and not frozen. A store
 	// that a later attempt has prepared is not replaced, because the source may have committed.
 	UnfrozenIndex uint64 `protobuf:"varint,9,opt,name=unfrozen_index,json=unfrozenIndex,proto3" json:"unfrozen_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// False in the log entries of protocol version 2 and earlier. Such an entry erases the partition's redirect
+	// and ends the reversed move, so that a replay has the same result as the first application.
+	PreservesPreviousMove bool `protobuf:"varint,10,opt,name=preserves_previous_move,json=preservesPreviousMove,proto3" json:"preserves_previous_move,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *BeginIncoming) Reset() {
@@ -1852,6 +1892,13 @@ func (x *BeginIncoming) GetUnfrozenIndex() uint64 {
 		return x.UnfrozenIndex
 	}
 	return 0
+}
+
+func (x *BeginIncoming) GetPreservesPreviousMove() bool {
+	if x != nil {
+		return x.PreservesPreviousMove
+	}
+	return false
 }
 
 type Ingest struct {
@@ -2229,7 +2276,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vStoreRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xaf\x02\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xd7\x02\n" +
 	"\fIncomingMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06source\x18\x02 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x06source\x12%\n" +
@@ -2237,14 +2284,15 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x10prepared_attempt\x18\x04 \x01(\x04R\x0fpreparedAttempt\x12'\n" +
 	"\x0factivated_index\x18\x05 \x01(\x04R\x0eactivatedIndex\x12>\n" +
 	"\x1cretain_changes_until_unix_ms\x18\x06 \x01(\x03R\x18retainChangesUntilUnixMs\x12\x18\n" +
-	"\afailure\x18\a \x01(\tR\afailure\"\xf9\x01\n" +
+	"\afailure\x18\a \x01(\tR\afailure\x12&\n" +
+	"\x0fuses_kept_store\x18\b \x01(\bR\rusesKeptStore\"\xf9\x01\n" +
 	"\bMoveSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12D\n" +
 	"\vdestination\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\vdestination\x123\n" +
 	"\aoptions\x18\x04 \x01(\v2\x19.bulkmover.v1.MoveOptionsR\aoptions\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12(\n" +
-	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\xef\x04\n" +
+	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\xd6\x05\n" +
 	"\fOutgoingMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2261,7 +2309,9 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	" \x01(\bR\tdelivered\x12\x1d\n" +
 	"\n" +
 	"cutover_ms\x18\v \x01(\x01R\tcutoverMs\x12\x1a\n" +
-	"\bfinished\x18\f \x01(\bR\bfinished\"K\n" +
+	"\bfinished\x18\f \x01(\bR\bfinished\x12/\n" +
+	"\x14left_behind_node_ids\x18\x0e \x03(\x04R\x11leftBehindNodeIds\x124\n" +
+	"\x16has_reverse_checkpoint\x18\x0f \x01(\bR\x14hasReverseCheckpoint\"K\n" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
@@ -2305,13 +2355,14 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"=\n" +
 	"\bUnfreeze\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\x04R\aattempt\"\xc8\x01\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\"\xf9\x01\n" +
 	"\n" +
 	"CommitMove\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x127\n" +
 	"\asummary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12N\n" +
-	"\x13destination_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x12destinationSummary\"W\n" +
+	"\x13destination_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x12destinationSummary\x12/\n" +
+	"\x14left_behind_node_ids\x18\x05 \x03(\x04R\x11leftBehindNodeIds\"W\n" +
 	"\tAbortMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"G\n" +
@@ -2320,7 +2371,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cutover_ms\x18\x02 \x01(\x01R\tcutoverMs\"(\n" +
 	"\rReleaseSource\x12\x17\n" +
-	"\amove_id\x18\x01 \x01(\x04R\x06moveId\"\xdd\x02\n" +
+	"\amove_id\x18\x01 \x01(\x04R\x06moveId\"\x95\x03\n" +
 	"\rBeginIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -2331,7 +2382,9 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0ereserved_bytes\x18\x06 \x01(\x04R\rreservedBytes\x12(\n" +
 	"\x10reverses_move_id\x18\a \x01(\x04R\x0ereversesMoveId\x12*\n" +
 	"\x11replaces_store_id\x18\b \x01(\x04R\x0freplacesStoreId\x12%\n" +
-	"\x0eunfrozen_index\x18\t \x01(\x04R\runfrozenIndex\"\xf0\x01\n" +
+	"\x0eunfrozen_index\x18\t \x01(\x04R\runfrozenIndex\x126\n" +
+	"\x17preserves_previous_move\x18\n" +
+	" \x01(\bR\x15preservesPreviousMove\"\xf0\x01\n" +
 	"\x06Ingest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
