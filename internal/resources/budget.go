@@ -1,0 +1,121 @@
+// Package resources divides a node's memory limit and descriptor limit among its consumers. Each consumer
+// enforces its own share, so clients cannot take what Raft, the stores or a transfer need.
+// See journal/resource-budget.md.
+package resources
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// MinMemoryBytes is the lowest limit whose shares admit the largest request, response and chunk.
+	MinMemoryBytes = 1 << 30
+	// MinDescriptorCount is the lowest RLIMIT_NOFILE with which a node starts.
+	MinDescriptorCount = 256
+
+	// descriptorsPerStore is what an open Pebble database holds apart from its tables.
+	descriptorsPerStore = 10
+	// fixedDescriptorCount covers the listeners, the Raft log, the group's connections and compaction outputs.
+	fixedDescriptorCount = 96
+)
+
+// Limits is what one node may use.
+type Limits struct {
+	MemoryBytes     int64
+	DescriptorCount int
+	// CacheBytes, unless 0, replaces the block cache's share. Any excess over that share is added to MemoryBytes.
+	CacheBytes int64
+	// ExistingStoreCount is the number of stores on disk. They open even if they exceed their share.
+	ExistingStoreCount int
+}
+
+// Budget is the shares of one node. Its fields do not change.
+type Budget struct {
+	MemoryBytes     int64
+	DescriptorCount int
+
+	// CacheBytes sizes the block cache, and MemtableBytes the memtables of all stores.
+	CacheBytes, MemtableBytes int64
+	// BulkBytes bounds what bulk transfer holds: exported files in memory and receive blocks.
+	BulkBytes int64
+	// LogCacheBytes bounds the cached Raft log entries. LogQueueBytes bounds the entries that wait to be
+	// applied, and separately those that wait to be sent to each follower.
+	LogCacheBytes, LogQueueBytes int64
+	// RequestBytes bounds the unary requests in progress, and ResponseBytes the unary responses that
+	// clients have not received.
+	RequestBytes, ResponseBytes int64
+	// CallBytes bounds the multiplexed calls in progress, and ResultBytes their unsent results.
+	CallBytes, ResultBytes int64
+	// GarbageBytes bounds the growth of the Go heap between two collections.
+	GarbageBytes int64
+	// ReadCount bounds the blocks that are being read from tables, and separately the scans in progress.
+	// The size of a block is unknown until it is read, and it can hold the largest value.
+	ReadCount int
+	// StreamCount bounds the streams of clients, each of which has buffers in both directions.
+	StreamCount int
+
+	// StoreCount bounds the open stores, and OpenTableCount their open tables.
+	StoreCount, OpenTableCount int
+	// ClientConnectionCount bounds the connections that serve clients. PendingConnectionCount bounds those
+	// that have not been admitted as a client's or a peer's.
+	ClientConnectionCount, PendingConnectionCount int
+	// BulkDescriptors has one unit for each file or socket that bulk transfer may hold open. Acquire all units
+	// of one operation at once before opening, and release them after closing. It has at least 32.
+	BulkDescriptors *semaphore.Weighted
+}
+
+// NewBudget divides limits. A limit below its minimum gets the shares of the minimum.
+func NewBudget(limits Limits) *Budget {
+	b := &Budget{MemoryBytes: max(limits.MemoryBytes, MinMemoryBytes)}
+	b.divideMemory()
+	if limits.CacheBytes != 0 {
+		b.MemoryBytes += max(limits.CacheBytes-b.CacheBytes, 0)
+		b.CacheBytes = limits.CacheBytes
+	}
+	b.DescriptorCount = max(limits.DescriptorCount, MinDescriptorCount)
+	b.divideDescriptors(limits.ExistingStoreCount)
+	return b
+}
+
+// divideMemory gives each buffer a share in proportion to the limit, up to the size beyond which it gains
+// nothing. The block cache grows fastest, to two fifths of a large limit. What remains is for the copies that a
+// message has while it is processed, and for the kernel's page cache.
+func (b *Budget) divideMemory() {
+	scaleShare := func(mebibytesAtMinimum, maxMebibytes int64) int64 {
+		return min(mebibytesAtMinimum*(b.MemoryBytes/(MinMemoryBytes>>20)), maxMebibytes<<20)
+	}
+	b.CacheBytes = 96<<20 + (b.MemoryBytes-MinMemoryBytes)*2/5
+	b.MemtableBytes = scaleShare(96, 1024)
+	b.BulkBytes = scaleShare(128, 1024)
+	b.LogCacheBytes, b.LogQueueBytes = scaleShare(8, 32), scaleShare(32, 128)
+	b.RequestBytes, b.ResponseBytes = scaleShare(50, 192), scaleShare(50, 512)
+	b.CallBytes, b.ResultBytes = scaleShare(48, 128), scaleShare(16, 128)
+	b.GarbageBytes = scaleShare(192, 192)
+	b.ReadCount = int(b.MemoryBytes / (256 << 20))
+	b.StreamCount = int(b.MemoryBytes / (16 << 20))
+}
+
+// divideDescriptors also limits each count by the memory that its items take.
+func (b *Budget) divideDescriptors(existingStoreCount int) {
+	limitByMemory := func(count int, limitBytesPerItem int64) int {
+		return int(min(int64(count), b.MemoryBytes/limitBytesPerItem))
+	}
+	remaining := b.DescriptorCount - fixedDescriptorCount
+	b.StoreCount = max(limitByMemory(remaining/2/descriptorsPerStore, 4<<20), existingStoreCount)
+	remaining -= b.StoreCount * descriptorsPerStore
+	bulkCount := max(remaining/16, 32)
+	b.BulkDescriptors = semaphore.NewWeighted(int64(bulkCount))
+	remaining -= bulkCount
+	// An eighth is left for connections to and from other groups, which the limits on moves bound.
+	b.OpenTableCount = limitByMemory(max(remaining/2, 16), 128<<10)
+	b.ClientConnectionCount = limitByMemory(max(remaining/4, 8), 2<<20)
+	b.PendingConnectionCount = limitByMemory(max(remaining/8, 6), 8<<20)
+}
+
+// String names the limits, for logs and refusals.
+func (b *Budget) String() string {
+	return fmt.Sprintf("memory limit %s, open file limit %d", humanize.IBytes(uint64(b.MemoryBytes)), b.DescriptorCount)
+}

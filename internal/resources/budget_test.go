@@ -1,0 +1,50 @@
+package resources
+
+import (
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+func TestMemorySharesFitTheLimit(t *testing.T) {
+	for limitBytes := int64(MinMemoryBytes); limitBytes < 2<<40; limitBytes += limitBytes / 7 {
+		b := NewBudget(Limits{MemoryBytes: limitBytes})
+		totalBytes := b.CacheBytes + b.MemtableBytes + b.BulkBytes + b.LogCacheBytes + 3*b.LogQueueBytes +
+			b.RequestBytes + b.ResponseBytes + b.CallBytes + b.ResultBytes +
+			int64(b.ReadCount)*2*bulkmoverpb.MaxValueBytes + int64(b.StreamCount)<<20
+		if totalBytes > limitBytes*7/8 {
+			t.Errorf("the shares of a limit of %d bytes sum to %d", limitBytes, totalBytes)
+		}
+	}
+}
+
+func TestDescriptorSharesFitTheLimit(t *testing.T) {
+	for limit := MinDescriptorCount; limit < 1<<21; limit += limit / 7 {
+		for _, existingStoreCount := range []int{0, (limit - 160) / descriptorsPerStore} {
+			b := NewBudget(Limits{MemoryBytes: 1 << 40, DescriptorCount: limit, ExistingStoreCount: existingStoreCount})
+			total := fixedDescriptorCount + b.StoreCount*descriptorsPerStore + b.OpenTableCount +
+				b.ClientConnectionCount + b.PendingConnectionCount
+			for b.BulkDescriptors.TryAcquire(1) {
+				total++
+			}
+			if total > limit || b.StoreCount < max(existingStoreCount, 1) {
+				t.Errorf("a limit of %d with %d stores has shares that sum to %d: %+v", limit, existingStoreCount, total, *b)
+			}
+		}
+	}
+}
+
+func TestLargeNodeCachesTheIndexOfTwoTerabytes(t *testing.T) {
+	b := NewBudget(Limits{MemoryBytes: 16 << 30, DescriptorCount: 524288})
+	if b.OpenTableCount < 65536 || b.CacheBytes < 2*2.4e9 {
+		t.Errorf("the node caches %d tables and %d bytes of blocks", b.OpenTableCount, b.CacheBytes)
+	}
+}
+
+func TestExplicitCacheSizeTakesNothingFromOtherShares(t *testing.T) {
+	standard := NewBudget(Limits{MemoryBytes: 2 << 30})
+	b := NewBudget(Limits{MemoryBytes: 2 << 30, CacheBytes: 3 << 30})
+	if b.CacheBytes != 3<<30 || b.MemoryBytes-b.CacheBytes != standard.MemoryBytes-standard.CacheBytes {
+		t.Errorf("the cache has %d of %d bytes", b.CacheBytes, b.MemoryBytes)
+	}
+}
