@@ -80,12 +80,12 @@ func NewBudget(limits Limits) *Budget {
 	return b
 }
 
-// divideMemory gives each buffer a share in proportion to the limit, up to the size beyond which it gains
-// nothing. The block cache grows fastest, to two fifths of a large limit. What remains is for the copies that a
-// message has while it is processed, and for the kernel's page cache.
+// divideMemory raises each buffer's share by half of its minimum for each further GiB, up to the size beyond
+// which it gains nothing. The block cache gets two fifths of each further GiB. What remains is for the copies
+// that a message has while it is processed, and for the kernel's page cache.
 func (b *Budget) divideMemory() {
 	scaleShare := func(mebibytesAtMinimum, maxMebibytes int64) int64 {
-		return min(mebibytesAtMinimum*(b.MemoryBytes/(MinMemoryBytes>>20)), maxMebibytes<<20)
+		return min(mebibytesAtMinimum*(b.MemoryBytes+MinMemoryBytes)/(2*MinMemoryBytes), maxMebibytes) << 20
 	}
 	b.CacheBytes = 96<<20 + (b.MemoryBytes-MinMemoryBytes)*2/5
 	b.MemtableBytes = scaleShare(96, 1024)
