@@ -94,6 +94,8 @@ const (
 	Refusal_REASON_OVERLOADED Refusal_Reason = 6
 	// Retryable: the replica is starting, stopping or under repair.
 	Refusal_REASON_UNAVAILABLE Refusal_Reason = 7
+	// Retryable at another address: the call names a cluster, group or node, and this node is not that one.
+	Refusal_REASON_WRONG_NODE Refusal_Reason = 8
 )
 
 // Enum value maps for Refusal_Reason.
@@ -107,6 +109,7 @@ var (
 		5: "REASON_MOVED",
 		6: "REASON_OVERLOADED",
 		7: "REASON_UNAVAILABLE",
+		8: "REASON_WRONG_NODE",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -117,6 +120,7 @@ var (
 		"REASON_MOVED":       5,
 		"REASON_OVERLOADED":  6,
 		"REASON_UNAVAILABLE": 7,
+		"REASON_WRONG_NODE":  8,
 	}
 )
 
@@ -1140,6 +1144,8 @@ type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=bulkmover.v1.Refusal_Reason" json:"reason,omitempty"`
 	Route  *Route                 `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	// With REASON_WRONG_NODE, the cluster of the node that refused.
+	ClusterId []byte `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The partition's fence, if a batch was refused because it carried another.
 	CurrentFence  []byte `protobuf:"bytes,10,opt,name=current_fence,json=currentFence,proto3" json:"current_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1190,6 +1196,13 @@ func (x *Refusal) GetRoute() *Route {
 	return nil
 }
 
+func (x *Refusal) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
 func (x *Refusal) GetCurrentFence() []byte {
 	if x != nil {
 		return x.CurrentFence
@@ -1205,7 +1218,9 @@ type Route struct {
 	// The node that serves requests; empty if unknown.
 	LeaderAddress string `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	// The partition's epoch at this group; 0 if the route does not concern a partition.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The ID of the node at each of addresses; empty if unknown.
+	NodeIds       []uint64 `protobuf:"varint,5,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,6 +1281,13 @@ func (x *Route) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Route) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
 }
 
 type CallBatch_Call struct {
@@ -1485,12 +1507,14 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
-	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xc8\x02\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xfe\x02\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
-	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12#\n" +
+	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\fR\tclusterId\x12#\n" +
 	"\rcurrent_fence\x18\n" +
-	" \x01(\fR\fcurrentFence\"\xb6\x01\n" +
+	" \x01(\fR\fcurrentFence\"\xcd\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x14\n" +
@@ -1499,12 +1523,14 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x0eREASON_CUTOVER\x10\x04\x12\x10\n" +
 	"\fREASON_MOVED\x10\x05\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\x06\x12\x16\n" +
-	"\x12REASON_UNAVAILABLE\x10\a\"x\n" +
+	"\x12REASON_UNAVAILABLE\x10\a\x12\x15\n" +
+	"\x11REASON_WRONG_NODE\x10\b\"\x93\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch2\x87\x05\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds2\x87\x05\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.bulkmover.v1.GetRequest\x1a\x19.bulkmover.v1.GetResponse\x12I\n" +
 	"\bMultiGet\x12\x1d.bulkmover.v1.MultiGetRequest\x1a\x1e.bulkmover.v1.MultiGetResponse\x12<\n" +

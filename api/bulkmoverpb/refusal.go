@@ -9,6 +9,10 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// ClusterIDHeader is the metadata key that names the cluster that a call is meant for. A node of any other
+// cluster refuses the call with REASON_WRONG_NODE. The -bin suffix makes gRPC encode the value, so it need not be ASCII.
+const ClusterIDHeader = "bulkmover-cluster-bin"
+
 // maxRefusalMessageBytes leaves space for a route in the 8 KiB of headers that a gRPC client may be
 // limited to. A message is sent twice: percent-encoded and in base64.
 const maxRefusalMessageBytes = 1 << 10
@@ -16,8 +20,19 @@ const maxRefusalMessageBytes = 1 << 10
 // NewRefusal returns the status error for a request that did not and will not take effect.
 // route may be nil.
 func NewRefusal(reason Refusal_Reason, route *Route, format string, arguments ...any) error {
+	return newRefusalError(&Refusal{Reason: reason, Route: route}, format, arguments...)
+}
+
+// NewWrongNode returns the refusal, by a node of cluster clusterID, of a call that is meant for another node.
+func NewWrongNode(clusterID, format string, arguments ...any) error {
+	return newRefusalError(&Refusal{Reason: Refusal_REASON_WRONG_NODE, ClusterId: []byte(clusterID)}, format, arguments...)
+}
+
+func newRefusalError(refusal *Refusal, format string, arguments ...any) error {
 	code := codes.Unavailable
-	switch reason {
+	switch refusal.Reason {
+	case Refusal_REASON_WRONG_NODE:
+		code = codes.FailedPrecondition
 	case Refusal_REASON_INVALID:
 		code = codes.InvalidArgument
 	case Refusal_REASON_NOT_FOUND:
@@ -31,7 +46,7 @@ func NewRefusal(reason Refusal_Reason, route *Route, format string, arguments ..
 		const keptBytes = maxRefusalMessageBytes/2 - 2
 		message = strings.ToValidUTF8(message[:keptBytes]+"..."+message[len(message)-keptBytes:], "")
 	}
-	detailed, err := status.New(code, message).WithDetails(&Refusal{Reason: reason, Route: route})
+	detailed, err := status.New(code, message).WithDetails(refusal)
 	if err != nil {
 		return err
 	}

@@ -12,15 +12,38 @@ func NewGroupAddress(group uint64, members []*Member) *GroupAddress {
 }
 
 // ListAddresses returns the address of each node.
-func (g *GroupAddress) ListAddresses() []string {
-	var addresses []string
+func (g *GroupAddress) ListAddresses() []PeerAddress {
+	var addresses []PeerAddress
 	for _, node := range g.GetNodes() {
-		addresses = append(addresses, node.Address)
+		addresses = append(addresses, NewPeerAddress(g.Id, node.Id, node.Address))
 	}
 	return addresses
 }
 
 // NewRoute returns a route to the group that names no leader.
 func (g *GroupAddress) NewRoute() *bulkmoverpb.Route {
-	return &bulkmoverpb.Route{Group: g.GetId(), Addresses: g.ListAddresses()}
+	route := &bulkmoverpb.Route{Group: g.GetId()}
+	for _, node := range g.GetNodes() {
+		route.Addresses, route.NodeIds = append(route.Addresses, node.Address), append(route.NodeIds, node.Id)
+	}
+	return route
+}
+
+// ListRouteAddresses returns the address of each node that route names by ID.
+func ListRouteAddresses(route *bulkmoverpb.Route) []PeerAddress {
+	var addresses []PeerAddress
+	for index := range min(len(route.GetNodeIds()), len(route.GetAddresses())) {
+		addresses = append(addresses, NewPeerAddress(route.Group, route.NodeIds[index], route.Addresses[index]))
+	}
+	return addresses
+}
+
+// FindLeaderAddress returns the address of the leader that route names, or the zero address.
+func FindLeaderAddress(route *bulkmoverpb.Route) PeerAddress {
+	for _, address := range ListRouteAddresses(route) {
+		if address.GetHostPort() == route.LeaderAddress {
+			return address
+		}
+	}
+	return PeerAddress{}
 }

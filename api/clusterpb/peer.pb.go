@@ -1603,14 +1603,75 @@ func (x *ReleaseExportRequest) GetFile() *File {
 	return nil
 }
 
+// EncodedPeerAddress names one node, and the address at which the sender expects it.
+type EncodedPeerAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	HostPort      string                 `protobuf:"bytes,3,opt,name=host_port,json=hostPort,proto3" json:"host_port,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EncodedPeerAddress) Reset() {
+	*x = EncodedPeerAddress{}
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EncodedPeerAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EncodedPeerAddress) ProtoMessage() {}
+
+func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EncodedPeerAddress.ProtoReflect.Descriptor instead.
+func (*EncodedPeerAddress) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *EncodedPeerAddress) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *EncodedPeerAddress) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *EncodedPeerAddress) GetHostPort() string {
+	if x != nil {
+		return x.HostPort
+	}
+	return ""
+}
+
 type StageFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver's store.
 	StoreId uint64 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	File    *File  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// The node that holds the file.
-	Address  string   `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Priority Priority `protobuf:"varint,4,opt,name=priority,proto3,enum=bulkmover.cluster.v1.Priority" json:"priority,omitempty"`
+	Holder   *EncodedPeerAddress `protobuf:"bytes,6,opt,name=holder,proto3" json:"holder,omitempty"`
+	Priority Priority            `protobuf:"varint,4,opt,name=priority,proto3,enum=bulkmover.cluster.v1.Priority" json:"priority,omitempty"`
 	// As in ExportRequest.
 	MinBytesPerSecond uint64 `protobuf:"varint,5,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1619,7 +1680,7 @@ type StageFileRequest struct {
 
 func (x *StageFileRequest) Reset() {
 	*x = StageFileRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1692,7 @@ func (x *StageFileRequest) String() string {
 func (*StageFileRequest) ProtoMessage() {}
 
 func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1705,7 @@ func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageFileRequest.ProtoReflect.Descriptor instead.
 func (*StageFileRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StageFileRequest) GetStoreId() uint64 {
@@ -1661,11 +1722,11 @@ func (x *StageFileRequest) GetFile() *File {
 	return nil
 }
 
-func (x *StageFileRequest) GetAddress() string {
+func (x *StageFileRequest) GetHolder() *EncodedPeerAddress {
 	if x != nil {
-		return x.Address
+		return x.Holder
 	}
-	return ""
+	return nil
 }
 
 func (x *StageFileRequest) GetPriority() Priority {
@@ -1697,7 +1758,7 @@ type ApplyRepairRequest struct {
 
 func (x *ApplyRepairRequest) Reset() {
 	*x = ApplyRepairRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1770,7 @@ func (x *ApplyRepairRequest) String() string {
 func (*ApplyRepairRequest) ProtoMessage() {}
 
 func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1783,7 @@ func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRepairRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRepairRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplyRepairRequest) GetKind() isApplyRepairRequest_Kind {
@@ -1796,7 +1857,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[26]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1869,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[26]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,13 +2036,17 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\btransfer\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x126\n" +
 	"\x05state\x18\x02 \x01(\v2 .bulkmover.cluster.v1.StoreStateR\x05state\"F\n" +
 	"\x14ReleaseExportRequest\x12.\n" +
-	"\x04file\x18\x01 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"\xe4\x01\n" +
+	"\x04file\x18\x01 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"`\n" +
+	"\x12EncodedPeerAddress\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1b\n" +
+	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\x92\x02\n" +
 	"\x10StageFileRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12.\n" +
-	"\x04file\x18\x02 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\x12:\n" +
+	"\x04file\x18\x02 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12@\n" +
+	"\x06holder\x18\x06 \x01(\v2(.bulkmover.cluster.v1.EncodedPeerAddressR\x06holder\x12:\n" +
 	"\bpriority\x18\x04 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12/\n" +
-	"\x14min_bytes_per_second\x18\x05 \x01(\x04R\x11minBytesPerSecond\"\xbd\x01\n" +
+	"\x14min_bytes_per_second\x18\x05 \x01(\x04R\x11minBytesPerSecondJ\x04\b\x03\x10\x04\"\xbd\x01\n" +
 	"\x12ApplyRepairRequest\x12%\n" +
 	"\rrestart_index\x18\x01 \x01(\x04H\x00R\frestartIndex\x12<\n" +
 	"\btransfer\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.TransferH\x00R\btransfer\x12:\n" +
@@ -2027,7 +2092,7 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                              // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                          // 1: bulkmover.cluster.v1.RaftBatch
@@ -2052,103 +2117,105 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*ExportRequest)(nil),                      // 20: bulkmover.cluster.v1.ExportRequest
 	(*ExportResponse)(nil),                     // 21: bulkmover.cluster.v1.ExportResponse
 	(*ReleaseExportRequest)(nil),               // 22: bulkmover.cluster.v1.ReleaseExportRequest
-	(*StageFileRequest)(nil),                   // 23: bulkmover.cluster.v1.StageFileRequest
-	(*ApplyRepairRequest)(nil),                 // 24: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                                        // 25: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
-	nil,                                        // 26: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
-	(*ExportRequest_Changes)(nil),              // 27: bulkmover.cluster.v1.ExportRequest.Changes
-	(*File)(nil),                               // 28: bulkmover.cluster.v1.File
-	(*Member)(nil),                             // 29: bulkmover.cluster.v1.Member
-	(*bulkmoverpb.NodeStatus)(nil),             // 30: bulkmover.v1.NodeStatus
-	(*GroupAddress)(nil),                       // 31: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),                       // 32: bulkmover.cluster.v1.OutgoingMove
-	(*bulkmoverpb.MoveProgress)(nil),           // 33: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                            // 34: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),                    // 35: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),                        // 36: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                         // 37: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                           // 38: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                           // 39: bulkmover.cluster.v1.Transfer
-	(*SnapshotBound)(nil),                      // 40: bulkmover.cluster.v1.SnapshotBound
-	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 41: bulkmover.v1.RemoveNodeRequest
-	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 42: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                            // 43: bulkmover.cluster.v1.Command
-	(*bulkmoverpb.Empty)(nil),                  // 44: bulkmover.v1.Empty
-	(*bulkmoverpb.GroupStatus)(nil),            // 45: bulkmover.v1.GroupStatus
-	(*bulkmoverpb.ListPartitionsResponse)(nil), // 46: bulkmover.v1.ListPartitionsResponse
+	(*EncodedPeerAddress)(nil),                 // 23: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),                   // 24: bulkmover.cluster.v1.StageFileRequest
+	(*ApplyRepairRequest)(nil),                 // 25: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                                        // 26: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
+	nil,                                        // 27: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
+	(*ExportRequest_Changes)(nil),              // 28: bulkmover.cluster.v1.ExportRequest.Changes
+	(*File)(nil),                               // 29: bulkmover.cluster.v1.File
+	(*Member)(nil),                             // 30: bulkmover.cluster.v1.Member
+	(*bulkmoverpb.NodeStatus)(nil),             // 31: bulkmover.v1.NodeStatus
+	(*GroupAddress)(nil),                       // 32: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),                       // 33: bulkmover.cluster.v1.OutgoingMove
+	(*bulkmoverpb.MoveProgress)(nil),           // 34: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                            // 35: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),                    // 36: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),                        // 37: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                         // 38: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                           // 39: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                           // 40: bulkmover.cluster.v1.Transfer
+	(*SnapshotBound)(nil),                      // 41: bulkmover.cluster.v1.SnapshotBound
+	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 42: bulkmover.v1.RemoveNodeRequest
+	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 43: bulkmover.v1.TransferLeaderRequest
+	(*Command)(nil),                            // 44: bulkmover.cluster.v1.Command
+	(*bulkmoverpb.Empty)(nil),                  // 45: bulkmover.v1.Empty
+	(*bulkmoverpb.GroupStatus)(nil),            // 46: bulkmover.v1.GroupStatus
+	(*bulkmoverpb.ListPartitionsResponse)(nil), // 47: bulkmover.v1.ListPartitionsResponse
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	28, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	29, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
 	0,  // 1: bulkmover.cluster.v1.ReadFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	29, // 2: bulkmover.cluster.v1.ReplicaStatus.founders:type_name -> bulkmover.cluster.v1.Member
-	29, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	25, // 4: bulkmover.cluster.v1.ReplicaStatus.witnesses:type_name -> bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
-	30, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	30, // 2: bulkmover.cluster.v1.ReplicaStatus.founders:type_name -> bulkmover.cluster.v1.Member
+	30, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	26, // 4: bulkmover.cluster.v1.ReplicaStatus.witnesses:type_name -> bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
+	31, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
 	6,  // 6: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	29, // 7: bulkmover.cluster.v1.ReplicaMetadata.founders:type_name -> bulkmover.cluster.v1.Member
-	26, // 8: bulkmover.cluster.v1.ReplicaMetadata.witnesses:type_name -> bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
-	29, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	31, // 10: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	32, // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	33, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	34, // 13: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	34, // 14: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	29, // 15: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	35, // 16: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	36, // 17: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	37, // 18: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	38, // 19: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	38, // 20: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	38, // 21: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	27, // 22: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	30, // 7: bulkmover.cluster.v1.ReplicaMetadata.founders:type_name -> bulkmover.cluster.v1.Member
+	27, // 8: bulkmover.cluster.v1.ReplicaMetadata.witnesses:type_name -> bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
+	30, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	32, // 10: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	33, // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	34, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	35, // 13: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	35, // 14: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	30, // 15: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	36, // 16: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	37, // 17: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	38, // 18: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	39, // 19: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	39, // 20: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	39, // 21: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	28, // 22: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
 	0,  // 23: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	39, // 24: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	37, // 25: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	28, // 26: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	28, // 27: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	0,  // 28: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	39, // 29: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	37, // 30: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	4,  // 31: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	4,  // 32: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	40, // 33: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	1,  // 34: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 35: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	5,  // 36: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	8,  // 37: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	41, // 38: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	42, // 39: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	43, // 40: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	10, // 41: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	11, // 42: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	12, // 43: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	14, // 44: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	16, // 45: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	18, // 46: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	20, // 47: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	22, // 48: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	23, // 49: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	44, // 50: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 51: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	5,  // 52: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	44, // 53: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	44, // 54: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	44, // 55: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	9,  // 56: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	45, // 57: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	46, // 58: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	13, // 59: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	15, // 60: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	17, // 61: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	19, // 62: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	21, // 63: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
-	44, // 64: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	44, // 65: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
-	50, // [50:66] is the sub-list for method output_type
-	34, // [34:50] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	40, // 24: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	38, // 25: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	29, // 26: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	29, // 27: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	23, // 28: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 29: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	40, // 30: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	38, // 31: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	4,  // 32: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
+	4,  // 33: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
+	41, // 34: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	1,  // 35: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
+	2,  // 36: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	5,  // 37: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
+	8,  // 38: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
+	42, // 39: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	43, // 40: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	44, // 41: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	10, // 42: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	11, // 43: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	12, // 44: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	14, // 45: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	16, // 46: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 47: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	20, // 48: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	22, // 49: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	24, // 50: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	45, // 51: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 52: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	5,  // 53: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	45, // 54: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	45, // 55: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	45, // 56: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	9,  // 57: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	46, // 58: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	47, // 59: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	13, // 60: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	15, // 61: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	17, // 62: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	19, // 63: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	21, // 64: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
+	45, // 65: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	45, // 66: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
+	51, // [51:67] is the sub-list for method output_type
+	35, // [35:51] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -2162,7 +2229,7 @@ func file_clusterpb_peer_proto_init() {
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
 	}
-	file_clusterpb_peer_proto_msgTypes[23].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[24].OneofWrappers = []any{
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
@@ -2173,7 +2240,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

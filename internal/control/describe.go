@@ -155,13 +155,14 @@ func (s *Service) VerifyPartition(ctx context.Context, request *bulkmoverpb.Part
 		return nil, err
 	}
 	var nodes []*bulkmoverpb.NodeAddress
+	var groupID uint64
 	var proposal *clusterpb.ProposeResponse
 	err = current.callOwner(ctx, request.Name, func(ctx context.Context, owner *group) (err error) {
 		// A recorded membership could omit a member, which would then pass unchecked.
 		if !current.refreshGroup(ctx, owner, time.Now()).isAnswered {
 			return bulkmoverpb.NewUnavailable("no leader reported the membership")
 		}
-		nodes = current.getNodes(owner)
+		groupID, nodes = owner.id, current.getNodes(owner)
 		proposal, err = owner.leader.Propose(ctx, &clusterpb.Command{Kind: &clusterpb.Command_VerifyPartition{
 			VerifyPartition: &clusterpb.VerifyPartition{Partition: request.Name},
 		}})
@@ -178,7 +179,7 @@ func (s *Service) VerifyPartition(ctx context.Context, request *bulkmoverpb.Part
 	scans := make([]replicaScan, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
-		calls.Go(func() { scans[index] = s.scanReplica(ctx, node, proposal) })
+		calls.Go(func() { scans[index] = s.scanReplica(ctx, groupID, node, proposal) })
 	}
 	calls.Wait()
 	return buildVerification(request.Name, scans), nil
@@ -191,8 +192,8 @@ type replicaScan struct {
 	err      error
 }
 
-func (s *Service) scanReplica(ctx context.Context, node *bulkmoverpb.NodeAddress, proposal *clusterpb.ProposeResponse) replicaScan {
-	connection, err := s.config.Pool.Get(node.Address, transport.ClassControl)
+func (s *Service) scanReplica(ctx context.Context, groupID uint64, node *bulkmoverpb.NodeAddress, proposal *clusterpb.ProposeResponse) replicaScan {
+	connection, err := s.config.Pool.Get(clusterpb.NewPeerAddress(groupID, node.Id, node.Address), transport.ClassControl)
 	if err != nil {
 		return replicaScan{node: node, err: err}
 	}

@@ -76,7 +76,7 @@ func (g *fakeGroup) startNode(t testing.TB, nodeID uint64) *bulkmoverpb.NodeAddr
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	// The cluster ID is unique to the test, since a parallel test may reuse a closed port.
-	server := transport.NewServer(transport.Config{ClusterID: t.Name()})
+	server := transport.NewServer(transport.Config{ClusterID: t.Name(), Address: clusterpb.NewPeerAddress(g.id, nodeID, listener.Addr().String())})
 	clusterpb.RegisterPeerServer(server, &fakeNode{fakeGroup: g, nodeID: nodeID})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
@@ -115,7 +115,8 @@ func (n *fakeNode) checkLeader() error {
 	if n.nodeID == n.leaderNodeID {
 		return nil
 	}
-	route := &bulkmoverpb.Route{Group: n.id, LeaderAddress: catalog.FindMember(n.catalog.GetMembers(), n.leaderNodeID).GetAddress()}
+	route := clusterpb.NewGroupAddress(n.id, n.catalog.GetMembers()).NewRoute()
+	route.LeaderAddress = catalog.FindMember(n.catalog.GetMembers(), n.leaderNodeID).GetAddress()
 	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "node %d is not the leader", n.nodeID)
 }
 

@@ -45,15 +45,13 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 	ctx, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
 	// The request omits the control group's membership, since the nodes may yet be refused.
-	leader := clusterpb.NewPeerClient(s.Pool.NewGroupCaller(listAddresses(nodes)))
+	leader := clusterpb.NewPeerClient(s.Pool.NewGroupCaller(listPeerAddresses(id, nodes)))
 	status, err := leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{})
 	switch {
-	case err != nil && ctx.Err() == nil && bulkmoverpb.GetRefusal(err) == nil:
+	case getReason(err) == bulkmoverpb.Refusal_REASON_WRONG_NODE, err != nil && ctx.Err() == nil && bulkmoverpb.GetRefusal(err) == nil:
 		return bulkmoverpb.NewInvalid("nodes %s do not answer as group %d: %s", formatNodes(nodes), id, getMessage(err))
 	case err != nil:
 		return convertReadError(id, err)
-	case status.Id != id:
-		return bulkmoverpb.NewInvalid("nodes %s answer as group %d, not group %d", formatNodes(nodes), status.Id, id)
 	case !hasSameNodes(listMembers(status), nodes):
 		return bulkmoverpb.NewInvalid("group %d reports the nodes %s, not %s", id, formatNodes(listMembers(status)), formatNodes(nodes))
 	}

@@ -34,7 +34,7 @@ func TestAddGroupChecksNodes(t *testing.T) {
 		{2, nodes{{Id: 1, Address: fresh[0].Address}}, "node ID 1 is in use"},
 		{2, nodes{{Id: 7, Address: registered[0].Address}}, "in use by node 4 in group 1"},
 		{1, fresh, "already registered"},
-		{3, fresh, "answer as group 2, not group 3"},
+		{3, fresh, "do not answer as group 3: the call is for node"},
 		{2, fresh[:2], "group 2 reports the nodes"},
 	} {
 		requireRefusal(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: test.id, Nodes: test.nodes}, reasonInvalid, test.expectedText)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 func validateNodes(nodes []*bulkmoverpb.NodeAddress) error {
@@ -46,6 +47,10 @@ func listMembers(status *bulkmoverpb.GroupStatus) []*bulkmoverpb.NodeAddress {
 		nodes = append(nodes, &bulkmoverpb.NodeAddress{Id: node.Id, Address: node.Address})
 	}
 	return sortNodes(nodes)
+}
+
+func listPeerAddresses(groupID uint64, nodes []*bulkmoverpb.NodeAddress) []clusterpb.PeerAddress {
+	return (&clusterpb.GroupAddress{Id: groupID, Nodes: nodes}).ListAddresses()
 }
 
 func listAddresses(nodes []*bulkmoverpb.NodeAddress) []string {

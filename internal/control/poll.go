@@ -60,10 +60,10 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 	}
 	if known := s.groups[record.Id]; known != nil {
 		known.record = record
-		known.caller.SetAddresses(listAddresses(record.Nodes))
+		known.caller.SetAddresses(listPeerAddresses(record.Id, record.Nodes))
 		return
 	}
-	caller := s.Pool.NewGroupCaller(listAddresses(record.Nodes))
+	caller := s.Pool.NewGroupCaller(listPeerAddresses(record.Id, record.Nodes))
 	added := &group{
 		id:     record.Id,
 		caller: caller,
@@ -146,8 +146,8 @@ func (g *group) fetchStatus(ctx context.Context, control *clusterpb.GroupAddress
 	if err != nil {
 		return nil, err
 	}
-	if status.Id != g.id || len(status.Nodes) == 0 {
-		return nil, fmt.Errorf("the answer to a poll of group %d is from group %d with %d nodes", g.id, status.Id, len(status.Nodes))
+	if len(status.Nodes) == 0 {
+		return nil, fmt.Errorf("the answer to a poll of group %d lists no node", g.id)
 	}
 	if g.id == controlGroupID {
 		// The control partition is not a user partition.

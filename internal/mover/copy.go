@@ -41,7 +41,7 @@ type copyState struct {
 	// Until it applies that index it does not count towards the majority for later files.
 	incompleteUntil map[uint64]uint64
 	// excludedUntil maps a straggler's address to the time when it gets files again.
-	excludedUntil map[string]time.Time
+	excludedUntil map[clusterpb.PeerAddress]time.Time
 	stragglers    stragglerPolicy
 	// proposedAt holds the items in the Applying phase.
 	proposedAt map[*transfer.Item]time.Time
@@ -92,10 +92,10 @@ func (m *Mover) stepCopy() {
 // spareLeader always spares it in a catch-up. Its link can be saturated without a limit from pacing, if it was
 // so in the baseline too, and the minimum rate would ignore that limit.
 func (m *Mover) spareLeader(hasChunksLeft bool) {
-	if leader := m.sources.Find(m.config.NodeID); leader.GetState() != nil && leader.Report.LimitedBy != "" {
+	if leader := m.sources.Find(m.config.Address.GetNodeID()); leader.GetState() != nil && leader.Report.LimitedBy != "" {
 		m.copy.leaderSparedUntil = m.calls.Now.Add(leaderExportPause)
 	}
-	if m.session.SparedExporter = ""; !hasChunksLeft || m.calls.Now.Before(m.copy.leaderSparedUntil) {
+	if m.session.SparedExporter = (clusterpb.PeerAddress{}); !hasChunksLeft || m.calls.Now.Before(m.copy.leaderSparedUntil) {
 		m.session.SparedExporter = m.config.Address
 	}
 }
@@ -114,7 +114,7 @@ func (m *Mover) stepWindow() bool {
 		return false
 	}
 	if m.copy.incompleteUntil == nil {
-		m.copy.incompleteUntil, m.copy.excludedUntil, m.copy.proposedAt = map[uint64]uint64{}, map[string]time.Time{}, map[*transfer.Item]time.Time{}
+		m.copy.incompleteUntil, m.copy.excludedUntil, m.copy.proposedAt = map[uint64]uint64{}, map[clusterpb.PeerAddress]time.Time{}, map[*transfer.Item]time.Time{}
 	}
 	for _, item := range m.session.Items {
 		switch item.Phase {
@@ -137,8 +137,8 @@ func (m *Mover) stepWindow() bool {
 }
 
 // listReceivers returns the destination replicas that are sent new files.
-func (m *Mover) listReceivers() []string {
-	var addresses []string
+func (m *Mover) listReceivers() []clusterpb.PeerAddress {
+	var addresses []clusterpb.PeerAddress
 	for _, replica := range m.destination.watcher.Replicas {
 		if m.destination.getState(replica) != nil && m.destination.getLagBytes(replica) <= maxReceiverLagBytes &&
 			!m.calls.Now.Before(m.copy.excludedUntil[replica.Address]) {

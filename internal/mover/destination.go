@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
@@ -45,13 +44,13 @@ func (d *destination) step(group *clusterpb.GroupAddress) {
 			d.state = state
 		}
 	}
-	nodes := clusterpb.NewGroupAddress(group.Id, d.latest.GetMembers()).Nodes
-	for _, node := range group.Nodes {
-		if !slices.ContainsFunc(nodes, func(known *bulkmoverpb.NodeAddress) bool { return known.Id == node.Id }) {
-			nodes = append(nodes, node)
+	addresses := clusterpb.NewGroupAddress(group.Id, d.latest.GetMembers()).ListAddresses()
+	for _, address := range group.ListAddresses() {
+		if catalog.FindMember(d.latest.GetMembers(), address.GetNodeID()) == nil {
+			addresses = append(addresses, address)
 		}
 	}
-	d.watcher.Step(nodes)
+	d.watcher.Step(addresses)
 	if leader := d.getLeader(); leader != nil && leader.Address != d.proposer.address {
 		d.proposer.failProposal(errLeaderChanged)
 	}

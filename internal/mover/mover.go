@@ -25,9 +25,8 @@ const (
 
 // Config is the same for every move of a node.
 type Config struct {
-	// NodeID and Address identify the node that runs the mover.
-	NodeID  uint64
-	Address string
+	// Address is that of the node that runs the mover.
+	Address clusterpb.PeerAddress
 	// FreezeTimeout is how long a cutover attempt may refuse writes before it is aborted, unless
 	// selectFreezeTimeout extends it.
 	FreezeTimeout time.Duration
@@ -92,7 +91,7 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 		m.stepDecided()
 		return false
 	}
-	m.sources.Step(sourceGroup.Nodes)
+	m.sources.Step(sourceGroup.ListAddresses())
 	if m.isStoreReplaced() {
 		m.endSession()
 	}
@@ -131,14 +130,14 @@ func (m *Mover) proposeAtDestination(command *clusterpb.Command, handle proposal
 
 // listExporters returns the source replicas that can export. The leader, which serves the
 // foreground, is last while chunks remain, and first afterwards because it learns of commits first.
-func (m *Mover) listExporters(hasChunksLeft bool) []string {
-	var addresses []string
+func (m *Mover) listExporters(hasChunksLeft bool) []clusterpb.PeerAddress {
+	var addresses []clusterpb.PeerAddress
 	for _, replica := range m.sources.Replicas {
-		if replica.GetState() != nil && replica.NodeID != m.config.NodeID {
+		if replica.GetState() != nil && replica.NodeID != m.config.Address.GetNodeID() {
 			addresses = append(addresses, replica.Address)
 		}
 	}
-	if m.sources.Find(m.config.NodeID).GetState() == nil {
+	if m.sources.Find(m.config.Address.GetNodeID()).GetState() == nil {
 		return addresses
 	}
 	if hasChunksLeft {

@@ -48,7 +48,7 @@ func (t *meter) recordSample(m *Mover) {
 	if state.AppliedIndex != t.appliedIndex || m.waitReason != "" || m.move.Spec.Options.GetPaused() {
 		t.appliedIndex, t.advancedAt = state.AppliedIndex, now
 	}
-	source := m.sources.Find(m.config.NodeID).GetState()
+	source := m.sources.Find(m.config.Address.GetNodeID()).GetState()
 	if source != nil && (len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval) {
 		indexBytes := source.ChangeIndexAddedBytes
 		if through := state.Move.GetChangesThrough(); len(t.samples) == 0 || through != t.changesThrough {
@@ -129,7 +129,7 @@ func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 
 func (m *Mover) findLimit() string {
 	if leader := m.destination.findUnreachableLeader(); leader != nil {
-		return fmt.Sprintf("node %d: unreachable from node %d", leader.NodeID, m.config.NodeID)
+		return fmt.Sprintf("node %d: unreachable from node %d", leader.NodeID, m.config.Address.GetNodeID())
 	}
 	if m.waitReason != "" || m.session == nil {
 		return m.waitReason

@@ -22,7 +22,7 @@ type proposalHandler func(*clusterpb.ProposeResponse, error)
 type proposer struct {
 	calls   *transfer.Calls
 	callID  uint64
-	address string
+	address clusterpb.PeerAddress
 	handle  proposalHandler
 	retryAt time.Time
 	// command is the latest one. isDecided is true if the group has accepted or rejected it.
@@ -37,7 +37,7 @@ func (p *proposer) isIdle() bool {
 // proposeCommand sends command to address and returns true, unless the proposer is busy. If handle is nil, the
 // caller watches its catalog for the effect, and a decided command is not sent again: a caller
 // whose catalog is stale would fill the log with it.
-func (p *proposer) proposeCommand(address string, command *clusterpb.Command, handle proposalHandler) bool {
+func (p *proposer) proposeCommand(address clusterpb.PeerAddress, command *clusterpb.Command, handle proposalHandler) bool {
 	if !p.isIdle() || p.handle == nil && p.isDecided && proto.Equal(command, p.command) {
 		return false
 	}

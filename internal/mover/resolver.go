@@ -19,20 +19,20 @@ const (
 // move that is not prepared and that the source's leader has no record of, as after a rebuild of that group.
 type Resolver struct {
 	calls     *transfer.Calls
-	address   string
+	address   clusterpb.PeerAddress
 	partition string
 	moveID    uint64
 	proposer  proposer
 	// callIDs holds the latest call to each source address.
-	callIDs  map[string]uint64
+	callIDs  map[clusterpb.PeerAddress]uint64
 	polledAt time.Time
 	// outcome is the command that ends the move; nil until a source replica's answer determines it.
 	outcome *clusterpb.Command
 }
 
 // NewResolver returns a resolver for move moveID that proposes to the local node at address.
-func NewResolver(calls *transfer.Calls, address, partition string, moveID uint64) *Resolver {
-	return &Resolver{calls: calls, address: address, partition: partition, moveID: moveID, proposer: proposer{calls: calls}, callIDs: map[string]uint64{}}
+func NewResolver(calls *transfer.Calls, address clusterpb.PeerAddress, partition string, moveID uint64) *Resolver {
+	return &Resolver{calls: calls, address: address, partition: partition, moveID: moveID, proposer: proposer{calls: calls}, callIDs: map[clusterpb.PeerAddress]uint64{}}
 }
 
 // Step takes the local catalog's record of the partition. It returns true once the move has ended.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/control"
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
@@ -101,7 +102,8 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	}
 	defer lock.Close()
 
-	transportConfig := transport.Config{ClusterID: config.ClusterID, Credentials: credentials, Dial: injector.Dial}
+	address := clusterpb.NewPeerAddress(config.Group, config.ID, config.getAddress())
+	transportConfig := transport.Config{ClusterID: config.ClusterID, Address: address, Credentials: credentials, Dial: injector.Dial}
 	n := &node{
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), exports: transfer.NewExports(), load: newLoadTracker(),
 		requests: newRequestMetrics(), budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: config.FixedBulkRate, Logger: config.Logger}),
@@ -137,7 +139,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		}
 	}()
 	n.movers = mover.NewSupervisor(n.replica, mover.Config{
-		NodeID: config.ID, Address: config.getAddress(), FreezeTimeout: config.getFreezeTimeout(), MaxChunkBytes: config.MaxChunkBytes,
+		Address: address, FreezeTimeout: config.getFreezeTimeout(), MaxChunkBytes: config.MaxChunkBytes,
 		LogChunkCount: config.LogChunkCount,
 	}, transfer.NewPeerExecutor(n.pool), n.logger)
 	if config.Group == controlGroupID {

@@ -33,8 +33,8 @@ func (s peerServer) RemoveMember(ctx context.Context, request *bulkmoverpb.Remov
 // TransferLeader also works on the follower that request names, for a caller that cannot reach the leader.
 func (s peerServer) TransferLeader(ctx context.Context, request *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
 	err := s.replica.TransferLeader(ctx, request.NodeId)
-	leaderAddress := bulkmoverpb.GetRefusal(err).GetRoute().GetLeaderAddress()
-	if request.NodeId != s.config.ID || leaderAddress == "" {
+	leaderAddress := clusterpb.FindLeaderAddress(bulkmoverpb.GetRefusal(err).GetRoute())
+	if request.NodeId != s.config.ID || leaderAddress.IsZero() {
 		return &bulkmoverpb.Empty{}, err
 	}
 	connection, err := s.pool.Get(leaderAddress, transport.ClassControl)
@@ -50,7 +50,7 @@ func (s peerServer) Propose(ctx context.Context, command *clusterpb.Command) (*c
 }
 
 func (s peerServer) GetGroupStatus(ctx context.Context, request *clusterpb.GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error) {
-	if addresses := request.Control.ListAddresses(); len(addresses) > 0 {
+	if addresses := request.Control.NewRoute().Addresses; len(addresses) > 0 {
 		s.router.controlAddresses.Store(&addresses)
 		s.router.isPolled.Store(true)
 	}

@@ -27,7 +27,7 @@ const (
 // Config identifies the copy to repair.
 type Config struct {
 	// Address is the local node. StageFile and ApplyRepair requests go to it.
-	Address string
+	Address clusterpb.PeerAddress
 	StoreID uint64
 	// MaxChunkBytes lowers the size limit of a chunk's file; 0 leaves it.
 	MaxChunkBytes uint64
@@ -102,14 +102,14 @@ func (r *Repair) Step(local Local) (isDone bool) {
 	if r.isFinished {
 		return true
 	}
-	r.peers.Step(local.Peers.GetNodes())
+	r.peers.Step(local.Peers.ListAddresses())
 	position := getPosition(local)
 	exporters := r.listExporters(local.RequiredIndex, position.MinIndex)
 	position.MinIndex = max(position.MinIndex, r.peerState.GetAppliedIndex())
 	if r.isCovered(position) || r.isNearFloor(position) {
 		position.WrittenBytesPerSecond = r.peers.GetNewestReport().GetWrittenBytesPerSecond()
 	}
-	r.session.Step(position, exporters, []string{r.config.Address})
+	r.session.Step(position, exporters, []clusterpb.PeerAddress{r.config.Address})
 	isApplying := r.calls.IsOutstanding(r.applyCallID)
 	switch {
 	case r.calls.Now.Before(r.applyRetryAt):
@@ -139,8 +139,8 @@ func (r *Repair) Step(local Local) (isDone bool) {
 // listExporters returns the peers that can export a snapshot at or past minIndex, the leader last.
 // A report can be older than the exports of the same peer, so a peer that is applying its log
 // qualifies from requiredIndex on.
-func (r *Repair) listExporters(requiredIndex, minIndex uint64) []string {
-	var followers, leaders []string
+func (r *Repair) listExporters(requiredIndex, minIndex uint64) []clusterpb.PeerAddress {
+	var followers, leaders []clusterpb.PeerAddress
 	for _, peer := range r.peers.Replicas {
 		state := peer.GetState()
 		if state == nil || state.AppliedIndex < max(requiredIndex, 1) {
@@ -166,7 +166,7 @@ func (r *Repair) observePeerState(state *clusterpb.StoreState) {
 }
 
 // needsRestart reports whether the copy is no basis for an incremental repair.
-func (r *Repair) needsRestart(local Local, exporters []string) bool {
+func (r *Repair) needsRestart(local Local, exporters []clusterpb.PeerAddress) bool {
 	if local.State.GetAppliedIndex() == 0 && local.State.GetRepair() == nil {
 		return true
 	}

@@ -86,7 +86,7 @@ func (l *loop) tickFlowControl(now time.Time) {
 }
 
 func (r *Replica) sendMessage(message *raftpb.Message) {
-	if address := r.peers.getAddress(getNodeID(message.GetTo())); address != "" {
+	if address := r.peers.getAddress(getNodeID(message.GetTo())); address.GetHostPort() != "" {
 		r.sender.Send(address, message)
 	}
 }

@@ -58,7 +58,7 @@ type peerSet struct {
 	// membersIndex is the highest catalog index known to have those members; 0 for the seeds.
 	membersIndex uint64
 	// addresses also keeps the nodes that have left members, because the local log can be behind.
-	addresses map[uint64]string
+	addresses map[uint64]clusterpb.PeerAddress
 	peers     map[uint64]*peer
 }
 
@@ -68,7 +68,7 @@ func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
 	}
 	p := &peerSet{
 		nodeID: config.NodeID, group: config.Group, pool: config.Pool, budget: config.Budget, logger: config.Logger,
-		metadata: metadata, addresses: map[uint64]string{}, peers: map[uint64]*peer{},
+		metadata: metadata, addresses: map[uint64]clusterpb.PeerAddress{}, peers: map[uint64]*peer{},
 	}
 	var seeds []*clusterpb.Member
 	for _, seed := range config.Seeds {
@@ -96,7 +96,7 @@ func (p *peerSet) observeMembers(members []*clusterpb.Member, index uint64) {
 		p.metadata.Members, p.metadata.MembersIndex = members, index
 	}
 	for _, member := range members {
-		p.addresses[member.NodeId] = member.Address
+		p.addresses[member.NodeId] = clusterpb.NewPeerAddress(p.group, member.NodeId, member.Address)
 	}
 }
 
@@ -115,7 +115,8 @@ func (p *peerSet) listOtherNodes() []*bulkmoverpb.NodeAddress {
 	return slices.DeleteFunc(p.listNodes(), func(node *bulkmoverpb.NodeAddress) bool { return node.Id == p.nodeID })
 }
 
-func (p *peerSet) getAddress(nodeID uint64) string {
+// getAddress returns the zero address for an unknown node.
+func (p *peerSet) getAddress(nodeID uint64) clusterpb.PeerAddress {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return p.addresses[nodeID]
@@ -205,12 +206,9 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	var answer *clusterpb.ReplicaStatus
-	connection, err := p.pool.Get(node.Address, transport.ClassControl)
+	connection, err := p.pool.Get(clusterpb.NewPeerAddress(p.group, node.Id, node.Address), transport.ClassControl)
 	if err == nil {
 		answer, err = clusterpb.NewPeerClient(connection).ExchangeStatus(ctx, own)
-	}
-	if err == nil && answer.NodeId != node.Id {
-		err = bulkmoverpb.NewInvalid("%s is node %d, not node %d", node.Address, answer.NodeId, node.Id)
 	}
 	if err == nil {
 		err = p.mergeStatus(answer)

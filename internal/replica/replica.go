@@ -155,7 +155,8 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) newCopySet() *storecopy.Set {
 	config := r.config
 	return storecopy.NewSet(storecopy.Config{
-		Address: config.Address, FS: config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging,
+		Address: clusterpb.NewPeerAddress(config.Group, config.NodeID, config.Address),
+		FS:      config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging,
 		Pool: config.Pool, Budget: config.Budget, Logger: config.Logger, MaxChunkBytes: config.MaxChunkBytes,
 	}, r)
 }
@@ -269,7 +270,7 @@ func (r *Replica) NewNotLeaderError() error {
 
 func (r *Replica) newRedirect(nodeID uint64) error {
 	route := r.GetGroupAddress().NewRoute()
-	route.LeaderAddress = r.peers.getAddress(nodeID)
+	route.LeaderAddress = r.peers.getAddress(nodeID).GetHostPort()
 	message := fmt.Sprintf("group %d has no leader that node %d knows of", r.config.Group, r.config.NodeID)
 	if route.LeaderAddress != "" {
 		message = fmt.Sprintf("node %d does not serve this request; send it to %s", r.config.NodeID, route.LeaderAddress)

@@ -217,7 +217,7 @@ func listPeers(id uint64) []uint64 {
 }
 
 func (c *testCluster) getConnection(id uint64) *grpc.ClientConn {
-	connection, err := c.pool.Get(c.getNode(id).Address, transport.ClassControl)
+	connection, err := c.pool.Get(clusterpb.NewPeerAddress(c.getNode(id).Group, id, c.getNode(id).Address), transport.ClassControl)
 	c.requireNoError(err)
 	return connection
 }
@@ -243,10 +243,10 @@ func (c *testCluster) getReceivedBytes(id uint64) uint64 {
 // getGroupStatus waits for a leader of group and returns its report.
 func (c *testCluster) getGroupStatus(group uint64) *bulkmoverpb.GroupStatus {
 	c.t.Helper()
-	var addresses []string
+	var addresses []clusterpb.PeerAddress
 	for _, node := range c.GetNodes() {
 		if node.Group == group && node.PID != 0 {
-			addresses = append(addresses, node.Address)
+			addresses = append(addresses, clusterpb.NewPeerAddress(group, node.ID, node.Address))
 		}
 	}
 	status, err := clusterpb.NewPeerClient(c.pool.NewGroupCaller(addresses)).GetGroupStatus(c.newContext(), &clusterpb.GetGroupStatusRequest{})

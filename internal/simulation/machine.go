@@ -73,8 +73,12 @@ func (m *machine) runStep() {
 	}
 }
 
+func (n *node) getPeerAddress() clusterpb.PeerAddress {
+	return clusterpb.NewPeerAddress(n.group.id, n.id, n.address)
+}
+
 func (m *machine) startCall(requested transfer.Call) {
-	n, to := m.node, m.node.nodesByAddress[requested.Address]
+	n, to := m.node, m.node.nodesByAddress[requested.Address.GetHostPort()]
 	if n.trace != nil {
 		n.tracef("%v %s calls %v: %T %v", n, m.name, to, requested.Request, requested.Request)
 	}
@@ -133,7 +137,7 @@ func (n *node) superviseMachines() {
 	for _, name := range n.catalog.ListPartitions(catalog.Incoming) {
 		if incoming := n.catalog.GetPartition(name).Incoming; n.resolvers[incoming.Id] == nil {
 			calls := transfer.NewCalls(n.getTime())
-			resolver := mover.NewResolver(calls, n.address, name, incoming.Id)
+			resolver := mover.NewResolver(calls, n.getPeerAddress(), name, incoming.Id)
 			n.resolvers[incoming.Id] = n.startMachine("resolver", calls, func() bool { return resolver.Step(n.catalog.GetPartition(name)) })
 		}
 	}
@@ -141,7 +145,7 @@ func (n *node) superviseMachines() {
 
 func (n *node) startMover(id uint64) {
 	calls, move, version := transfer.NewCalls(n.getTime()), n.catalog.GetMove(id), n.catalogVersion
-	running := mover.New(calls, mover.Config{NodeID: n.id, Address: n.address, FreezeTimeout: freezeTimeout}, move)
+	running := mover.New(calls, mover.Config{Address: n.getPeerAddress(), FreezeTimeout: freezeTimeout}, move)
 	var m *machine
 	var progressAt time.Duration
 	m = n.startMachine(fmt.Sprintf("mover %d", id), calls, func() bool {

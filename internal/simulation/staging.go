@@ -122,7 +122,7 @@ func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func()
 }
 
 func (n *node) downloadFile(request *clusterpb.StageFileRequest, isCancelled func() bool, respond func(error)) {
-	peer, id := n.nodesByAddress[request.Address], getFileID(request.File)
+	peer, id := n.nodesByAddress[request.Holder.HostPort], getFileID(request.File)
 	remainingBytes, progressAt := request.File.Size, n.now
 	// server is nil until the peer has opened the file.
 	var server *process

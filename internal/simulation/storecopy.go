@@ -223,7 +223,7 @@ func (c *storeCopy) fetchFile(index uint64, file *clusterpb.File, peers []*node)
 		n.runAfter(fetchRetryInterval, c.step)
 		return
 	}
-	request := &clusterpb.StageFileRequest{StoreId: c.id, File: file, Address: peers[0].address}
+	request := &clusterpb.StageFileRequest{StoreId: c.id, File: file, Holder: peers[0].getPeerAddress().Encode()}
 	n.stageFile(request, func() bool { return c.isRemoved }, func(err error) {
 		if err == nil {
 			n.counts["missing file obtained"]++
@@ -246,7 +246,7 @@ func (c *storeCopy) startRepair() {
 		peers.Nodes = append(peers.Nodes, &bulkmoverpb.NodeAddress{Id: peer.id, Address: peer.address})
 	}
 	calls := transfer.NewCalls(n.getTime())
-	running := repair.New(calls, repair.Config{Address: n.address, StoreID: c.id})
+	running := repair.New(calls, repair.Config{Address: n.getPeerAddress(), StoreID: c.id})
 	receivedBytes, progressAt := n.receivedBytes, n.now
 	c.repair = n.startMachine("repair", calls, func() bool {
 		if n.receivedBytes != receivedBytes {

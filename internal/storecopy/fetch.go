@@ -33,7 +33,7 @@ func (s *Set) StageFile(ctx context.Context, request *clusterpb.StageFileRequest
 		reader := &download{idleTimer: time.AfterFunc(downloadIdleTimeout, cancel), receivedBytes: counter}
 		defer reader.idleTimer.Stop()
 		var err error
-		reader.ReadCloser, err = s.config.Pool.OpenFile(ctx, request.Address, &clusterpb.ReadFileRequest{
+		reader.ReadCloser, err = s.config.Pool.OpenFile(ctx, request.Holder.Decode(), &clusterpb.ReadFileRequest{
 			StoreId: request.StoreId, File: request.File, Priority: request.Priority, MinBytesPerSecond: request.MinBytesPerSecond,
 		}, s.config.Budget.GetWriteRate(request))
 		return reader, err
@@ -67,7 +67,7 @@ func (c *Copy) fetchMissingFile(index uint64, file *clusterpb.File, stagedBytesP
 		// The first peer varies with the file, which spreads the load.
 		address := addresses[(file.ChecksumLow%uint64(len(addresses))+uint64(offset))%uint64(len(addresses))]
 		request := &clusterpb.StageFileRequest{
-			StoreId: c.id, File: file, Address: address, Priority: clusterpb.Priority_PRIORITY_REPAIR, MinBytesPerSecond: fetchRateFactor * stagedBytesPerSecond,
+			StoreId: c.id, File: file, Holder: address.Encode(), Priority: clusterpb.Priority_PRIORITY_REPAIR, MinBytesPerSecond: fetchRateFactor * stagedBytesPerSecond,
 		}
 		if c.set.StageFile(c.ctx, request) == nil {
 			return nil

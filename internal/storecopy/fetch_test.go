@@ -29,7 +29,7 @@ func TestMissingFileIsFetchedFasterThanItsCatchUp(t *testing.T) {
 	changes, content := exportStagedChanges(t, set.config.Engine)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	server := transport.NewServer(transport.Config{})
+	server := transport.NewServer(transport.Config{Address: clusterpb.NewPeerAddress(0, 2, listener.Addr().String())})
 	defer server.Stop()
 	var requestedRate atomic.Uint64
 	transport.RegisterFileSource(server, func(_ context.Context, request *clusterpb.ReadFileRequest, send func([]byte) error) error {

@@ -37,7 +37,7 @@ const (
 // Config holds the node's resources.
 type Config struct {
 	// Address is the local node's.
-	Address string
+	Address clusterpb.PeerAddress
 	FS      vfs.FS
 	// Directory has one subdirectory for each store, named after its ID.
 	Directory     string

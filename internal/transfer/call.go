@@ -10,13 +10,15 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 // Call is a request to the Peer service of the node at Address. The request's type selects the
 // method.
 type Call struct {
 	ID      uint64
-	Address string
+	Address clusterpb.PeerAddress
 	Request proto.Message
 	// Timeout is 0 for a call that ends only with its result or its cancellation.
 	Timeout time.Duration
@@ -40,7 +42,7 @@ func NewCalls(now time.Time) *Calls {
 }
 
 // StartCall requests a call and returns its ID. handle runs once, unless the call is cancelled.
-func StartCall[Response proto.Message](calls *Calls, address string, request proto.Message, timeout time.Duration, handle func(Response, error)) uint64 {
+func StartCall[Response proto.Message](calls *Calls, address clusterpb.PeerAddress, request proto.Message, timeout time.Duration, handle func(Response, error)) uint64 {
 	calls.lastID++
 	calls.handlers[calls.lastID] = func(response proto.Message, err error) {
 		typed, _ := response.(Response)

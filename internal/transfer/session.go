@@ -56,7 +56,7 @@ type Item struct {
 	minIndex uint64
 	// changes is the request for a change batch.
 	changes      *clusterpb.ExportRequest_Changes
-	exporter     string
+	exporter     clusterpb.PeerAddress
 	exportCallID uint64
 	// heldFile is the file that the exporter holds for this item, until it is released.
 	heldFile *clusterpb.File
@@ -65,7 +65,7 @@ type Item struct {
 
 // stage is one receiver's download of an item's file.
 type stage struct {
-	address  string
+	address  clusterpb.PeerAddress
 	callID   uint64
 	isStaged bool
 }
@@ -74,7 +74,7 @@ type stage struct {
 func (i *Item) IsChunk() bool { return i.keyRange != nil }
 
 // IsHeldBy reports whether the receiver at address has all that it needs to apply the item.
-func (i *Item) IsHeldBy(address string) bool {
+func (i *Item) IsHeldBy(address clusterpb.PeerAddress) bool {
 	return i.Transfer != nil && (len(i.Transfer.ListStagedFiles()) == 0 ||
 		slices.ContainsFunc(i.stages, func(s *stage) bool { return s.address == address && s.isStaged }))
 }
@@ -112,17 +112,17 @@ type Session struct {
 	LastError error
 	// SparedExporter, if set, exports one chunk at a time while two other exporters are usable. It exports no
 	// change batch that is likely to be a staged file while another exporter is usable and not demoted.
-	SparedExporter string
+	SparedExporter clusterpb.PeerAddress
 
 	position Position
 	// exporters and receivers are the addresses that the owner considers usable now.
-	exporters, receivers []string
-	exporterRetryAt      map[string]time.Time
+	exporters, receivers []clusterpb.PeerAddress
+	exporterRetryAt      map[clusterpb.PeerAddress]time.Time
 	// demotions holds the exporters whose latest change batch was slow.
-	demotions map[string]demotion
+	demotions map[clusterpb.PeerAddress]demotion
 	// belowFloor holds the exporters whose change index did not reach back to the checkpoint, since
 	// the last one that did.
-	belowFloor map[string]bool
+	belowFloor map[clusterpb.PeerAddress]bool
 	// latestIndex is the newest exporter snapshot seen. Every new item is at least that new.
 	latestIndex uint64
 	// hasChangeBacklog is true if the latest change batch ended at its size limit, and hasStagedChanges if it had a staged file.
@@ -134,13 +134,13 @@ type Session struct {
 func NewSession(calls *Calls, config SessionConfig) *Session {
 	return &Session{
 		calls: calls, config: config,
-		exporterRetryAt: map[string]time.Time{}, demotions: map[string]demotion{}, belowFloor: map[string]bool{},
+		exporterRetryAt: map[clusterpb.PeerAddress]time.Time{}, demotions: map[clusterpb.PeerAddress]demotion{}, belowFloor: map[clusterpb.PeerAddress]bool{},
 	}
 }
 
 // Step updates the session's knowledge, ends the calls to nodes that are no longer listed, and
 // removes finished items from the window.
-func (s *Session) Step(position Position, exporters, receivers []string) {
+func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerAddress) {
 	s.position, s.exporters, s.receivers = position, exporters, receivers
 	s.latestIndex = max(s.latestIndex, position.MinIndex, position.ChangesThrough)
 	s.abandonUnreachableChanges()
@@ -162,8 +162,8 @@ func (s *Session) Step(position Position, exporters, receivers []string) {
 }
 
 // ListDownloaders returns the receivers that are still staging item.
-func (s *Session) ListDownloaders(item *Item) []string {
-	var addresses []string
+func (s *Session) ListDownloaders(item *Item) []clusterpb.PeerAddress {
+	var addresses []clusterpb.PeerAddress
 	for _, stage := range item.stages {
 		if s.calls.IsOutstanding(stage.callID) {
 			addresses = append(addresses, stage.address)
@@ -215,7 +215,7 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 		}
 	}
 	exporter := s.selectChunkExporter()
-	if len(gaps) == 0 || chunkCount >= cmp.Or(s.config.InlineChunkCount, WindowChunks) || exporter == "" {
+	if len(gaps) == 0 || chunkCount >= cmp.Or(s.config.InlineChunkCount, WindowChunks) || exporter.IsZero() {
 		return nil
 	}
 	keyRange := s.getPlannedRange(gaps[0], exporter)
@@ -229,9 +229,9 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 	return s.startExport(&Item{keyRange: keyRange, exporter: exporter, Priority: s.config.Priority}, request)
 }
 
-func (s *Session) selectChunkExporter() string {
+func (s *Session) selectChunkExporter() clusterpb.PeerAddress {
 	isSparedBusy := slices.ContainsFunc(s.Items, func(item *Item) bool { return item.exporter == s.SparedExporter })
-	others := slices.DeleteFunc(slices.Clone(s.exporters), func(address string) bool {
+	others := slices.DeleteFunc(slices.Clone(s.exporters), func(address clusterpb.PeerAddress) bool {
 		return address == s.SparedExporter && isSparedBusy || s.isInBackoff(address)
 	})
 	if len(others) >= 2 {
@@ -241,9 +241,9 @@ func (s *Session) selectChunkExporter() string {
 }
 
 // selectExporter returns the usable one of exporters with the fewest unfinished exports, the earliest
-// listed on a tie, or "" if there is none. A node that pacing slows therefore gets fewer items.
-func (s *Session) selectExporter(exporters []string) string {
-	selected, selectedCount := "", 0
+// listed on a tie, or the zero address if there is none. A node that pacing slows therefore gets fewer items.
+func (s *Session) selectExporter(exporters []clusterpb.PeerAddress) clusterpb.PeerAddress {
+	selected, selectedCount := clusterpb.PeerAddress{}, 0
 	for _, address := range exporters {
 		if s.isInBackoff(address) {
 			continue
@@ -254,18 +254,18 @@ func (s *Session) selectExporter(exporters []string) string {
 				count++
 			}
 		}
-		if selected == "" || count < selectedCount {
+		if selected.IsZero() || count < selectedCount {
 			selected, selectedCount = address, count
 		}
 	}
 	return selected
 }
 
-func (s *Session) isInBackoff(exporter string) bool {
+func (s *Session) isInBackoff(exporter clusterpb.PeerAddress) bool {
 	return s.calls.Now.Before(s.exporterRetryAt[exporter])
 }
 
-func (s *Session) recordFailure(exporter string, err error) {
+func (s *Session) recordFailure(exporter clusterpb.PeerAddress, err error) {
 	s.LastError = err
 	s.exporterRetryAt[exporter] = s.calls.Now.Add(exporterBackoff)
 }
@@ -308,7 +308,7 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 	for _, file := range item.Transfer.ListStagedFiles() {
 		item.heldFile = file
 		request := &clusterpb.StageFileRequest{
-			StoreId: s.config.ReceiverStoreID, File: file, Address: item.exporter, Priority: item.Priority, MinBytesPerSecond: item.MinBytesPerSecond,
+			StoreId: s.config.ReceiverStoreID, File: file, Holder: item.exporter.Encode(), Priority: item.Priority, MinBytesPerSecond: item.MinBytesPerSecond,
 		}
 		for _, address := range s.receivers {
 			stage := &stage{address: address}

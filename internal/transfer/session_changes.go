@@ -58,8 +58,8 @@ func (s *Session) GetNextChanges() *Item {
 func (s *Session) HasChangeBacklog() bool { return s.hasChangeBacklog }
 
 // AreAllBelowFloor reports whether each of exporters lacks the changes after the checkpoint.
-func (s *Session) AreAllBelowFloor(exporters []string) bool {
-	return !slices.ContainsFunc(exporters, func(address string) bool { return !s.belowFloor[address] })
+func (s *Session) AreAllBelowFloor(exporters []clusterpb.PeerAddress) bool {
+	return !slices.ContainsFunc(exporters, func(address clusterpb.PeerAddress) bool { return !s.belowFloor[address] })
 }
 
 // abandonUnreachableChanges ends the unsubmitted batches whose predecessor was lost. It returns the
@@ -86,12 +86,12 @@ func (s *Session) updateDemotion(item *Item) {
 
 // selectChangesExporter returns the idlest exporter that is not demoted, or the fastest if all are. A cutover
 // takes the first usable one instead, unless that is spared.
-func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
-	usable := slices.DeleteFunc(slices.Clone(s.exporters), func(address string) bool { return s.belowFloor[address] || s.isInBackoff(address) })
+func (s *Session) selectChangesExporter(priority clusterpb.Priority) clusterpb.PeerAddress {
+	usable := slices.DeleteFunc(slices.Clone(s.exporters), func(address clusterpb.PeerAddress) bool { return s.belowFloor[address] || s.isInBackoff(address) })
 	if len(usable) == 0 {
-		return ""
+		return clusterpb.PeerAddress{}
 	}
-	isSpared := func(address string) bool {
+	isSpared := func(address clusterpb.PeerAddress) bool {
 		return address == s.SparedExporter && (s.hasChangeBacklog || s.hasStagedChanges)
 	}
 	if priority == clusterpb.Priority_PRIORITY_CUTOVER && !isSpared(usable[0]) {
@@ -101,14 +101,16 @@ func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
 	if s.hasChangeBacklog {
 		sparedDuration = sparedBacklogExportDuration
 	}
-	getDuration := func(address string) time.Duration {
+	getDuration := func(address clusterpb.PeerAddress) time.Duration {
 		if isSpared(address) {
 			return max(s.demotions[address].exportDuration, sparedDuration)
 		}
 		return s.demotions[address].exportDuration
 	}
-	fastest := slices.MinFunc(usable, func(a, b string) int { return cmp.Compare(getDuration(a), getDuration(b)) })
-	candidates := slices.DeleteFunc(usable, func(address string) bool { return isSpared(address) || s.calls.Now.Before(s.demotions[address].endsAt) })
+	fastest := slices.MinFunc(usable, func(a, b clusterpb.PeerAddress) int { return cmp.Compare(getDuration(a), getDuration(b)) })
+	candidates := slices.DeleteFunc(usable, func(address clusterpb.PeerAddress) bool {
+		return isSpared(address) || s.calls.Now.Before(s.demotions[address].endsAt)
+	})
 	return cmp.Or(s.selectExporter(candidates), fastest)
 }
 
@@ -118,7 +120,7 @@ func (s *Session) selectChangesExporter(priority clusterpb.Priority) string {
 func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *Item {
 	changes := &clusterpb.ExportRequest_Changes{From: s.abandonUnreachableChanges(), SnapshotBounds: s.position.SnapshotBounds}
 	exporter, batches := s.selectChangesExporter(priority), s.ListChanges()
-	if exporter == "" || len(batches) >= WindowChangeBatches || len(batches) > 0 && batches[len(batches)-1].Phase == Exporting {
+	if exporter.IsZero() || len(batches) >= WindowChangeBatches || len(batches) > 0 && batches[len(batches)-1].Phase == Exporting {
 		return nil
 	}
 	s.latestIndex = max(s.latestIndex, minIndex)

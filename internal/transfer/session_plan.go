@@ -19,7 +19,7 @@ type plan struct {
 
 // getPlannedRange returns the start of gap, up to the next planned boundary. If the plan does not
 // reach gap, it asks exporter to extend the plan and returns nil.
-func (s *Session) getPlannedRange(gap *clusterpb.KeyRange, exporter string) *clusterpb.KeyRange {
+func (s *Session) getPlannedRange(gap *clusterpb.KeyRange, exporter clusterpb.PeerAddress) *clusterpb.KeyRange {
 	for _, planned := range s.plan.ranges {
 		if keyrange.ContainsKey(keyrange.Set{planned}, gap.Start) {
 			end := planned.End

@@ -9,45 +9,54 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 )
 
+var (
+	leaderAddress   = clusterpb.NewPeerAddress(1, 1, "leader")
+	firstAddress    = clusterpb.NewPeerAddress(1, 2, "first")
+	secondAddress   = clusterpb.NewPeerAddress(1, 3, "second")
+	followerAddress = clusterpb.NewPeerAddress(1, 4, "follower")
+	exporterAddress = clusterpb.NewPeerAddress(1, 5, "exporter")
+	receiverAddress = clusterpb.NewPeerAddress(2, 6, "receiver")
+)
+
 func TestSparedExporterHasOneItemWhileTwoOthersAreUsable(t *testing.T) {
 	session := NewSession(&Calls{}, SessionConfig{})
-	session.exporters, session.SparedExporter = []string{"first", "second", "leader"}, "leader"
-	counts := map[string]int{}
+	session.exporters, session.SparedExporter = []clusterpb.PeerAddress{firstAddress, secondAddress, leaderAddress}, leaderAddress
+	counts := map[clusterpb.PeerAddress]int{}
 	for range WindowChunks {
 		exporter := session.selectChunkExporter()
 		session.Items = append(session.Items, &Item{exporter: exporter})
 		counts[exporter]++
 	}
-	if counts["leader"] != 1 {
+	if counts[leaderAddress] != 1 {
 		t.Errorf("the items by exporter are %v; expected 1 for the leader", counts)
 	}
 	session.exporters = session.exporters[1:]
-	if exporter := session.selectChunkExporter(); exporter != "leader" {
-		t.Errorf("with one follower the exporter is %q; expected the leader", exporter)
+	if exporter := session.selectChunkExporter(); exporter != leaderAddress {
+		t.Errorf("with one follower the exporter is %v; expected the leader", exporter)
 	}
 }
 
 func TestSparedExporterGetsNoBacklogOfChanges(t *testing.T) {
 	session := NewSession(&Calls{}, SessionConfig{})
-	session.exporters, session.SparedExporter = []string{"leader", "first", "second"}, "leader"
-	for hasBacklog, expected := range map[bool]string{false: "leader", true: "first"} {
+	session.exporters, session.SparedExporter = []clusterpb.PeerAddress{leaderAddress, firstAddress, secondAddress}, leaderAddress
+	for hasBacklog, expected := range map[bool]clusterpb.PeerAddress{false: leaderAddress, true: firstAddress} {
 		session.hasChangeBacklog = hasBacklog
 		if actual := session.selectChangesExporter(clusterpb.Priority_PRIORITY_MOVE_CHANGES); actual != expected {
-			t.Errorf("with hasChangeBacklog %t the exporter is %q; expected %q", hasBacklog, actual, expected)
+			t.Errorf("with hasChangeBacklog %t the exporter is %v; expected %v", hasBacklog, actual, expected)
 		}
 	}
 }
 
 func TestFinalBatchAvoidsASparedExporterOnlyForAFastAlternative(t *testing.T) {
 	session := NewSession(&Calls{}, SessionConfig{})
-	session.exporters, session.SparedExporter = []string{"leader", "first", "second"}, "leader"
-	requireExporter := func(expected string) {
+	session.exporters, session.SparedExporter = []clusterpb.PeerAddress{leaderAddress, firstAddress, secondAddress}, leaderAddress
+	requireExporter := func(expected clusterpb.PeerAddress) {
 		t.Helper()
 		if actual := session.selectChangesExporter(clusterpb.Priority_PRIORITY_CUTOVER); actual != expected {
-			t.Fatalf("the exporter is %q; expected %q", actual, expected)
+			t.Fatalf("the exporter is %v; expected %v", actual, expected)
 		}
 	}
-	requireExporter("leader")
+	requireExporter(leaderAddress)
 	session.acceptExport(&Item{changes: &clusterpb.ExportRequest_Changes{}}, &clusterpb.ExportResponse{
 		State: &clusterpb.StoreState{}, Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{File: &clusterpb.File{Size: 1 << 20}}},
 	})
@@ -57,15 +66,15 @@ func TestFinalBatchAvoidsASparedExporterOnlyForAFastAlternative(t *testing.T) {
 			session.updateDemotion(&Item{exporter: follower, StartedAt: session.calls.Now.Add(-duration)})
 		}
 	}
-	requireExporter("leader")
+	requireExporter(leaderAddress)
 }
 
 func TestSparedExporterLosesABacklogAfterASlowDownload(t *testing.T) {
 	calls := NewCalls(time.Now())
 	session := NewSession(calls, SessionConfig{})
-	session.SparedExporter, session.hasChangeBacklog = "leader", true
-	session.Step(Position{}, []string{"leader", "follower"}, []string{"receiver"})
-	session.updateDemotion(&Item{exporter: "follower", StartedAt: calls.Now.Add(-2 * time.Second)})
+	session.SparedExporter, session.hasChangeBacklog = leaderAddress, true
+	session.Step(Position{}, []clusterpb.PeerAddress{leaderAddress, followerAddress}, []clusterpb.PeerAddress{receiverAddress})
+	session.updateDemotion(&Item{exporter: followerAddress, StartedAt: calls.Now.Add(-2 * time.Second)})
 	first := session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES)
 	exports, _ := calls.Drain()
 	calls.Deliver(exports[0].ID, &clusterpb.ExportResponse{
@@ -75,15 +84,15 @@ func TestSparedExporterLosesABacklogAfterASlowDownload(t *testing.T) {
 	stages, _ := calls.Drain()
 	calls.Now = calls.Now.Add(3 * time.Second)
 	calls.Deliver(stages[0].ID, &bulkmoverpb.Empty{}, nil)
-	if next := session.selectChangesExporter(clusterpb.Priority_PRIORITY_MOVE_CHANGES); first.exporter != "leader" || next != "follower" {
-		t.Errorf("the exporters are %q and %q; expected the leader, then the follower", first.exporter, next)
+	if next := session.selectChangesExporter(clusterpb.Priority_PRIORITY_MOVE_CHANGES); first.exporter != leaderAddress || next != followerAddress {
+		t.Errorf("the exporters are %v and %v; expected the leader, then the follower", first.exporter, next)
 	}
 }
 
 func TestCatchUpRequestsHalfMoreThanTheWriteRate(t *testing.T) {
 	calls := NewCalls(time.Now())
 	session := NewSession(calls, SessionConfig{})
-	session.Step(Position{WrittenBytesPerSecond: 30e6}, []string{"exporter"}, []string{"receiver"})
+	session.Step(Position{WrittenBytesPerSecond: 30e6}, []clusterpb.PeerAddress{exporterAddress}, []clusterpb.PeerAddress{receiverAddress})
 	session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES)
 	exports, _ := calls.Drain()
 	calls.Deliver(exports[0].ID, &clusterpb.ExportResponse{

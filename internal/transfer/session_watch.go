@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
@@ -17,7 +16,7 @@ const (
 // WatchedReplica is the latest knowledge of one node's copy of a store.
 type WatchedReplica struct {
 	NodeID  uint64
-	Address string
+	Address clusterpb.PeerAddress
 	// Report is the latest answer; nil until there is one.
 	Report *clusterpb.StoreReport
 	// IsLive is true if the latest call was answered, and HasFailed if it was not. Both are false
@@ -62,12 +61,12 @@ func (w *Watcher) Find(nodeID uint64) *WatchedReplica {
 }
 
 // Step watches exactly these nodes from now on.
-func (w *Watcher) Step(nodes []*bulkmoverpb.NodeAddress) {
-	replicas := make([]*WatchedReplica, 0, len(nodes))
-	for _, node := range nodes {
-		replica := w.Find(node.Id)
-		if replica == nil || replica.Address != node.Address {
-			replica = &WatchedReplica{NodeID: node.Id, Address: node.Address}
+func (w *Watcher) Step(addresses []clusterpb.PeerAddress) {
+	replicas := make([]*WatchedReplica, 0, len(addresses))
+	for _, address := range addresses {
+		replica := w.Find(address.GetNodeID())
+		if replica == nil || replica.Address != address {
+			replica = &WatchedReplica{NodeID: address.GetNodeID(), Address: address}
 		}
 		replicas = append(replicas, replica)
 		if !w.calls.IsOutstanding(replica.callID) && !w.calls.Now.Before(replica.nextCallAt) {

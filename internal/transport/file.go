@@ -60,7 +60,7 @@ func (f *outgoingFrame) encode() mem.BufferSlice {
 
 // OpenFile streams a file from the node at address, for a receiver whose files share bytesPerSecond. An error of
 // the source, such as an unknown file, is returned by Read. The reader is for one goroutine; cancel ctx to interrupt it.
-func (p *Pool) OpenFile(ctx context.Context, address string, request *clusterpb.ReadFileRequest, bytesPerSecond float64) (io.ReadCloser, error) {
+func (p *Pool) OpenFile(ctx context.Context, address clusterpb.PeerAddress, request *clusterpb.ReadFileRequest, bytesPerSecond float64) (io.ReadCloser, error) {
 	isCutover := request.Priority == clusterpb.Priority_PRIORITY_CUTOVER
 	if !isCutover {
 		p.measureRoundTripIfDue(ctx, address)

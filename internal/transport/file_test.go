@@ -20,7 +20,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
-func startFileServer(t testing.TB, source func(send func([]byte) error) error) (address string) {
+func startFileServer(t testing.TB, source func(send func([]byte) error) error) (address clusterpb.PeerAddress) {
 	return startServer(t, func(server *grpc.Server) {
 		RegisterFileSource(server, func(_ context.Context, _ *clusterpb.ReadFileRequest, send func([]byte) error) error {
 			return source(send)
@@ -28,7 +28,7 @@ func startFileServer(t testing.TB, source func(send func([]byte) error) error) (
 	})
 }
 
-func readFile(ctx context.Context, pool *Pool, address string) ([]byte, error) {
+func readFile(ctx context.Context, pool *Pool, address clusterpb.PeerAddress) ([]byte, error) {
 	reader, err := pool.OpenFile(ctx, address, &clusterpb.ReadFileRequest{}, 0)
 	if err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ func TestOpenFileReturnsContentThroughTLS(t *testing.T) {
 	}
 }
 
-func startContentServer(t testing.TB, config Config, content []byte) (address string) {
+func startContentServer(t testing.TB, config Config, content []byte) (address clusterpb.PeerAddress) {
 	return startConfiguredServer(t, config, func(server *grpc.Server) {
 		RegisterFileSource(server, func(_ context.Context, _ *clusterpb.ReadFileRequest, send func([]byte) error) error {
 			return send(content)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 )
 
 // GroupCaller makes unary calls to a group's leader. It follows REASON_NOT_LEADER routes, skips
-// nodes that are down or refuse with REASON_UNAVAILABLE, and remembers the node that answered.
+// nodes that are down or refuse with REASON_UNAVAILABLE or REASON_WRONG_NODE, and remembers the node that answered.
 //
 // A slow call cannot be distinguished from a paused node, so an unanswered attempt is left running
 // while the other addresses are polled for a new leader. A request may therefore execute more than
@@ -34,20 +35,20 @@ type GroupCaller struct {
 	pool *Pool
 
 	mutex      sync.Mutex
-	configured []string
+	configured []clusterpb.PeerAddress
 	// learned is the membership in the latest route. It supplements configured, since it may be stale.
-	learned []string
-	// leader is the address to try first; empty if unknown.
-	leader string
+	learned []clusterpb.PeerAddress
+	// leader is the address to try first; zero if unknown.
+	leader clusterpb.PeerAddress
 }
 
 // NewGroupCaller returns a caller for the group that has members at addresses.
-func (p *Pool) NewGroupCaller(addresses []string) *GroupCaller {
+func (p *Pool) NewGroupCaller(addresses []clusterpb.PeerAddress) *GroupCaller {
 	return &GroupCaller{pool: p, configured: slices.Clone(addresses)}
 }
 
 // SetAddresses replaces the group's addresses, for calls in progress too.
-func (c *GroupCaller) SetAddresses(addresses []string) {
+func (c *GroupCaller) SetAddresses(addresses []clusterpb.PeerAddress) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if slices.Equal(c.configured, addresses) {
@@ -55,7 +56,7 @@ func (c *GroupCaller) SetAddresses(addresses []string) {
 	}
 	c.configured, c.learned = slices.Clone(addresses), nil
 	if !slices.Contains(addresses, c.leader) {
-		c.leader = ""
+		c.leader = clusterpb.PeerAddress{}
 	}
 }
 
@@ -65,29 +66,32 @@ func (c *GroupCaller) NewStream(_ context.Context, _ *grpc.StreamDesc, method st
 }
 
 type attemptResult struct {
-	address string
+	address clusterpb.PeerAddress
 	reply   proto.Message
 	err     error
 }
 
-// Invoke retries until a leader answers or ctx ends.
+// Invoke retries until a leader answers or ctx ends. If another node answers at every address of the group, it
+// returns the last REASON_WRONG_NODE refusal at once.
 func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	replyMessage := reply.(proto.Message)
 	ctx, cancel := context.WithCancel(ctx)
 	results := make(chan attemptResult)
 	// pending holds the addresses with an attempt in progress; tried, those attempted in this round.
-	pending, tried := map[string]bool{}, map[string]bool{}
+	pending, tried := map[clusterpb.PeerAddress]bool{}, map[clusterpb.PeerAddress]bool{}
 	defer func() {
 		cancel()
 		for range len(pending) {
 			<-results // An attempt reads request until it returns.
 		}
 	}()
+	// reused holds the addresses at which another node has answered.
+	reused := map[clusterpb.PeerAddress]bool{}
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	retryDelay, lastFailure := minRetryDelay, "no node answered"
 	for {
-		if address := c.selectAddress(pending, tried); address != "" {
+		if address := c.selectAddress(pending, tried); !address.IsZero() {
 			pending[address], tried[address] = true, true
 			result := attemptResult{address: address, reply: replyMessage.ProtoReflect().New().Interface()}
 			go func() {
@@ -113,7 +117,11 @@ func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply 
 				proto.Merge(replyMessage, result.reply)
 				return result.err
 			}
-			lastFailure = fmt.Sprintf("%s: %s", result.address, status.Convert(result.err).Message())
+			reused[result.address] = bulkmoverpb.GetRefusal(result.err).GetReason() == bulkmoverpb.Refusal_REASON_WRONG_NODE
+			if reused[result.address] && c.selectAddress(nil, reused).IsZero() {
+				return result.err
+			}
+			lastFailure = fmt.Sprintf("%v: %s", result.address, status.Convert(result.err).Message())
 		}
 		if err := ctx.Err(); err != nil {
 			return status.Errorf(status.FromContextError(err).Code(), "call %s on the group's leader: %v (%s)", method, err, lastFailure)
@@ -121,7 +129,7 @@ func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply 
 	}
 }
 
-func (c *GroupCaller) invokeAddress(ctx context.Context, address, method string, request, reply any, options []grpc.CallOption) error {
+func (c *GroupCaller) invokeAddress(ctx context.Context, address clusterpb.PeerAddress, method string, request, reply any, options []grpc.CallOption) error {
 	connection, err := c.pool.Get(address, ClassControl)
 	if err != nil {
 		return err
@@ -129,16 +137,16 @@ func (c *GroupCaller) invokeAddress(ctx context.Context, address, method string,
 	return connection.Invoke(ctx, method, request, reply, options...)
 }
 
-// selectAddress returns the preferred address that is in neither set, or "" if there is none.
-func (c *GroupCaller) selectAddress(pending, tried map[string]bool) string {
+// selectAddress returns the preferred address that is in neither set, or the zero address if there is none.
+func (c *GroupCaller) selectAddress(pending, tried map[clusterpb.PeerAddress]bool) clusterpb.PeerAddress {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, address := range slices.Concat([]string{c.leader}, c.learned, c.configured) {
-		if address != "" && !pending[address] && !tried[address] {
+	for _, address := range slices.Concat([]clusterpb.PeerAddress{c.leader}, c.learned, c.configured) {
+		if !address.IsZero() && !pending[address] && !tried[address] {
 			return address
 		}
 	}
-	return ""
+	return clusterpb.PeerAddress{}
 }
 
 // recordResult updates the route from an attempt's result, and reports whether to retry.
@@ -148,20 +156,20 @@ func (c *GroupCaller) recordResult(result attemptResult) (shouldRetry bool) {
 	defer c.mutex.Unlock()
 	switch {
 	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_LEADER:
-		if addresses := refusal.GetRoute().GetAddresses(); len(addresses) > 0 {
+		if addresses := clusterpb.ListRouteAddresses(refusal.Route); len(addresses) > 0 {
 			c.learned = addresses
 		}
-		if leader := refusal.GetRoute().GetLeaderAddress(); leader != "" {
+		if leader := clusterpb.FindLeaderAddress(refusal.Route); !leader.IsZero() {
 			c.leader = leader
 		}
-	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_UNAVAILABLE:
+	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_UNAVAILABLE, refusal.GetReason() == bulkmoverpb.Refusal_REASON_WRONG_NODE:
 	case refusal == nil && status.Code(result.err) == codes.Unavailable:
 	default:
 		c.leader = result.address
 		return false
 	}
 	if c.leader == result.address {
-		c.leader = ""
+		c.leader = clusterpb.PeerAddress{}
 	}
 	return true
 }

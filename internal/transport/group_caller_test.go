@@ -17,7 +17,7 @@ import (
 
 type fakePeer struct {
 	clusterpb.UnimplementedPeerServer
-	address   string
+	address   clusterpb.PeerAddress
 	callCount atomic.Uint64
 	// handle returns the error of a call; nil answers it with index 42.
 	handle func(ctx context.Context, callCount uint64) error
@@ -38,7 +38,11 @@ func startFixedPeer(t *testing.T, err error) *fakePeer {
 }
 
 func newRedirect(leader *fakePeer) error {
-	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, &bulkmoverpb.Route{LeaderAddress: leader.address}, "not the leader")
+	hostPort := leader.address.GetHostPort()
+	route := &bulkmoverpb.Route{
+		Group: leader.address.GetGroup(), Addresses: []string{hostPort}, NodeIds: []uint64{leader.address.GetNodeID()}, LeaderAddress: hostPort,
+	}
+	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "not the leader")
 }
 
 func expectAnswer(t *testing.T, caller *GroupCaller) {
@@ -53,8 +57,8 @@ func expectAnswer(t *testing.T, caller *GroupCaller) {
 func TestGroupCallerFindsAndRemembersLeader(t *testing.T) {
 	leader := startFixedPeer(t, nil)
 	starting, follower := startFixedPeer(t, bulkmoverpb.NewUnavailable("starting")), startFixedPeer(t, newRedirect(leader))
-	unresponsive := listenOnLoopback(t).Addr().String()
-	caller := newTestPool(t, testConfig).NewGroupCaller([]string{startFailingServer(t), unresponsive, starting.address, follower.address})
+	unresponsive := newTestAddress(listenOnLoopback(t).Addr().String())
+	caller := newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{startFailingServer(t), unresponsive, starting.address, follower.address})
 	expectAnswer(t, caller)
 	if address := caller.selectAddress(nil, nil); address != leader.address {
 		t.Errorf("the next call starts at %s; expected the leader %s", address, leader.address)
@@ -72,7 +76,7 @@ func TestGroupCallerLeavesPausedLeaderForNewOne(t *testing.T) {
 		}
 		return nil
 	})
-	expectAnswer(t, newTestPool(t, testConfig).NewGroupCaller([]string{paused.address, successor.address}))
+	expectAnswer(t, newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{paused.address, successor.address}))
 	if count := paused.callCount.Load(); count > 1 {
 		t.Errorf("the paused leader got %d calls; expected at most 1", count)
 	}
@@ -90,14 +94,14 @@ func TestGroupCallerKeepsSlowCallRunning(t *testing.T) {
 		}
 		return newRedirect(leader)
 	})
-	expectAnswer(t, newTestPool(t, testConfig).NewGroupCaller([]string{leader.address, follower.address}))
+	expectAnswer(t, newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{leader.address, follower.address}))
 	if count := leader.callCount.Load(); count != 1 {
 		t.Errorf("the leader got %d calls; expected 1", count)
 	}
 }
 
 func TestGroupCallerReturnsFinalErrors(t *testing.T) {
-	caller := newTestPool(t, testConfig).NewGroupCaller([]string{startFixedPeer(t, bulkmoverpb.NewInvalid("rejected")).address})
+	caller := newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{startFixedPeer(t, bulkmoverpb.NewInvalid("rejected")).address})
 	_, err := clusterpb.NewPeerClient(caller).Propose(t.Context(), &clusterpb.Command{})
 	if bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_INVALID {
 		t.Errorf("error = %v; expected REASON_INVALID", err)
@@ -105,7 +109,7 @@ func TestGroupCallerReturnsFinalErrors(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	caller.SetAddresses([]string{startPeer(t, func(_ context.Context, callCount uint64) error {
+	caller.SetAddresses([]clusterpb.PeerAddress{startPeer(t, func(_ context.Context, callCount uint64) error {
 		if callCount == 2 {
 			cancel()
 		}

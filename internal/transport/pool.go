@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 // Class selects the connections that a call shares.
@@ -49,11 +51,11 @@ type Pool struct {
 	// connections is nil after Close.
 	connections map[connectionKey]*grpc.ClientConn
 	// bulkLinks is keyed by address.
-	bulkLinks map[string]bulkLink
+	bulkLinks map[clusterpb.PeerAddress]bulkLink
 }
 
 type connectionKey struct {
-	address string
+	address clusterpb.PeerAddress
 	class   Class
 	// index and windowBytes are set for classBulk.
 	index       int
@@ -62,12 +64,12 @@ type connectionKey struct {
 
 // NewPool returns an empty pool.
 func NewPool(config Config) *Pool {
-	return &Pool{config: config, connections: map[connectionKey]*grpc.ClientConn{}, bulkLinks: map[string]bulkLink{}}
+	return &Pool{config: config, connections: map[connectionKey]*grpc.ClientConn{}, bulkLinks: map[clusterpb.PeerAddress]bulkLink{}}
 }
 
 // Get returns a connection without dialing; the first call on it dials. While the peer is down,
-// calls fail at once with codes.Unavailable.
-func (p *Pool) Get(address string, class Class) (*grpc.ClientConn, error) {
+// calls fail at once with codes.Unavailable. Every call names the node of address, and any other refuses it.
+func (p *Pool) Get(address clusterpb.PeerAddress, class Class) (*grpc.ClientConn, error) {
 	return p.getConnection(connectionKey{address: address, class: class})
 }
 
@@ -81,9 +83,9 @@ func (p *Pool) getConnection(key connectionKey) (*grpc.ClientConn, error) {
 		return connection, nil
 	}
 	// The passthrough resolver leaves name resolution to each dial.
-	connection, err := grpc.NewClient("passthrough:///"+key.address, p.getDialOptions(key)...)
+	connection, err := grpc.NewClient("passthrough:///"+key.address.GetHostPort(), p.getDialOptions(key)...)
 	if err != nil {
-		return nil, fmt.Errorf("create a connection to %q: %w", key.address, err)
+		return nil, fmt.Errorf("create a connection to %v: %w", key.address, err)
 	}
 	p.connections[key] = connection
 	return connection, nil
@@ -92,7 +94,7 @@ func (p *Pool) getConnection(key connectionKey) (*grpc.ClientConn, error) {
 func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(p.config.Credentials.NewTransportCredentials()),
-		grpc.WithPerRPCCredentials(identityHeaders{protocolVersionHeader: protocolVersion, clusterIDHeader: p.config.ClusterID}),
+		grpc.WithPerRPCCredentials(p.config.NewTarget(key.address)),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes), grpc.MaxCallSendMsgSize(maxMessageBytes)),
 		experimental.WithBufferPool(buffers),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: connectTimeout}),

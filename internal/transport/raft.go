@@ -73,13 +73,13 @@ func NewRaftSender(pool *Pool, onFailure func(*raftpb.Message)) *RaftSender {
 }
 
 // Send queues message and never blocks. The caller must not modify message afterwards.
-func (s *RaftSender) Send(address string, message *raftpb.Message) {
+func (s *RaftSender) Send(address clusterpb.PeerAddress, message *raftpb.Message) {
 	if !s.enqueueMessage(address, message) {
 		s.onFailure(message)
 	}
 }
 
-func (s *RaftSender) enqueueMessage(address string, message *raftpb.Message) bool {
+func (s *RaftSender) enqueueMessage(address clusterpb.PeerAddress, message *raftpb.Message) bool {
 	key, limitBytes := connectionKey{address: address, class: ClassRaft}, priorityQueueBytes
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgSnap, raftpb.MsgProp:

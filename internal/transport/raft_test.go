@@ -11,9 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-func startRaftServer(t *testing.T, deliver func(context.Context, *raftpb.Message) error) (address string) {
+func startRaftServer(t *testing.T, deliver func(context.Context, *raftpb.Message) error) (address clusterpb.PeerAddress) {
 	return startServer(t, func(server *grpc.Server) { RegisterRaftReceiver(server, deliver) })
 }
 
@@ -83,7 +84,7 @@ func TestRaftSenderReportsFailures(t *testing.T) {
 	rejecting := startRaftServer(t, func(context.Context, *raftpb.Message) error { return errors.New("rejected") })
 	failures := make(chan *raftpb.Message, 1)
 	sender := newTestSender(t, func(message *raftpb.Message) { failures <- message })
-	expectFailure := func(address string, message *raftpb.Message) {
+	expectFailure := func(address clusterpb.PeerAddress, message *raftpb.Message) {
 		sender.Send(address, message)
 		if receiveValue(t, failures) != message {
 			t.Errorf("onFailure got another message than the %v", message.GetType())

@@ -15,20 +15,15 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 const (
-	// protocolVersion changes when nodes of two releases can no longer interoperate.
-	protocolVersion       = "2"
-	protocolVersionHeader = "bulkmover-protocol"
-	// The -bin suffix makes gRPC encode the value, so a cluster ID need not be ASCII.
-	clusterIDHeader   = "bulkmover-cluster-bin"
 	peerServicePrefix = "/bulkmover.cluster.v1."
 
 	// maxMessageBytes admits the largest client message inside a log entry inside a RaftBatch.
@@ -52,15 +47,16 @@ const (
 // Config identifies a node to its peers.
 type Config struct {
 	ClusterID string
+	// Address is this node's own.
+	Address clusterpb.PeerAddress
 	// Credentials secure every dialed and accepted connection; nil selects plaintext.
 	Credentials *security.Credentials
 	// Dial opens a connection; nil selects TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
-// NewServer returns a server for client and peer services. It refuses a call to a peer service from
-// another cluster or protocol version with codes.FailedPrecondition, and a call that the caller's
-// role does not permit with codes.PermissionDenied.
+// NewServer returns a server for client and peer services. It refuses a call that is meant for another
+// node or cluster with REASON_WRONG_NODE, and a call that the caller's role does not permit with codes.PermissionDenied.
 func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(config.Credentials.NewTransportCredentials()),
@@ -95,6 +91,9 @@ func getRequiredRole(method string) security.Role {
 }
 
 func (c Config) checkCaller(ctx context.Context, method string) error {
+	if err := c.checkCallTarget(ctx, method); err != nil {
+		return err
+	}
 	if c.Credentials != nil {
 		if err := security.GetCaller(ctx).CheckRole(getRequiredRole(method)); err != nil {
 			// The detail tells a client that the call had no effect.
@@ -103,27 +102,5 @@ func (c Config) checkCaller(ctx context.Context, method string) error {
 			return status.ErrorProto(denial)
 		}
 	}
-	if !strings.HasPrefix(method, peerServicePrefix) {
-		return nil
-	}
-	if version := getHeader(ctx, protocolVersionHeader); version != protocolVersion {
-		return status.Errorf(codes.FailedPrecondition, "the caller has protocol version %q; this node has %q", version, protocolVersion)
-	}
-	if clusterID := getHeader(ctx, clusterIDHeader); clusterID != c.ClusterID {
-		return status.Errorf(codes.FailedPrecondition, "the caller has cluster ID %q; this node has %q", clusterID, c.ClusterID)
-	}
 	return nil
 }
-
-func getHeader(ctx context.Context, key string) string {
-	return strings.Join(metadata.ValueFromIncomingContext(ctx, key), ",")
-}
-
-// identityHeaders is the metadata that checkCaller expects, as credentials.PerRPCCredentials.
-type identityHeaders map[string]string
-
-func (h identityHeaders) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return h, nil
-}
-
-func (identityHeaders) RequireTransportSecurity() bool { return false }

@@ -2,25 +2,24 @@ package transport
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"net"
-	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-var testConfig = Config{ClusterID: "tëst"}
+var testConfig = Config{ClusterID: "tëst", Address: newTestAddress("own:1")}
+
+// newTestAddress names the node that every test server is, unless the test configures another.
+func newTestAddress(hostPort string) clusterpb.PeerAddress {
+	return clusterpb.NewPeerAddress(2, 7, hostPort)
+}
 
 func listenOnLoopback(t testing.TB) net.Listener {
 	t.Helper()
@@ -32,20 +31,22 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-func startServer(t testing.TB, register func(*grpc.Server)) (address string) {
+func startServer(t testing.TB, register func(*grpc.Server)) (address clusterpb.PeerAddress) {
 	return startConfiguredServer(t, testConfig, register)
 }
 
-func startConfiguredServer(t testing.TB, config Config, register func(*grpc.Server)) (address string) {
-	listener, server := listenOnLoopback(t), NewServer(config)
+func startConfiguredServer(t testing.TB, config Config, register func(*grpc.Server)) (address clusterpb.PeerAddress) {
+	listener := listenOnLoopback(t)
+	config.Address = newTestAddress(listener.Addr().String())
+	server := NewServer(config)
 	register(server)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	return listener.Addr().String()
+	return newTestAddress(listener.Addr().String())
 }
 
 // startFailingServer closes every connection that it accepts.
-func startFailingServer(t testing.TB) (address string) {
+func startFailingServer(t testing.TB) (address clusterpb.PeerAddress) {
 	listener := listenOnLoopback(t)
 	go func() {
 		for {
@@ -56,7 +57,7 @@ func startFailingServer(t testing.TB) (address string) {
 			_ = connection.Close()
 		}
 	}()
-	return listener.Addr().String()
+	return newTestAddress(listener.Addr().String())
 }
 
 func newTestPool(t testing.TB, config Config) *Pool {
@@ -73,34 +74,6 @@ func receiveValue[T any](t *testing.T, channel <-chan T) T {
 	case <-time.After(time.Minute):
 		t.Fatal("timed out waiting on a channel")
 		panic("unreachable")
-	}
-}
-
-func TestServerRefusesAnotherCluster(t *testing.T) {
-	address := startServer(t, func(server *grpc.Server) {
-		clusterpb.RegisterPeerServer(server, clusterpb.UnimplementedPeerServer{})
-		clusterpb.RegisterBulkServer(server, clusterpb.UnimplementedBulkServer{})
-		bulkmoverpb.RegisterKVServer(server, bulkmoverpb.UnimplementedKVServer{})
-	})
-	pool := newTestPool(t, Config{ClusterID: "other"})
-	connection, _ := pool.Get(address, ClassControl)
-	_, unaryErr := clusterpb.NewPeerClient(connection).Join(t.Context(), &clusterpb.JoinRequest{})
-	_, streamErr := readFile(t.Context(), pool, address)
-	for _, err := range []error{unaryErr, streamErr} {
-		if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), `"other"; this node has "tëst"`) {
-			t.Errorf("error = %v; expected a refusal that names both cluster IDs", err)
-		}
-	}
-	if _, err := bulkmoverpb.NewKVClient(connection).Get(t.Context(), &bulkmoverpb.GetRequest{}); status.Code(err) != codes.Unimplemented {
-		t.Errorf("KV.Get error = %v; expected the call to reach its handler", err)
-	}
-}
-
-func TestServerRefusesAnotherProtocolVersion(t *testing.T) {
-	ctx := metadata.NewIncomingContext(context.Background(), metadata.Pairs(protocolVersionHeader, "0", clusterIDHeader, testConfig.ClusterID))
-	err := testConfig.checkCaller(ctx, clusterpb.Peer_Join_FullMethodName)
-	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), `"0"; this node has "2"`) {
-		t.Errorf("error = %v; expected a refusal that names both versions", err)
 	}
 }
 

@@ -46,7 +46,7 @@ func startLimitedServer(t *testing.T) (service *blockingKVServer, limiter *Unary
 		limiter = NewUnaryLimiter(server, testLimitBytes)
 		bulkmoverpb.RegisterKVServer(limiter, service)
 	})
-	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	connection, err := grpc.NewClient(address.GetHostPort(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
 	if err != nil {
 		t.Fatal(err)
 	}

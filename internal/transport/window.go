@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 // A file's window is how far its sender runs ahead of a paced receiver. The windows of several senders can
@@ -42,7 +44,7 @@ func getBulkWindow(roundTrip time.Duration, bytesPerSecond float64) int32 {
 
 // selectBulkConnection returns the next of the connections to address whose window suits bytesPerSecond.
 // gRPC fixes the window at the dial, which a cutover must not wait for, so a cutover reuses the latest connection.
-func (p *Pool) selectBulkConnection(address string, bytesPerSecond float64, isCutover bool) connectionKey {
+func (p *Pool) selectBulkConnection(address clusterpb.PeerAddress, bytesPerSecond float64, isCutover bool) connectionKey {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	link := p.bulkLinks[address]
@@ -55,7 +57,7 @@ func (p *Pool) selectBulkConnection(address string, bytesPerSecond float64, isCu
 }
 
 // measureRoundTripIfDue times an empty call. A failure is left for the file's own call to report.
-func (p *Pool) measureRoundTripIfDue(ctx context.Context, address string) {
+func (p *Pool) measureRoundTripIfDue(ctx context.Context, address clusterpb.PeerAddress) {
 	p.mutex.Lock()
 	measuredAt := p.bulkLinks[address].measuredAt
 	p.mutex.Unlock()

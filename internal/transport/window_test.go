@@ -71,7 +71,7 @@ func startDelayedPeer(t *testing.T) *delayedPeer {
 }
 
 func (p *delayedPeer) downloadFile(t *testing.T, priority clusterpb.Priority, bytesPerSecond float64) {
-	reader, err := p.pool.OpenFile(t.Context(), "in-memory:1", &clusterpb.ReadFileRequest{Priority: priority}, bytesPerSecond)
+	reader, err := p.pool.OpenFile(t.Context(), newTestAddress("in-memory:1"), &clusterpb.ReadFileRequest{Priority: priority}, bytesPerSecond)
 	if err != nil {
 		t.Fatal(err)
 	}
