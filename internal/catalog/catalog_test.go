@@ -144,15 +144,20 @@ func TestIncomingMoveIsReplacedOrGivenUp(t *testing.T) {
 	}
 }
 
-func TestReverseMoveTakesOverTheKeptStore(t *testing.T) {
+func TestVersion2ReverseMoveTakesOverTheKeptStore(t *testing.T) {
 	c := newTestCatalog(t)
 	c.requireAccepted(newCreate("p", 1))
 	c.completeMove("p", 5)
 	c.requireRefused(invalid, newBegin("p", 6, 4), newBegin("q", 6, 5))
-	if effect := c.requireAccepted(newBegin("p", 6, 5)); effect.StoreID != 1 || effect.RemovedStoreID != 0 {
+	if effect := c.requireAccepted(newVersion2Begin("p", 6, 5)); effect.StoreID != 1 || effect.RemovedStoreID != 0 {
 		t.Fatalf("the reverse move has effect %+v, expected store 1", effect)
 	}
 	c.requireRefused(invalid, newRelease(5), newBegin("p", 7, 5))
+	c.requireEffect(newDiscard("p", 6, ""), Effect{RemovedStoreID: 1})
+	expected := &clusterpb.PartitionRecord{HighestId: 6, Incoming: &clusterpb.IncomingMove{Id: 6}}
+	if record := c.GetPartition("p"); !proto.Equal(record, expected) {
+		t.Fatalf("the record is {%v}, expected {%v}", record, expected)
+	}
 }
 
 func TestLateReleaseSparesTheStoreOfAMoveBack(t *testing.T) {

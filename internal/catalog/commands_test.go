@@ -56,8 +56,23 @@ func newRelease(id uint64) *command {
 }
 
 func newBegin(name string, id, reversesID uint64) *command {
-	begin := &clusterpb.BeginIncoming{Partition: name, MoveId: id, Epoch: 2, ReversesMoveId: reversesID}
+	begin := &clusterpb.BeginIncoming{
+		Partition: name, MoveId: id, Epoch: 2, Source: &clusterpb.GroupAddress{Id: 2}, ReversesMoveId: reversesID, PreservesPreviousMove: true,
+	}
 	return &command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}
+}
+
+// newVersion2Begin returns the command as protocol version 2 logged it.
+func newVersion2Begin(name string, id, reversesID uint64) *command {
+	begin := newBegin(name, id, reversesID)
+	begin.GetBeginIncoming().PreservesPreviousMove = false
+	return begin
+}
+
+func newRestart(name string, id, replacedStoreID uint64) *command {
+	begin := newBegin(name, id, 0)
+	begin.GetBeginIncoming().ReplacesStoreId = replacedStoreID
+	return begin
 }
 
 func newIngest(name string, id, prepareAttempt uint64) *command {

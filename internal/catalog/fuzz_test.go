@@ -25,6 +25,7 @@ func drawCommand(random *rand.Rand, c *testCatalog) *command {
 		newWrite(name), newCreate(name, id), newDrop(name, id*random.Uint64N(2)), newPutMove(spec), newFreeze(id), newUnfreeze(id, attempt),
 		newCommit(id, attempt), newAbort(name, id), newMarkDelivered(id), newRelease(id), newBegin(name, id, reversesID),
 		newIngest(name, id, random.Uint64N(2)), newActivate(name, id), newDiscard(name, id, []string{"", "failure"}[random.IntN(2)]),
+		newVersion2Begin(name, id, reversesID), newRestart(name, id, c.GetPartition(name).GetStoreId()),
 		newExpectMember(nodeID, name, random.Uint64N(4)), newChangeMember(clusterpb.ChangeMember_Action(random.IntN(5)), nodeID, random.Uint64N(4)),
 	}
 	return commands[random.IntN(len(commands))]

@@ -31,6 +31,7 @@ func (c *Catalog) beginIncoming(index uint64, command *clusterpb.BeginIncoming) 
 	name, id := command.GetPartition(), command.GetMoveId()
 	if record := c.getIncoming(name, id); record != nil {
 		if command.ReplacesStoreId == record.StoreId && record.Incoming.PreparedAttempt <= command.UnfrozenIndex {
+			c.endRetention(record.StoreId)
 			return c.installIncomingStore(restartedStoreIDBase+index, command), nil
 		}
 		record.Incoming.Source = proto.CloneOf(command.Source)
@@ -42,26 +43,30 @@ func (c *Catalog) beginIncoming(index uint64, command *clusterpb.BeginIncoming) 
 	if err := c.checkVacant(name, id); err != nil {
 		return Effect{}, err
 	}
-	storeID := id
 	if command.ReversesMoveId != 0 {
-		reversed := c.state.Moves[command.ReversesMoveId]
-		if !isRetainingSource(reversed) || reversed.Spec.Partition != name {
-			return Effect{}, bulkmoverpb.NewInvalid("the source of move %d no longer holds its copy; start an ordinary move", command.ReversesMoveId)
-		}
-		storeID, reversed.Finished = reversed.StoreId, true
+		return c.beginReverseMove(command)
 	}
-	return c.installIncomingStore(storeID, command), nil
+	return c.installIncomingStore(id, command), nil
 }
 
 func (c *Catalog) installIncomingStore(storeID uint64, command *clusterpb.BeginIncoming) Effect {
 	id := command.MoveId
-	return c.installStore(command.Partition, &clusterpb.PartitionRecord{
+	record := &clusterpb.PartitionRecord{
 		State:     Incoming,
 		StoreId:   storeID,
 		Epoch:     command.Epoch,
 		HighestId: id,
 		Incoming:  &clusterpb.IncomingMove{Id: id, Source: proto.CloneOf(command.Source), ReservedBytes: command.ReservedBytes},
-	})
+	}
+	if previous := c.state.Partitions[command.Partition]; command.PreservesPreviousMove {
+		// A restart can arrive after a later move has been fenced.
+		record.HighestId = max(id, previous.GetHighestId())
+		if previous.GetRedirect() != nil {
+			// The move's source owns the partition now, whichever group this one handed it to.
+			record.Redirect = proto.CloneOf(command.Source)
+		}
+	}
+	return c.installStore(command.Partition, record)
 }
 
 func (c *Catalog) ingest(command *clusterpb.Ingest) (Effect, error) {
@@ -86,7 +91,8 @@ func (c *Catalog) activate(command *clusterpb.Activate) (Effect, error) {
 	case record.GetIncoming().GetPreparedAttempt() == 0:
 		return Effect{}, bulkmoverpb.NewInvalid("move %d is not prepared at the destination", id)
 	}
-	record.State = Serving
+	c.endRetention(record.StoreId)
+	record.State, record.Redirect = Serving, nil
 	record.Incoming.ReservedBytes = 0
 	record.Incoming.ActivatedIndex = c.state.Stores[record.StoreId].LastIndex
 	record.Incoming.RetainChangesUntilUnixMs = command.RetainChangesUntilUnixMs
@@ -104,8 +110,10 @@ func (c *Catalog) discardIncoming(command *clusterpb.DiscardIncoming) (Effect, e
 		return Effect{}, bulkmoverpb.NewInvalid("move %d is prepared, so only its source can end it", id)
 	}
 	c.state.Partitions[name] = &clusterpb.PartitionRecord{
+		Epoch:     getRedirectEpoch(record),
 		HighestId: record.HighestId,
+		Redirect:  record.Redirect,
 		Incoming:  &clusterpb.IncomingMove{Id: id, Failure: command.Failure},
 	}
-	return Effect{RemovedStoreID: record.StoreId}, nil
+	return Effect{RemovedStoreID: c.selectIfUnused(record.StoreId)}, nil
 }

@@ -9,12 +9,13 @@ import (
 // checkInvariants returns an error unless state has the properties that Apply relies on and keeps.
 func checkInvariants(state *clusterpb.Catalog) error {
 	// Each store belongs to one partition record, or to one committed move that has not released it.
+	// Only a reverse move shares its store, with the move that it reverses.
 	users := map[uint64][]string{}
 	for name, record := range state.Partitions {
 		if !isValidPartition(record, state.Moves[record.OutgoingMoveId], name) {
 			return fmt.Errorf("partition %q has an inconsistent record {%v}", name, record)
 		}
-		if record.State != Absent {
+		if record.State != Absent && !sharesKeptStore(state, record, name) {
 			users[record.StoreId] = append(users[record.StoreId], name)
 		}
 	}
@@ -39,6 +40,12 @@ func checkInvariants(state *clusterpb.Catalog) error {
 		}
 	}
 	return nil
+}
+
+// sharesKeptStore reports whether the record of partition name is a reverse move into a kept copy.
+func sharesKeptStore(state *clusterpb.Catalog, record *clusterpb.PartitionRecord, name string) bool {
+	move := (&Catalog{state: state}).findRetainingMove(record.StoreId)
+	return record.State == Incoming && move != nil && move.Spec.GetPartition() == name
 }
 
 // isValidPartition takes the record of partition name and its outgoing move, which may be nil.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -108,6 +109,7 @@ func (c *Catalog) commitMove(command *clusterpb.CommitMove) error {
 		return bulkmoverpb.NewInvalid("move %d is not in a cutover", command.MoveId)
 	}
 	move.Decision, move.Summary, move.DestinationSummary = Committed, proto.CloneOf(command.Summary), proto.CloneOf(command.DestinationSummary)
+	move.LeftBehindNodeIds = slices.Clone(command.LeftBehindNodeIds)
 	c.state.Partitions[move.Spec.Partition] = &clusterpb.PartitionRecord{
 		Epoch:     move.Epoch,
 		HighestId: record.HighestId,
@@ -146,18 +148,4 @@ func (c *Catalog) markDelivered(command *clusterpb.MarkDelivered) error {
 		move.Finished = move.Decision == Aborted
 	}
 	return nil
-}
-
-func (c *Catalog) releaseSource(command *clusterpb.ReleaseSource) (Effect, error) {
-	move := c.state.Moves[command.GetMoveId()]
-	if !isRetainingSource(move) {
-		return Effect{}, bulkmoverpb.NewInvalid("move %d has no source copy to release", command.GetMoveId())
-	}
-	move.Finished = true
-	return Effect{RemovedStoreID: move.StoreId}, nil
-}
-
-// isRetainingSource reports whether move has completed and its store still exists here.
-func isRetainingSource(move *clusterpb.OutgoingMove) bool {
-	return move.GetDecision() == Committed && move.Delivered && !move.Finished
 }

@@ -29,12 +29,24 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 		return Ownership{StoreID: record.StoreId, Epoch: record.Epoch, LastIndex: c.state.Stores[record.StoreId].LastIndex}, nil
 	case state == Incoming && record.Incoming.PreparedAttempt != 0:
 		return Ownership{}, newCutoverRefusal(name)
-	case state == Absent && record.GetRedirect() != nil:
+	case record.GetRedirect() != nil:
 		route := record.Redirect.NewRoute()
-		route.Epoch = record.Epoch
+		route.Epoch = getRedirectEpoch(record)
 		return Ownership{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, route, "partition %q moved to group %d", name, route.Group)
 	default:
 		return Ownership{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil, "this group does not own partition %q", name)
+	}
+}
+
+// getRedirectEpoch returns the epoch of the owner that record redirects to, or 0 if it has no redirect.
+func getRedirectEpoch(record *clusterpb.PartitionRecord) uint64 {
+	switch {
+	case record.Redirect == nil:
+		return 0
+	case record.State == Incoming:
+		return record.Epoch - 1
+	default:
+		return record.Epoch
 	}
 }
 
@@ -68,10 +80,12 @@ func (c *Catalog) checkVacant(name string, id uint64) error {
 
 // installStore makes record the state of name, and replaces the store of an older incoming move.
 func (c *Catalog) installStore(name string, record *clusterpb.PartitionRecord) Effect {
-	effect := Effect{StoreID: record.StoreId, IsStoreCommand: true, RemovedStoreID: c.state.Partitions[name].GetStoreId()}
+	previousID := c.state.Partitions[name].GetStoreId()
 	c.state.Partitions[name] = record
-	c.state.Stores[record.StoreId] = &clusterpb.StoreRecord{Partition: name}
-	return effect
+	if c.state.Stores[record.StoreId] == nil {
+		c.state.Stores[record.StoreId] = &clusterpb.StoreRecord{Partition: name}
+	}
+	return Effect{StoreID: record.StoreId, IsStoreCommand: true, RemovedStoreID: c.selectIfUnused(previousID)}
 }
 
 // raiseHighestID makes the catalog reject a later start of any operation up to id on name.
@@ -104,5 +118,5 @@ func (c *Catalog) dropPartition(command *clusterpb.DropPartition) (Effect, error
 		return Effect{}, bulkmoverpb.NewInvalid("partition %q is being moved by move %d", name, moveID)
 	}
 	c.state.Partitions[name] = &clusterpb.PartitionRecord{HighestId: id}
-	return Effect{RemovedStoreID: record.GetStoreId()}, nil
+	return Effect{RemovedStoreID: c.selectIfUnused(record.GetStoreId())}, nil
 }
