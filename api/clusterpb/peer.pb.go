@@ -1054,10 +1054,14 @@ type WatchStoreRequest struct {
 	// 0 selects the partition's current store.
 	StoreId uint64 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// The call returns when the store's applied index passes after_index, or after wait_ms.
-	AfterIndex    uint64 `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	WaitMs        uint64 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterIndex uint64 `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	WaitMs     uint64 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// When set, the report has the change_backlog after this log index.
+	ChangesAfter uint64 `protobuf:"varint,5,opt,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
+	// Also estimates change_backlog.written_bytes, which reads some megabytes.
+	EstimateWrittenBytes bool `protobuf:"varint,6,opt,name=estimate_written_bytes,json=estimateWrittenBytes,proto3" json:"estimate_written_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WatchStoreRequest) Reset() {
@@ -1118,6 +1122,20 @@ func (x *WatchStoreRequest) GetWaitMs() uint64 {
 	return 0
 }
 
+func (x *WatchStoreRequest) GetChangesAfter() uint64 {
+	if x != nil {
+		return x.ChangesAfter
+	}
+	return 0
+}
+
+func (x *WatchStoreRequest) GetEstimateWrittenBytes() bool {
+	if x != nil {
+		return x.EstimateWrittenBytes
+	}
+	return false
+}
+
 type StoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The catalog's applied index, and its content for this partition and store.
@@ -1141,8 +1159,12 @@ type StoreReport struct {
 	WrittenBytesPerSecond uint64 `protobuf:"varint,13,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
 	// Whether the copy has every key range, also while it is under repair.
 	HasFullCoverage bool `protobuf:"varint,14,opt,name=has_full_coverage,json=hasFullCoverage,proto3" json:"has_full_coverage,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The size above which the change index is trimmed during a move.
+	ChangeIndexLimitBytes uint64 `protobuf:"varint,15,opt,name=change_index_limit_bytes,json=changeIndexLimitBytes,proto3" json:"change_index_limit_bytes,omitempty"`
+	// Absent unless it was requested and the change index lists all of those changes.
+	ChangeBacklog *ChangeBacklog `protobuf:"bytes,16,opt,name=change_backlog,json=changeBacklog,proto3" json:"change_backlog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1273,6 +1295,75 @@ func (x *StoreReport) GetHasFullCoverage() bool {
 	return false
 }
 
+func (x *StoreReport) GetChangeIndexLimitBytes() uint64 {
+	if x != nil {
+		return x.ChangeIndexLimitBytes
+	}
+	return 0
+}
+
+func (x *StoreReport) GetChangeBacklog() *ChangeBacklog {
+	if x != nil {
+		return x.ChangeBacklog
+	}
+	return nil
+}
+
+// ChangeBacklog measures the writes to a store after a log index.
+type ChangeBacklog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their size in the change index.
+	IndexBytes uint64 `protobuf:"varint,1,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	// The estimated size of their keys and values. A key counts once for each write.
+	WrittenBytes  uint64 `protobuf:"varint,2,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeBacklog) Reset() {
+	*x = ChangeBacklog{}
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeBacklog) ProtoMessage() {}
+
+func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeBacklog.ProtoReflect.Descriptor instead.
+func (*ChangeBacklog) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChangeBacklog) GetIndexBytes() uint64 {
+	if x != nil {
+		return x.IndexBytes
+	}
+	return 0
+}
+
+func (x *ChangeBacklog) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
 type SplitRangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -1283,7 +1374,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1386,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1399,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRangeRequest) GetStoreId() uint64 {
@@ -1335,7 +1426,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1438,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1451,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRangeResponse) GetRanges() []*KeyRange {
@@ -1393,7 +1484,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1496,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1509,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportRequest) GetStoreId() uint64 {
@@ -1517,7 +1608,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1620,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1633,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportResponse) GetTransfer() *Transfer {
@@ -1568,7 +1659,7 @@ type ReleaseExportRequest struct {
 
 func (x *ReleaseExportRequest) Reset() {
 	*x = ReleaseExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1671,7 @@ func (x *ReleaseExportRequest) String() string {
 func (*ReleaseExportRequest) ProtoMessage() {}
 
 func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1684,7 @@ func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseExportRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReleaseExportRequest) GetFile() *File {
@@ -1615,7 +1706,7 @@ type EncodedPeerAddress struct {
 
 func (x *EncodedPeerAddress) Reset() {
 	*x = EncodedPeerAddress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1718,7 @@ func (x *EncodedPeerAddress) String() string {
 func (*EncodedPeerAddress) ProtoMessage() {}
 
 func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1731,7 @@ func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedPeerAddress.ProtoReflect.Descriptor instead.
 func (*EncodedPeerAddress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EncodedPeerAddress) GetGroup() uint64 {
@@ -1680,7 +1771,7 @@ type StageFileRequest struct {
 
 func (x *StageFileRequest) Reset() {
 	*x = StageFileRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1783,7 @@ func (x *StageFileRequest) String() string {
 func (*StageFileRequest) ProtoMessage() {}
 
 func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1796,7 @@ func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageFileRequest.ProtoReflect.Descriptor instead.
 func (*StageFileRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StageFileRequest) GetStoreId() uint64 {
@@ -1758,7 +1849,7 @@ type ApplyRepairRequest struct {
 
 func (x *ApplyRepairRequest) Reset() {
 	*x = ApplyRepairRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1861,7 @@ func (x *ApplyRepairRequest) String() string {
 func (*ApplyRepairRequest) ProtoMessage() {}
 
 func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1874,7 @@ func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRepairRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRepairRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApplyRepairRequest) GetKind() isApplyRepairRequest_Kind {
@@ -1857,7 +1948,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[27]
+	mi := &file_clusterpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1960,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[27]
+	mi := &file_clusterpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1973,7 @@ func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest_Changes.ProtoReflect.Descriptor instead.
 func (*ExportRequest_Changes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19, 0}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *ExportRequest_Changes) GetFrom() uint64 {
@@ -1988,13 +2079,15 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"maintained\x18\x01 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\n" +
 	"maintained\x127\n" +
-	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\x86\x01\n" +
+	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\xe1\x01\n" +
 	"\x11WatchStoreRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x1f\n" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
 	"afterIndex\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\"\x87\x05\n" +
+	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12#\n" +
+	"\rchanges_after\x18\x05 \x01(\x04R\fchangesAfter\x124\n" +
+	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\"\x8c\x06\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2011,7 +2104,13 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"limited_by\x18\v \x01(\tR\tlimitedBy\x12!\n" +
 	"\fcopied_bytes\x18\f \x01(\x04R\vcopiedBytes\x127\n" +
 	"\x18written_bytes_per_second\x18\r \x01(\x04R\x15writtenBytesPerSecond\x12*\n" +
-	"\x11has_full_coverage\x18\x0e \x01(\bR\x0fhasFullCoverage\"d\n" +
+	"\x11has_full_coverage\x18\x0e \x01(\bR\x0fhasFullCoverage\x127\n" +
+	"\x18change_index_limit_bytes\x18\x0f \x01(\x04R\x15changeIndexLimitBytes\x12J\n" +
+	"\x0echange_backlog\x18\x10 \x01(\v2#.bulkmover.cluster.v1.ChangeBacklogR\rchangeBacklog\"U\n" +
+	"\rChangeBacklog\x12\x1f\n" +
+	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
+	"indexBytes\x12#\n" +
+	"\rwritten_bytes\x18\x02 \x01(\x04R\fwrittenBytes\"d\n" +
 	"\x11SplitRangeRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x124\n" +
 	"\x05range\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\"L\n" +
@@ -2092,7 +2191,7 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                              // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                          // 1: bulkmover.cluster.v1.RaftBatch
@@ -2112,110 +2211,112 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*VerifyStoreResponse)(nil),                // 15: bulkmover.cluster.v1.VerifyStoreResponse
 	(*WatchStoreRequest)(nil),                  // 16: bulkmover.cluster.v1.WatchStoreRequest
 	(*StoreReport)(nil),                        // 17: bulkmover.cluster.v1.StoreReport
-	(*SplitRangeRequest)(nil),                  // 18: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),                 // 19: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),                      // 20: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),                     // 21: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),               // 22: bulkmover.cluster.v1.ReleaseExportRequest
-	(*EncodedPeerAddress)(nil),                 // 23: bulkmover.cluster.v1.EncodedPeerAddress
-	(*StageFileRequest)(nil),                   // 24: bulkmover.cluster.v1.StageFileRequest
-	(*ApplyRepairRequest)(nil),                 // 25: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                                        // 26: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
-	nil,                                        // 27: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
-	(*ExportRequest_Changes)(nil),              // 28: bulkmover.cluster.v1.ExportRequest.Changes
-	(*File)(nil),                               // 29: bulkmover.cluster.v1.File
-	(*Member)(nil),                             // 30: bulkmover.cluster.v1.Member
-	(*bulkmoverpb.NodeStatus)(nil),             // 31: bulkmover.v1.NodeStatus
-	(*GroupAddress)(nil),                       // 32: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),                       // 33: bulkmover.cluster.v1.OutgoingMove
-	(*bulkmoverpb.MoveProgress)(nil),           // 34: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                            // 35: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),                    // 36: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),                        // 37: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                         // 38: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                           // 39: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                           // 40: bulkmover.cluster.v1.Transfer
-	(*SnapshotBound)(nil),                      // 41: bulkmover.cluster.v1.SnapshotBound
-	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 42: bulkmover.v1.RemoveNodeRequest
-	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 43: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                            // 44: bulkmover.cluster.v1.Command
-	(*bulkmoverpb.Empty)(nil),                  // 45: bulkmover.v1.Empty
-	(*bulkmoverpb.GroupStatus)(nil),            // 46: bulkmover.v1.GroupStatus
-	(*bulkmoverpb.ListPartitionsResponse)(nil), // 47: bulkmover.v1.ListPartitionsResponse
+	(*ChangeBacklog)(nil),                      // 18: bulkmover.cluster.v1.ChangeBacklog
+	(*SplitRangeRequest)(nil),                  // 19: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),                 // 20: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),                      // 21: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),                     // 22: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),               // 23: bulkmover.cluster.v1.ReleaseExportRequest
+	(*EncodedPeerAddress)(nil),                 // 24: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),                   // 25: bulkmover.cluster.v1.StageFileRequest
+	(*ApplyRepairRequest)(nil),                 // 26: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                                        // 27: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
+	nil,                                        // 28: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
+	(*ExportRequest_Changes)(nil),              // 29: bulkmover.cluster.v1.ExportRequest.Changes
+	(*File)(nil),                               // 30: bulkmover.cluster.v1.File
+	(*Member)(nil),                             // 31: bulkmover.cluster.v1.Member
+	(*bulkmoverpb.NodeStatus)(nil),             // 32: bulkmover.v1.NodeStatus
+	(*GroupAddress)(nil),                       // 33: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),                       // 34: bulkmover.cluster.v1.OutgoingMove
+	(*bulkmoverpb.MoveProgress)(nil),           // 35: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                            // 36: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),                    // 37: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),                        // 38: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                         // 39: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                           // 40: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                           // 41: bulkmover.cluster.v1.Transfer
+	(*SnapshotBound)(nil),                      // 42: bulkmover.cluster.v1.SnapshotBound
+	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 43: bulkmover.v1.RemoveNodeRequest
+	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 44: bulkmover.v1.TransferLeaderRequest
+	(*Command)(nil),                            // 45: bulkmover.cluster.v1.Command
+	(*bulkmoverpb.Empty)(nil),                  // 46: bulkmover.v1.Empty
+	(*bulkmoverpb.GroupStatus)(nil),            // 47: bulkmover.v1.GroupStatus
+	(*bulkmoverpb.ListPartitionsResponse)(nil), // 48: bulkmover.v1.ListPartitionsResponse
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	29, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	30, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
 	0,  // 1: bulkmover.cluster.v1.ReadFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	30, // 2: bulkmover.cluster.v1.ReplicaStatus.founders:type_name -> bulkmover.cluster.v1.Member
-	30, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	26, // 4: bulkmover.cluster.v1.ReplicaStatus.witnesses:type_name -> bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
-	31, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	31, // 2: bulkmover.cluster.v1.ReplicaStatus.founders:type_name -> bulkmover.cluster.v1.Member
+	31, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	27, // 4: bulkmover.cluster.v1.ReplicaStatus.witnesses:type_name -> bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
+	32, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
 	6,  // 6: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	30, // 7: bulkmover.cluster.v1.ReplicaMetadata.founders:type_name -> bulkmover.cluster.v1.Member
-	27, // 8: bulkmover.cluster.v1.ReplicaMetadata.witnesses:type_name -> bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
-	30, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	32, // 10: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	33, // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	34, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	35, // 13: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	35, // 14: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	30, // 15: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	36, // 16: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	37, // 17: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	38, // 18: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	39, // 19: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	39, // 20: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	39, // 21: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	28, // 22: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 23: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	40, // 24: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	38, // 25: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	29, // 26: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	29, // 27: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	23, // 28: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 29: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	40, // 30: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	38, // 31: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	4,  // 32: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	4,  // 33: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	41, // 34: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	1,  // 35: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 36: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	5,  // 37: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	8,  // 38: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	42, // 39: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	43, // 40: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	44, // 41: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	10, // 42: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	11, // 43: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	12, // 44: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	14, // 45: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	16, // 46: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	18, // 47: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	20, // 48: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	22, // 49: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	24, // 50: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	45, // 51: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 52: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	5,  // 53: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	45, // 54: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	45, // 55: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	45, // 56: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	9,  // 57: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	46, // 58: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	47, // 59: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	13, // 60: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	15, // 61: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	17, // 62: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	19, // 63: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	21, // 64: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
-	45, // 65: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	45, // 66: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
-	51, // [51:67] is the sub-list for method output_type
-	35, // [35:51] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	31, // 7: bulkmover.cluster.v1.ReplicaMetadata.founders:type_name -> bulkmover.cluster.v1.Member
+	28, // 8: bulkmover.cluster.v1.ReplicaMetadata.witnesses:type_name -> bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
+	31, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	33, // 10: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	34, // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	35, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	36, // 13: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	36, // 14: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	31, // 15: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	37, // 16: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	38, // 17: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	39, // 18: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	18, // 19: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	40, // 20: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	40, // 21: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	40, // 22: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	29, // 23: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 24: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	41, // 25: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	39, // 26: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	30, // 27: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	30, // 28: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	24, // 29: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 30: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	41, // 31: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	39, // 32: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	4,  // 33: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
+	4,  // 34: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
+	42, // 35: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	1,  // 36: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
+	2,  // 37: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	5,  // 38: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
+	8,  // 39: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
+	43, // 40: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	44, // 41: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	45, // 42: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	10, // 43: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	11, // 44: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	12, // 45: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	14, // 46: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	16, // 47: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	19, // 48: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	21, // 49: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	23, // 50: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	25, // 51: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	46, // 52: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 53: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	5,  // 54: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	46, // 55: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	46, // 56: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	46, // 57: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	9,  // 58: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	47, // 59: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	48, // 60: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	13, // 61: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	15, // 62: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	17, // 63: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	20, // 64: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	22, // 65: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
+	46, // 66: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	46, // 67: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
+	52, // [52:68] is the sub-list for method output_type
+	36, // [36:52] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -2225,11 +2326,11 @@ func file_clusterpb_peer_proto_init() {
 	}
 	file_clusterpb_catalog_proto_init()
 	file_clusterpb_store_proto_init()
-	file_clusterpb_peer_proto_msgTypes[19].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[20].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
 	}
-	file_clusterpb_peer_proto_msgTypes[24].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[25].OneofWrappers = []any{
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
@@ -2240,7 +2341,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
