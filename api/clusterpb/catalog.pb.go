@@ -178,7 +178,7 @@ func (x ChangeMember_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMember_Action.Descriptor instead.
 func (ChangeMember_Action) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24, 0}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Catalog is the replicated state that every replica of a group holds in full. It is the whole
@@ -918,6 +918,7 @@ type Command struct {
 	//	*Command_CreatePartition
 	//	*Command_DropPartition
 	//	*Command_VerifyPartition
+	//	*Command_SampleDigests
 	//	*Command_AdvanceFence
 	//	*Command_PutMove
 	//	*Command_Freeze
@@ -1005,6 +1006,15 @@ func (x *Command) GetVerifyPartition() *VerifyPartition {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_VerifyPartition); ok {
 			return x.VerifyPartition
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSampleDigests() *SampleDigests {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SampleDigests); ok {
+			return x.SampleDigests
 		}
 	}
 	return nil
@@ -1156,6 +1166,10 @@ type Command_VerifyPartition struct {
 	VerifyPartition *VerifyPartition `protobuf:"bytes,4,opt,name=verify_partition,json=verifyPartition,proto3,oneof"`
 }
 
+type Command_SampleDigests struct {
+	SampleDigests *SampleDigests `protobuf:"bytes,50,opt,name=sample_digests,json=sampleDigests,proto3,oneof"`
+}
+
 type Command_AdvanceFence struct {
 	AdvanceFence *AdvanceFence `protobuf:"bytes,9,opt,name=advance_fence,json=advanceFence,proto3,oneof"`
 }
@@ -1222,6 +1236,8 @@ func (*Command_CreatePartition) isCommand_Kind() {}
 func (*Command_DropPartition) isCommand_Kind() {}
 
 func (*Command_VerifyPartition) isCommand_Kind() {}
+
+func (*Command_SampleDigests) isCommand_Kind() {}
 
 func (*Command_AdvanceFence) isCommand_Kind() {}
 
@@ -1447,6 +1463,44 @@ func (x *AdvanceFence) GetPartition() string {
 	return ""
 }
 
+// SampleDigests makes each replica record the digest that every owned store has at this entry's index. The
+// replicas then compare those samples.
+type SampleDigests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleDigests) Reset() {
+	*x = SampleDigests{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleDigests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleDigests) ProtoMessage() {}
+
+func (x *SampleDigests) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleDigests.ProtoReflect.Descriptor instead.
+func (*SampleDigests) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{13}
+}
+
 type Freeze struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MoveId        uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
@@ -1457,7 +1511,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[13]
+	mi := &file_clusterpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1523,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[13]
+	mi := &file_clusterpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1536,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Freeze) GetMoveId() uint64 {
@@ -1509,7 +1563,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	mi := &file_clusterpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1575,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	mi := &file_clusterpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1588,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Unfreeze) GetMoveId() uint64 {
@@ -1566,7 +1620,7 @@ type CommitMove struct {
 
 func (x *CommitMove) Reset() {
 	*x = CommitMove{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[15]
+	mi := &file_clusterpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1632,7 @@ func (x *CommitMove) String() string {
 func (*CommitMove) ProtoMessage() {}
 
 func (x *CommitMove) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[15]
+	mi := &file_clusterpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1645,7 @@ func (x *CommitMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMove.ProtoReflect.Descriptor instead.
 func (*CommitMove) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitMove) GetMoveId() uint64 {
@@ -1640,7 +1694,7 @@ type AbortMove struct {
 
 func (x *AbortMove) Reset() {
 	*x = AbortMove{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[16]
+	mi := &file_clusterpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1706,7 @@ func (x *AbortMove) String() string {
 func (*AbortMove) ProtoMessage() {}
 
 func (x *AbortMove) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[16]
+	mi := &file_clusterpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1719,7 @@ func (x *AbortMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMove.ProtoReflect.Descriptor instead.
 func (*AbortMove) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbortMove) GetSpec() *MoveSpec {
@@ -1692,7 +1746,7 @@ type MarkDelivered struct {
 
 func (x *MarkDelivered) Reset() {
 	*x = MarkDelivered{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[17]
+	mi := &file_clusterpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1758,7 @@ func (x *MarkDelivered) String() string {
 func (*MarkDelivered) ProtoMessage() {}
 
 func (x *MarkDelivered) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[17]
+	mi := &file_clusterpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1771,7 @@ func (x *MarkDelivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDelivered.ProtoReflect.Descriptor instead.
 func (*MarkDelivered) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarkDelivered) GetMoveId() uint64 {
@@ -1743,7 +1797,7 @@ type ReleaseSource struct {
 
 func (x *ReleaseSource) Reset() {
 	*x = ReleaseSource{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[18]
+	mi := &file_clusterpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1809,7 @@ func (x *ReleaseSource) String() string {
 func (*ReleaseSource) ProtoMessage() {}
 
 func (x *ReleaseSource) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[18]
+	mi := &file_clusterpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1822,7 @@ func (x *ReleaseSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseSource.ProtoReflect.Descriptor instead.
 func (*ReleaseSource) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseSource) GetMoveId() uint64 {
@@ -1803,7 +1857,7 @@ type BeginIncoming struct {
 
 func (x *BeginIncoming) Reset() {
 	*x = BeginIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[19]
+	mi := &file_clusterpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1869,7 @@ func (x *BeginIncoming) String() string {
 func (*BeginIncoming) ProtoMessage() {}
 
 func (x *BeginIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[19]
+	mi := &file_clusterpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1882,7 @@ func (x *BeginIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginIncoming.ProtoReflect.Descriptor instead.
 func (*BeginIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BeginIncoming) GetMoveId() uint64 {
@@ -1918,7 +1972,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[20]
+	mi := &file_clusterpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1984,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[20]
+	mi := &file_clusterpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +1997,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ingest) GetMoveId() uint64 {
@@ -1993,13 +2047,16 @@ type Activate struct {
 	MoveId                   uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	Partition                string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	RetainChangesUntilUnixMs int64                  `protobuf:"varint,3,opt,name=retain_changes_until_unix_ms,json=retainChangesUntilUnixMs,proto3" json:"retain_changes_until_unix_ms,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The summary that the source committed. A copy with another one does not apply the command, and is repaired.
+	// Absent in the log entries of protocol versions 1 and 2, which no store applies.
+	Summary       *Summary `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Activate) Reset() {
 	*x = Activate{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[21]
+	mi := &file_clusterpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2068,7 @@ func (x *Activate) String() string {
 func (*Activate) ProtoMessage() {}
 
 func (x *Activate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[21]
+	mi := &file_clusterpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2081,7 @@ func (x *Activate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activate.ProtoReflect.Descriptor instead.
 func (*Activate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Activate) GetMoveId() uint64 {
@@ -2048,6 +2105,13 @@ func (x *Activate) GetRetainChangesUntilUnixMs() int64 {
 	return 0
 }
 
+func (x *Activate) GetSummary() *Summary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
 // DiscardIncoming removes an incoming store, or fences a move that has not begun.
 type DiscardIncoming struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2062,7 +2126,7 @@ type DiscardIncoming struct {
 
 func (x *DiscardIncoming) Reset() {
 	*x = DiscardIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[22]
+	mi := &file_clusterpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2138,7 @@ func (x *DiscardIncoming) String() string {
 func (*DiscardIncoming) ProtoMessage() {}
 
 func (x *DiscardIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[22]
+	mi := &file_clusterpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2151,7 @@ func (x *DiscardIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardIncoming.ProtoReflect.Descriptor instead.
 func (*DiscardIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DiscardIncoming) GetMoveId() uint64 {
@@ -2122,7 +2186,7 @@ type ExpectMember struct {
 
 func (x *ExpectMember) Reset() {
 	*x = ExpectMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[23]
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2198,7 @@ func (x *ExpectMember) String() string {
 func (*ExpectMember) ProtoMessage() {}
 
 func (x *ExpectMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[23]
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2211,7 @@ func (x *ExpectMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectMember.ProtoReflect.Descriptor instead.
 func (*ExpectMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpectMember) GetNode() *bulkmoverpb.NodeAddress {
@@ -2175,7 +2239,7 @@ type ChangeMember struct {
 
 func (x *ChangeMember) Reset() {
 	*x = ChangeMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	mi := &file_clusterpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2251,7 @@ func (x *ChangeMember) String() string {
 func (*ChangeMember) ProtoMessage() {}
 
 func (x *ChangeMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	mi := &file_clusterpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2264,7 @@ func (x *ChangeMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMember.ProtoReflect.Descriptor instead.
 func (*ChangeMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeMember) GetAction() ChangeMember_Action {
@@ -2315,13 +2379,14 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\x8b\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xd9\n" +
 	"\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
 	"\x0edrop_partition\x18\x03 \x01(\v2#.bulkmover.cluster.v1.DropPartitionH\x00R\rdropPartition\x12R\n" +
-	"\x10verify_partition\x18\x04 \x01(\v2%.bulkmover.cluster.v1.VerifyPartitionH\x00R\x0fverifyPartition\x12I\n" +
+	"\x10verify_partition\x18\x04 \x01(\v2%.bulkmover.cluster.v1.VerifyPartitionH\x00R\x0fverifyPartition\x12L\n" +
+	"\x0esample_digests\x182 \x01(\v2#.bulkmover.cluster.v1.SampleDigestsH\x00R\rsampleDigests\x12I\n" +
 	"\radvance_fence\x18\t \x01(\v2\".bulkmover.cluster.v1.AdvanceFenceH\x00R\fadvanceFence\x12;\n" +
 	"\bput_move\x18\n" +
 	" \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecH\x00R\aputMove\x126\n" +
@@ -2349,7 +2414,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0fVerifyPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\",\n" +
 	"\fAdvanceFence\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\":\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\"\x0f\n" +
+	"\rSampleDigests\":\n" +
 	"\x06Freeze\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"=\n" +
@@ -2391,11 +2457,12 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\btransfer\x18\x03 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x12'\n" +
 	"\x0fprepare_attempt\x18\x04 \x01(\x04R\x0eprepareAttempt\x12\x19\n" +
 	"\bstore_id\x18\x05 \x01(\x04R\astoreId\x12/\n" +
-	"\x14min_bytes_per_second\x18\x06 \x01(\x04R\x11minBytesPerSecond\"\x81\x01\n" +
+	"\x14min_bytes_per_second\x18\x06 \x01(\x04R\x11minBytesPerSecond\"\xba\x01\n" +
 	"\bActivate\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12>\n" +
-	"\x1cretain_changes_until_unix_ms\x18\x03 \x01(\x03R\x18retainChangesUntilUnixMs\"b\n" +
+	"\x1cretain_changes_until_unix_ms\x18\x03 \x01(\x03R\x18retainChangesUntilUnixMs\x127\n" +
+	"\asummary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\"b\n" +
 	"\x0fDiscardIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x18\n" +
@@ -2428,7 +2495,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),      // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),      // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -2446,76 +2513,79 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*DropPartition)(nil),           // 13: bulkmover.cluster.v1.DropPartition
 	(*VerifyPartition)(nil),         // 14: bulkmover.cluster.v1.VerifyPartition
 	(*AdvanceFence)(nil),            // 15: bulkmover.cluster.v1.AdvanceFence
-	(*Freeze)(nil),                  // 16: bulkmover.cluster.v1.Freeze
-	(*Unfreeze)(nil),                // 17: bulkmover.cluster.v1.Unfreeze
-	(*CommitMove)(nil),              // 18: bulkmover.cluster.v1.CommitMove
-	(*AbortMove)(nil),               // 19: bulkmover.cluster.v1.AbortMove
-	(*MarkDelivered)(nil),           // 20: bulkmover.cluster.v1.MarkDelivered
-	(*ReleaseSource)(nil),           // 21: bulkmover.cluster.v1.ReleaseSource
-	(*BeginIncoming)(nil),           // 22: bulkmover.cluster.v1.BeginIncoming
-	(*Ingest)(nil),                  // 23: bulkmover.cluster.v1.Ingest
-	(*Activate)(nil),                // 24: bulkmover.cluster.v1.Activate
-	(*DiscardIncoming)(nil),         // 25: bulkmover.cluster.v1.DiscardIncoming
-	(*ExpectMember)(nil),            // 26: bulkmover.cluster.v1.ExpectMember
-	(*ChangeMember)(nil),            // 27: bulkmover.cluster.v1.ChangeMember
-	nil,                             // 28: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                             // 29: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                             // 30: bulkmover.cluster.v1.Catalog.MovesEntry
-	(*bulkmoverpb.NodeAddress)(nil), // 31: bulkmover.v1.NodeAddress
-	(*bulkmoverpb.MoveOptions)(nil), // 32: bulkmover.v1.MoveOptions
-	(*Summary)(nil),                 // 33: bulkmover.cluster.v1.Summary
-	(*Write)(nil),                   // 34: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),                // 35: bulkmover.cluster.v1.Transfer
+	(*SampleDigests)(nil),           // 16: bulkmover.cluster.v1.SampleDigests
+	(*Freeze)(nil),                  // 17: bulkmover.cluster.v1.Freeze
+	(*Unfreeze)(nil),                // 18: bulkmover.cluster.v1.Unfreeze
+	(*CommitMove)(nil),              // 19: bulkmover.cluster.v1.CommitMove
+	(*AbortMove)(nil),               // 20: bulkmover.cluster.v1.AbortMove
+	(*MarkDelivered)(nil),           // 21: bulkmover.cluster.v1.MarkDelivered
+	(*ReleaseSource)(nil),           // 22: bulkmover.cluster.v1.ReleaseSource
+	(*BeginIncoming)(nil),           // 23: bulkmover.cluster.v1.BeginIncoming
+	(*Ingest)(nil),                  // 24: bulkmover.cluster.v1.Ingest
+	(*Activate)(nil),                // 25: bulkmover.cluster.v1.Activate
+	(*DiscardIncoming)(nil),         // 26: bulkmover.cluster.v1.DiscardIncoming
+	(*ExpectMember)(nil),            // 27: bulkmover.cluster.v1.ExpectMember
+	(*ChangeMember)(nil),            // 28: bulkmover.cluster.v1.ChangeMember
+	nil,                             // 29: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                             // 30: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                             // 31: bulkmover.cluster.v1.Catalog.MovesEntry
+	(*bulkmoverpb.NodeAddress)(nil), // 32: bulkmover.v1.NodeAddress
+	(*bulkmoverpb.MoveOptions)(nil), // 33: bulkmover.v1.MoveOptions
+	(*Summary)(nil),                 // 34: bulkmover.cluster.v1.Summary
+	(*Write)(nil),                   // 35: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),                // 36: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	28, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	29, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	30, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	31, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	29, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	30, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	31, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	32, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 5: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 6: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 7: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	5,  // 8: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
 	5,  // 9: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	32, // 10: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	33, // 10: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
 	9,  // 11: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 12: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	33, // 13: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	33, // 14: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	34, // 15: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	34, // 13: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	34, // 14: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	35, // 15: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
 	12, // 16: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
 	13, // 17: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
 	14, // 18: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	15, // 19: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
-	9,  // 20: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	16, // 21: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	17, // 22: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	18, // 23: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	19, // 24: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	20, // 25: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	21, // 26: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	22, // 27: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	23, // 28: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	24, // 29: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	25, // 30: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	26, // 31: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	27, // 32: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	33, // 33: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	33, // 34: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 35: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 36: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	35, // 37: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	31, // 38: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 39: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	6,  // 40: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 41: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 42: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	16, // 19: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	15, // 20: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 21: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	17, // 22: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	18, // 23: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	19, // 24: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	20, // 25: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	21, // 26: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	22, // 27: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	23, // 28: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	24, // 29: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	25, // 30: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	26, // 31: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	27, // 32: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	28, // 33: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	34, // 34: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	34, // 35: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 36: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 37: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	36, // 38: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	34, // 39: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	32, // 40: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 41: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	6,  // 42: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 43: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 44: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -2529,6 +2599,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_CreatePartition)(nil),
 		(*Command_DropPartition)(nil),
 		(*Command_VerifyPartition)(nil),
+		(*Command_SampleDigests)(nil),
 		(*Command_AdvanceFence)(nil),
 		(*Command_PutMove)(nil),
 		(*Command_Freeze)(nil),
@@ -2550,7 +2621,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -478,8 +478,11 @@ type Chunk struct {
 	File *File `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
 	// False in the log entries of protocol version 1, so that a replay adds no bound that other replicas lack.
 	AddsSnapshotBound bool `protobuf:"varint,5,opt,name=adds_snapshot_bound,json=addsSnapshotBound,proto3" json:"adds_snapshot_bound,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The chunk adds no bound to a checkpoint that has reached this limit. It is in the log entry so that every
+	// replica decides alike, whatever its binary. Absent in protocol version 2, whose limit is {128 KiB, 1 KiB}.
+	SnapshotBoundLimit *SnapshotBoundLimit `protobuf:"bytes,6,opt,name=snapshot_bound_limit,json=snapshotBoundLimit,proto3" json:"snapshot_bound_limit,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -547,6 +550,66 @@ func (x *Chunk) GetAddsSnapshotBound() bool {
 	return false
 }
 
+func (x *Chunk) GetSnapshotBoundLimit() *SnapshotBoundLimit {
+	if x != nil {
+		return x.SnapshotBoundLimit
+	}
+	return nil
+}
+
+// SnapshotBoundLimit limits the size of a checkpoint's bounds. Each counts as its start key plus overhead_bytes.
+type SnapshotBoundLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxBytes      uint64                 `protobuf:"varint,1,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	OverheadBytes uint64                 `protobuf:"varint,2,opt,name=overhead_bytes,json=overheadBytes,proto3" json:"overhead_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotBoundLimit) Reset() {
+	*x = SnapshotBoundLimit{}
+	mi := &file_clusterpb_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotBoundLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotBoundLimit) ProtoMessage() {}
+
+func (x *SnapshotBoundLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotBoundLimit.ProtoReflect.Descriptor instead.
+func (*SnapshotBoundLimit) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SnapshotBoundLimit) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *SnapshotBoundLimit) GetOverheadBytes() uint64 {
+	if x != nil {
+		return x.OverheadBytes
+	}
+	return 0
+}
+
 // ChangeBatch is the value or deletion, at snapshot_index, of each key written in (from, through].
 // It may omit a key that is written again in (through, snapshot_index], which a later batch carries.
 type ChangeBatch struct {
@@ -566,7 +629,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +641,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +654,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeBatch) GetFrom() uint64 {
@@ -647,7 +710,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +722,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +735,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Transfer) GetChunks() []*Chunk {
@@ -704,7 +767,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +779,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +792,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Write) GetPartition() string {
@@ -771,7 +834,7 @@ type Write_Condition struct {
 
 func (x *Write_Condition) Reset() {
 	*x = Write_Condition{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +846,7 @@ func (x *Write_Condition) String() string {
 func (*Write_Condition) ProtoMessage() {}
 
 func (x *Write_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +859,7 @@ func (x *Write_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write_Condition.ProtoReflect.Descriptor instead.
 func (*Write_Condition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Write_Condition) GetKey() []byte {
@@ -861,13 +924,17 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\fchecksum_low\x18\x02 \x01(\x06R\vchecksumLow\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vinline_data\x18\x04 \x01(\fR\n" +
-	"inlineData\"\xfd\x01\n" +
+	"inlineData\"\xd9\x02\n" +
 	"\x05Chunk\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\x12%\n" +
 	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\x127\n" +
 	"\asummary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12.\n" +
 	"\x04file\x18\x04 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12.\n" +
-	"\x13adds_snapshot_bound\x18\x05 \x01(\bR\x11addsSnapshotBound\"\xaa\x02\n" +
+	"\x13adds_snapshot_bound\x18\x05 \x01(\bR\x11addsSnapshotBound\x12Z\n" +
+	"\x14snapshot_bound_limit\x18\x06 \x01(\v2(.bulkmover.cluster.v1.SnapshotBoundLimitR\x12snapshotBoundLimit\"X\n" +
+	"\x12SnapshotBoundLimit\x12\x1b\n" +
+	"\tmax_bytes\x18\x01 \x01(\x04R\bmaxBytes\x12%\n" +
+	"\x0eoverhead_bytes\x18\x02 \x01(\x04R\roverheadBytes\"\xaa\x02\n" +
 	"\vChangeBatch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12%\n" +
@@ -900,7 +967,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 	return file_clusterpb_store_proto_rawDescData
 }
 
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_clusterpb_store_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: bulkmover.cluster.v1.KeyRange
 	(*Summary)(nil),              // 1: bulkmover.cluster.v1.Summary
@@ -909,11 +976,12 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*StoreState)(nil),           // 4: bulkmover.cluster.v1.StoreState
 	(*File)(nil),                 // 5: bulkmover.cluster.v1.File
 	(*Chunk)(nil),                // 6: bulkmover.cluster.v1.Chunk
-	(*ChangeBatch)(nil),          // 7: bulkmover.cluster.v1.ChangeBatch
-	(*Transfer)(nil),             // 8: bulkmover.cluster.v1.Transfer
-	(*Write)(nil),                // 9: bulkmover.cluster.v1.Write
-	(*Write_Condition)(nil),      // 10: bulkmover.cluster.v1.Write.Condition
-	(*bulkmoverpb.Mutation)(nil), // 11: bulkmover.v1.Mutation
+	(*SnapshotBoundLimit)(nil),   // 7: bulkmover.cluster.v1.SnapshotBoundLimit
+	(*ChangeBatch)(nil),          // 8: bulkmover.cluster.v1.ChangeBatch
+	(*Transfer)(nil),             // 9: bulkmover.cluster.v1.Transfer
+	(*Write)(nil),                // 10: bulkmover.cluster.v1.Write
+	(*Write_Condition)(nil),      // 11: bulkmover.cluster.v1.Write.Condition
+	(*bulkmoverpb.Mutation)(nil), // 12: bulkmover.v1.Mutation
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	1,  // 0: bulkmover.cluster.v1.Checkpoint.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
@@ -925,18 +993,19 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	0,  // 6: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
 	1,  // 7: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
 	5,  // 8: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
-	1,  // 9: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 10: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
-	3,  // 11: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	6,  // 12: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
-	7,  // 13: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
-	11, // 14: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
-	10, // 15: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 9: bulkmover.cluster.v1.Chunk.snapshot_bound_limit:type_name -> bulkmover.cluster.v1.SnapshotBoundLimit
+	1,  // 10: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 11: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
+	3,  // 12: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	6,  // 13: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
+	8,  // 14: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
+	12, // 15: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
+	11, // 16: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -950,7 +1019,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
