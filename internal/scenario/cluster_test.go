@@ -79,12 +79,17 @@ type testCluster struct {
 // startCluster makes t parallel. nodeArguments override the small chunk size and log retention.
 func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
 	t.Parallel()
+	return startClusterIn(t, t.TempDir(), nodeArguments...)
+}
+
+// startClusterIn starts the cluster that directory holds, or a new one if it is empty.
+func startClusterIn(t *testing.T, directory string, nodeArguments ...string) *testCluster {
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 	c := &testCluster{t: t}
 	var err error
 	c.Cluster, err = localcluster.Start(t.Context(), localcluster.Config{
-		Binary: binaryPath, Directory: t.TempDir(), GroupCount: 2, EnableFaults: true,
+		Binary: binaryPath, Directory: directory, GroupCount: 2, EnableFaults: true,
 		NodeArguments: append([]string{"--chunk-size", strconv.Itoa(chunkBytes), "--log-retention", strconv.Itoa(logRetentionBytes)}, nodeArguments...),
 		OnNodeExit: func(id uint64, err error) {
 			if _, isAllowed := c.allowedExits.Load(id); !isAllowed {
