@@ -26,7 +26,8 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.KV_Batch_FullMethodName:          kindWrite,
 	bulkmoverpb.KV_AdvanceFence_FullMethodName:   kindIdempotentWrite,
 
-	bulkmoverpb.Directory_Lookup_FullMethodName: kindRead,
+	bulkmoverpb.Directory_Lookup_FullMethodName:          kindRead,
+	bulkmoverpb.Directory_GetControlRoute_FullMethodName: kindRead,
 
 	bulkmoverpb.Admin_GetStatus_FullMethodName:       kindRead,
 	bulkmoverpb.Admin_GetPartition_FullMethodName:    kindRead,
@@ -41,6 +42,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_CancelMove_FullMethodName:      kindIdempotentWrite,
 	bulkmoverpb.Admin_AddGroup_FullMethodName:        kindIdempotentWrite,
 	bulkmoverpb.Admin_RemoveGroup_FullMethodName:     kindIdempotentWrite,
+	bulkmoverpb.Admin_AcceptRestore_FullMethodName:   kindWrite,
 	bulkmoverpb.Admin_ReplaceNode_FullMethodName:     kindIdempotentWrite,
 	bulkmoverpb.Admin_RemoveNode_FullMethodName:      kindIdempotentWrite,
 	bulkmoverpb.Admin_TransferLeader_FullMethodName:  kindIdempotentWrite,

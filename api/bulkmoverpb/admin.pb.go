@@ -374,8 +374,14 @@ type GroupStatus struct {
 	Load           *Load         `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
 	// The partitions with the highest request rates, at most 32.
 	HotPartitions []*Partition `protobuf:"bytes,7,rep,name=hot_partitions,json=hotPartitions,proto3" json:"hot_partitions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Distinguishes a group that was rebuilt on empty disks from the earlier groups with its ID.
+	Incarnation uint64 `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The number of accepted restores that the group has completed.
+	RestoreCount uint64 `protobuf:"varint,9,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// A committed log index at which the group has these nodes.
+	CommittedIndex uint64 `protobuf:"varint,10,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -457,6 +463,27 @@ func (x *GroupStatus) GetHotPartitions() []*Partition {
 	return nil
 }
 
+func (x *GroupStatus) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetRestoreCount() uint64 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -489,8 +516,16 @@ type NodeStatus struct {
 	FileSystemId string `protobuf:"bytes,19,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
 	// The part of this node's reservations for incoming moves that is not written yet.
 	ReservedDiskBytes uint64 `protobuf:"varint,20,opt,name=reserved_disk_bytes,json=reservedDiskBytes,proto3" json:"reserved_disk_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node's Raft ID, which changes when it loses its log; 0 until it has joined.
+	ReplicaId uint64 `protobuf:"varint,21,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// A term and a committed index that the node has synced. Both are 0 from the node's start until it has
+	// checked its disk against the control group's record.
+	SyncedTerm  uint64 `protobuf:"varint,22,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
+	SyncedIndex uint64 `protobuf:"varint,23,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
+	// Why the node may not vote or answer, such as an old disk; empty if nothing fences it.
+	FenceReason   string `protobuf:"bytes,24,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -661,6 +696,34 @@ func (x *NodeStatus) GetReservedDiskBytes() uint64 {
 		return x.ReservedDiskBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSyncedTerm() uint64 {
+	if x != nil {
+		return x.SyncedTerm
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSyncedIndex() uint64 {
+	if x != nil {
+		return x.SyncedIndex
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFenceReason() string {
+	if x != nil {
+		return x.FenceReason
+	}
+	return ""
 }
 
 type Load struct {
@@ -1981,6 +2044,50 @@ func (x *AddGroupRequest) GetNodes() []*NodeAddress {
 	return nil
 }
 
+type AcceptRestoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRestoreRequest) Reset() {
+	*x = AcceptRestoreRequest{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRestoreRequest) ProtoMessage() {}
+
+func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRestoreRequest.ProtoReflect.Descriptor instead.
+func (*AcceptRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AcceptRestoreRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 type RemoveGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1992,7 +2099,7 @@ type RemoveGroupRequest struct {
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2111,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2124,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -2049,7 +2156,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2168,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2181,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -2116,7 +2223,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2235,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2248,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -2171,7 +2278,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2290,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2303,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -2234,7 +2341,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2353,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2411,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2423,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2490,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x03 \x01(\x02R\n" +
 	"writeP99Ms\x12#\n" +
 	"\rincoming_rate\x18\x04 \x01(\x02R\fincomingRate\x12#\n" +
-	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xa9\x02\n" +
+	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\x99\x03\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12.\n" +
@@ -2391,7 +2498,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x04 \x01(\x04R\x0epartitionCount\x12#\n" +
 	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\x12&\n" +
 	"\x04load\x18\x06 \x01(\v2\x12.bulkmover.v1.LoadR\x04load\x12>\n" +
-	"\x0ehot_partitions\x18\a \x03(\v2\x17.bulkmover.v1.PartitionR\rhotPartitions\"\x84\x06\n" +
+	"\x0ehot_partitions\x18\a \x03(\v2\x17.bulkmover.v1.PartitionR\rhotPartitions\x12 \n" +
+	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12#\n" +
+	"\rrestore_count\x18\t \x01(\x04R\frestoreCount\x12'\n" +
+	"\x0fcommitted_index\x18\n" +
+	" \x01(\x04R\x0ecommittedIndex\"\x8a\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2415,7 +2526,13 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12network_sent_bytes\x18\x11 \x01(\x04R\x10networkSentBytes\x124\n" +
 	"\x16network_received_bytes\x18\x12 \x01(\x04R\x14networkReceivedBytes\x12$\n" +
 	"\x0efile_system_id\x18\x13 \x01(\tR\ffileSystemId\x12.\n" +
-	"\x13reserved_disk_bytes\x18\x14 \x01(\x04R\x11reservedDiskBytes\"\x86\x02\n" +
+	"\x13reserved_disk_bytes\x18\x14 \x01(\x04R\x11reservedDiskBytes\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x15 \x01(\x04R\treplicaId\x12\x1f\n" +
+	"\vsynced_term\x18\x16 \x01(\x04R\n" +
+	"syncedTerm\x12!\n" +
+	"\fsynced_index\x18\x17 \x01(\x04R\vsyncedIndex\x12!\n" +
+	"\ffence_reason\x18\x18 \x01(\tR\vfenceReason\"\x86\x02\n" +
 	"\x04Load\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x121\n" +
@@ -2545,7 +2662,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"R\n" +
 	"\x0fAddGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\":\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\",\n" +
+	"\x14AcceptRestoreRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\":\n" +
 	"\x12RemoveGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x9f\x01\n" +
@@ -2573,9 +2692,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12MOVE_STATE_CUTOVER\x10\x05\x12\x15\n" +
 	"\x11MOVE_STATE_PAUSED\x10\x06\x12\x18\n" +
 	"\x14MOVE_STATE_COMPLETED\x10\a\x12\x16\n" +
-	"\x12MOVE_STATE_ABORTED\x10\b2G\n" +
+	"\x12MOVE_STATE_ABORTED\x10\b2\x84\x01\n" +
 	"\tDirectory\x12:\n" +
-	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route2\x9b\t\n" +
+	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12;\n" +
+	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xeb\t\n" +
 	"\x05Admin\x12H\n" +
 	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12P\n" +
 	"\x0fCreatePartition\x12$.bulkmover.v1.CreatePartitionRequest\x1a\x17.bulkmover.v1.Partition\x12G\n" +
@@ -2591,7 +2711,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"CancelMove\x12\x19.bulkmover.v1.MoveRequest\x1a\x12.bulkmover.v1.Move\x12D\n" +
 	"\bAddGroup\x12\x1d.bulkmover.v1.AddGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12D\n" +
-	"\vRemoveGroup\x12 .bulkmover.v1.RemoveGroupRequest\x1a\x13.bulkmover.v1.Empty\x12J\n" +
+	"\vRemoveGroup\x12 .bulkmover.v1.RemoveGroupRequest\x1a\x13.bulkmover.v1.Empty\x12N\n" +
+	"\rAcceptRestore\x12\".bulkmover.v1.AcceptRestoreRequest\x1a\x19.bulkmover.v1.GroupStatus\x12J\n" +
 	"\vReplaceNode\x12 .bulkmover.v1.ReplaceNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12H\n" +
 	"\n" +
 	"RemoveNode\x12\x1f.bulkmover.v1.RemoveNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12P\n" +
@@ -2610,7 +2731,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                 // 0: bulkmover.v1.MoveState
 	(*Empty)(nil),                  // 1: bulkmover.v1.Empty
@@ -2637,13 +2758,14 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*UpdateMoveRequest)(nil),      // 22: bulkmover.v1.UpdateMoveRequest
 	(*NodeAddress)(nil),            // 23: bulkmover.v1.NodeAddress
 	(*AddGroupRequest)(nil),        // 24: bulkmover.v1.AddGroupRequest
-	(*RemoveGroupRequest)(nil),     // 25: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),     // 26: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),      // 27: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),  // 28: bulkmover.v1.TransferLeaderRequest
-	(*Verification_Replica)(nil),   // 29: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),   // 30: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                  // 31: bulkmover.v1.Route
+	(*AcceptRestoreRequest)(nil),   // 25: bulkmover.v1.AcceptRestoreRequest
+	(*RemoveGroupRequest)(nil),     // 26: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),     // 27: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),      // 28: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),  // 29: bulkmover.v1.TransferLeaderRequest
+	(*Verification_Replica)(nil),   // 30: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),   // 31: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                  // 32: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	6,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -2654,9 +2776,9 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	9,  // 5: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
 	8,  // 6: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
 	9,  // 7: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	29, // 8: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	30, // 8: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
 	0,  // 9: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	30, // 10: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	31, // 10: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
 	15, // 11: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
 	16, // 12: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
 	15, // 13: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
@@ -2664,41 +2786,45 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	23, // 15: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
 	23, // 16: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
 	2,  // 17: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	3,  // 18: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	10, // 19: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	11, // 20: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	12, // 21: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	11, // 22: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	11, // 23: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	18, // 24: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	19, // 25: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	20, // 26: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	22, // 27: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	19, // 28: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	24, // 29: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	25, // 30: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	26, // 31: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	27, // 32: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	28, // 33: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	31, // 34: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	4,  // 35: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	9,  // 36: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	9,  // 37: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	13, // 38: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 39: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	14, // 40: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	17, // 41: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	17, // 42: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	21, // 43: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	17, // 44: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	17, // 45: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	6,  // 46: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	1,  // 47: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	6,  // 48: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 49: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 50: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	34, // [34:51] is the sub-list for method output_type
-	17, // [17:34] is the sub-list for method input_type
+	1,  // 18: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	3,  // 19: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	10, // 20: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	11, // 21: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	12, // 22: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	11, // 23: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	11, // 24: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	18, // 25: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	19, // 26: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	20, // 27: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	22, // 28: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	19, // 29: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	24, // 30: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	26, // 31: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	25, // 32: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	27, // 33: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	28, // 34: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	29, // 35: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	32, // 36: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	32, // 37: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	4,  // 38: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	9,  // 39: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	9,  // 40: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	13, // 41: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 42: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	14, // 43: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	17, // 44: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	17, // 45: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	21, // 46: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	17, // 47: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	17, // 48: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	6,  // 49: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	1,  // 50: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	6,  // 51: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	6,  // 52: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 53: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 54: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	36, // [36:55] is the sub-list for method output_type
+	17, // [17:36] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2717,7 +2843,7 @@ func file_bulkmoverpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

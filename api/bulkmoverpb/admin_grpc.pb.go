@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Directory_Lookup_FullMethodName = "/bulkmover.v1.Directory/Lookup"
+	Directory_Lookup_FullMethodName          = "/bulkmover.v1.Directory/Lookup"
+	Directory_GetControlRoute_FullMethodName = "/bulkmover.v1.Directory/GetControlRoute"
 )
 
 // DirectoryClient is the client API for Directory service.
@@ -30,6 +31,8 @@ const (
 // with REASON_NOT_LEADER and the control group's route.
 type DirectoryClient interface {
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*Route, error)
+	// GetControlRoute returns the control group's own route.
+	GetControlRoute(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Route, error)
 }
 
 type directoryClient struct {
@@ -50,6 +53,16 @@ func (c *directoryClient) Lookup(ctx context.Context, in *LookupRequest, opts ..
 	return out, nil
 }
 
+func (c *directoryClient) GetControlRoute(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Route, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Route)
+	err := c.cc.Invoke(ctx, Directory_GetControlRoute_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // DirectoryServer is the server API for Directory service.
 // All implementations must embed UnimplementedDirectoryServer
 // for forward compatibility.
@@ -58,6 +71,8 @@ func (c *directoryClient) Lookup(ctx context.Context, in *LookupRequest, opts ..
 // with REASON_NOT_LEADER and the control group's route.
 type DirectoryServer interface {
 	Lookup(context.Context, *LookupRequest) (*Route, error)
+	// GetControlRoute returns the control group's own route.
+	GetControlRoute(context.Context, *Empty) (*Route, error)
 	mustEmbedUnimplementedDirectoryServer()
 }
 
@@ -70,6 +85,9 @@ type UnimplementedDirectoryServer struct{}
 
 func (UnimplementedDirectoryServer) Lookup(context.Context, *LookupRequest) (*Route, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
+}
+func (UnimplementedDirectoryServer) GetControlRoute(context.Context, *Empty) (*Route, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetControlRoute not implemented")
 }
 func (UnimplementedDirectoryServer) mustEmbedUnimplementedDirectoryServer() {}
 func (UnimplementedDirectoryServer) testEmbeddedByValue()                   {}
@@ -110,6 +128,24 @@ func _Directory_Lookup_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Directory_GetControlRoute_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DirectoryServer).GetControlRoute(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Directory_GetControlRoute_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DirectoryServer).GetControlRoute(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Directory_ServiceDesc is the grpc.ServiceDesc for Directory service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +156,10 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Lookup",
 			Handler:    _Directory_Lookup_Handler,
+		},
+		{
+			MethodName: "GetControlRoute",
+			Handler:    _Directory_GetControlRoute_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
@@ -140,6 +180,7 @@ const (
 	Admin_CancelMove_FullMethodName      = "/bulkmover.v1.Admin/CancelMove"
 	Admin_AddGroup_FullMethodName        = "/bulkmover.v1.Admin/AddGroup"
 	Admin_RemoveGroup_FullMethodName     = "/bulkmover.v1.Admin/RemoveGroup"
+	Admin_AcceptRestore_FullMethodName   = "/bulkmover.v1.Admin/AcceptRestore"
 	Admin_ReplaceNode_FullMethodName     = "/bulkmover.v1.Admin/ReplaceNode"
 	Admin_RemoveNode_FullMethodName      = "/bulkmover.v1.Admin/RemoveNode"
 	Admin_TransferLeader_FullMethodName  = "/bulkmover.v1.Admin/TransferLeader"
@@ -166,6 +207,9 @@ type AdminClient interface {
 	AddGroup(ctx context.Context, in *AddGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	// RemoveGroup unregisters a data group that holds no data. Its ID cannot be used again.
 	RemoveGroup(ctx context.Context, in *RemoveGroupRequest, opts ...grpc.CallOption) (*Empty, error)
+	// AcceptRestore lets a data group serve from old disks, without the writes that they lack. The group first
+	// deletes its copies of the partitions that have moved away or been dropped since.
+	AcceptRestore(ctx context.Context, in *AcceptRestoreRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*GroupStatus, error)
@@ -309,6 +353,16 @@ func (c *adminClient) RemoveGroup(ctx context.Context, in *RemoveGroupRequest, o
 	return out, nil
 }
 
+func (c *adminClient) AcceptRestore(ctx context.Context, in *AcceptRestoreRequest, opts ...grpc.CallOption) (*GroupStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupStatus)
+	err := c.cc.Invoke(ctx, Admin_AcceptRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GroupStatus)
@@ -360,6 +414,9 @@ type AdminServer interface {
 	AddGroup(context.Context, *AddGroupRequest) (*GroupStatus, error)
 	// RemoveGroup unregisters a data group that holds no data. Its ID cannot be used again.
 	RemoveGroup(context.Context, *RemoveGroupRequest) (*Empty, error)
+	// AcceptRestore lets a data group serve from old disks, without the writes that they lack. The group first
+	// deletes its copies of the partitions that have moved away or been dropped since.
+	AcceptRestore(context.Context, *AcceptRestoreRequest) (*GroupStatus, error)
 	ReplaceNode(context.Context, *ReplaceNodeRequest) (*GroupStatus, error)
 	RemoveNode(context.Context, *RemoveNodeRequest) (*GroupStatus, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*GroupStatus, error)
@@ -411,6 +468,9 @@ func (UnimplementedAdminServer) AddGroup(context.Context, *AddGroupRequest) (*Gr
 }
 func (UnimplementedAdminServer) RemoveGroup(context.Context, *RemoveGroupRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveGroup not implemented")
+}
+func (UnimplementedAdminServer) AcceptRestore(context.Context, *AcceptRestoreRequest) (*GroupStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptRestore not implemented")
 }
 func (UnimplementedAdminServer) ReplaceNode(context.Context, *ReplaceNodeRequest) (*GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplaceNode not implemented")
@@ -676,6 +736,24 @@ func _Admin_RemoveGroup_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AcceptRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AcceptRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AcceptRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AcceptRestore(ctx, req.(*AcceptRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ReplaceNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReplaceNodeRequest)
 	if err := dec(in); err != nil {
@@ -788,6 +866,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveGroup",
 			Handler:    _Admin_RemoveGroup_Handler,
+		},
+		{
+			MethodName: "AcceptRestore",
+			Handler:    _Admin_AcceptRestore_Handler,
 		},
 		{
 			MethodName: "ReplaceNode",

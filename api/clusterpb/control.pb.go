@@ -85,6 +85,7 @@ type ControlRecord struct {
 	//	*ControlRecord_Move
 	//	*ControlRecord_LoadedTerm
 	//	*ControlRecord_GroupChanges
+	//	*ControlRecord_GroupProgress
 	Kind          isControlRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -188,6 +189,15 @@ func (x *ControlRecord) GetGroupChanges() *GroupChanges {
 	return nil
 }
 
+func (x *ControlRecord) GetGroupProgress() *GroupProgress {
+	if x != nil {
+		if x, ok := x.Kind.(*ControlRecord_GroupProgress); ok {
+			return x.GroupProgress
+		}
+	}
+	return nil
+}
+
 type isControlRecord_Kind interface {
 	isControlRecord_Kind()
 }
@@ -218,6 +228,10 @@ type ControlRecord_GroupChanges struct {
 	GroupChanges *GroupChanges `protobuf:"bytes,7,opt,name=group_changes,json=groupChanges,proto3,oneof"`
 }
 
+type ControlRecord_GroupProgress struct {
+	GroupProgress *GroupProgress `protobuf:"bytes,8,opt,name=group_progress,json=groupProgress,proto3,oneof"`
+}
+
 func (*ControlRecord_LastId) isControlRecord_Kind() {}
 
 func (*ControlRecord_Group) isControlRecord_Kind() {}
@@ -229,6 +243,8 @@ func (*ControlRecord_Move) isControlRecord_Kind() {}
 func (*ControlRecord_LoadedTerm) isControlRecord_Kind() {}
 
 func (*ControlRecord_GroupChanges) isControlRecord_Kind() {}
+
+func (*ControlRecord_GroupProgress) isControlRecord_Kind() {}
 
 // GroupChanges holds the latest accepted ReplaceNode, RemoveNode and TransferLeader requests, oldest first.
 type GroupChanges struct {
@@ -581,7 +597,7 @@ var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\"\xf8\x02\n" +
+	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/witness.proto\"\xc6\x03\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\alast_id\x18\x02 \x01(\x04H\x00R\x06lastId\x129\n" +
@@ -590,7 +606,8 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x04move\x18\x05 \x01(\v2 .bulkmover.cluster.v1.MoveRecordH\x00R\x04move\x12!\n" +
 	"\vloaded_term\x18\x06 \x01(\x04H\x00R\n" +
 	"loadedTerm\x12I\n" +
-	"\rgroup_changes\x18\a \x01(\v2\".bulkmover.cluster.v1.GroupChangesH\x00R\fgroupChangesB\x06\n" +
+	"\rgroup_changes\x18\a \x01(\v2\".bulkmover.cluster.v1.GroupChangesH\x00R\fgroupChanges\x12L\n" +
+	"\x0egroup_progress\x18\b \x01(\v2#.bulkmover.cluster.v1.GroupProgressH\x00R\rgroupProgressB\x06\n" +
 	"\x04kind\"K\n" +
 	"\fGroupChanges\x12;\n" +
 	"\achanges\x18\x01 \x03(\v2!.bulkmover.cluster.v1.GroupChangeR\achanges\"[\n" +
@@ -646,24 +663,26 @@ var file_clusterpb_control_proto_goTypes = []any{
 	(*GroupRecord)(nil),             // 4: bulkmover.cluster.v1.GroupRecord
 	(*DirectoryEntry)(nil),          // 5: bulkmover.cluster.v1.DirectoryEntry
 	(*MoveRecord)(nil),              // 6: bulkmover.cluster.v1.MoveRecord
-	(*bulkmoverpb.NodeAddress)(nil), // 7: bulkmover.v1.NodeAddress
-	(*bulkmoverpb.Move)(nil),        // 8: bulkmover.v1.Move
+	(*GroupProgress)(nil),           // 7: bulkmover.cluster.v1.GroupProgress
+	(*bulkmoverpb.NodeAddress)(nil), // 8: bulkmover.v1.NodeAddress
+	(*bulkmoverpb.Move)(nil),        // 9: bulkmover.v1.Move
 }
 var file_clusterpb_control_proto_depIdxs = []int32{
-	4, // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
-	5, // 1: bulkmover.cluster.v1.ControlRecord.entry:type_name -> bulkmover.cluster.v1.DirectoryEntry
-	6, // 2: bulkmover.cluster.v1.ControlRecord.move:type_name -> bulkmover.cluster.v1.MoveRecord
-	2, // 3: bulkmover.cluster.v1.ControlRecord.group_changes:type_name -> bulkmover.cluster.v1.GroupChanges
-	3, // 4: bulkmover.cluster.v1.GroupChanges.changes:type_name -> bulkmover.cluster.v1.GroupChange
-	7, // 5: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
-	7, // 6: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
-	0, // 7: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
-	8, // 8: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
+	5,  // 1: bulkmover.cluster.v1.ControlRecord.entry:type_name -> bulkmover.cluster.v1.DirectoryEntry
+	6,  // 2: bulkmover.cluster.v1.ControlRecord.move:type_name -> bulkmover.cluster.v1.MoveRecord
+	2,  // 3: bulkmover.cluster.v1.ControlRecord.group_changes:type_name -> bulkmover.cluster.v1.GroupChanges
+	7,  // 4: bulkmover.cluster.v1.ControlRecord.group_progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	3,  // 5: bulkmover.cluster.v1.GroupChanges.changes:type_name -> bulkmover.cluster.v1.GroupChange
+	8,  // 6: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
+	8,  // 7: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
+	0,  // 8: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
+	9,  // 9: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_control_proto_init() }
@@ -671,6 +690,7 @@ func file_clusterpb_control_proto_init() {
 	if File_clusterpb_control_proto != nil {
 		return
 	}
+	file_clusterpb_witness_proto_init()
 	file_clusterpb_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*ControlRecord_LastId)(nil),
 		(*ControlRecord_Group)(nil),
@@ -678,6 +698,7 @@ func file_clusterpb_control_proto_init() {
 		(*ControlRecord_Move)(nil),
 		(*ControlRecord_LoadedTerm)(nil),
 		(*ControlRecord_GroupChanges)(nil),
+		(*ControlRecord_GroupProgress)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
