@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/crlib/fifo"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,9 +20,10 @@ import (
 )
 
 const (
-	defaultCacheBytes    = 256 << 20
-	defaultMemtableBytes = 512 << 20
-	maxOpenTables        = 8192
+	defaultCacheBytes     = 256 << 20
+	defaultMemtableBytes  = 512 << 20
+	defaultOpenTableCount = 8192
+	defaultReadCount      = 64
 )
 
 // EngineConfig configures an Engine. A zero field selects its default.
@@ -30,6 +33,12 @@ type EngineConfig struct {
 	CacheBytes int64
 	// MemtableBytes is the target for the memtables of all stores; see reclaimMemtables.
 	MemtableBytes int64
+	// OpenTableCount sizes the table cache, each entry of which holds a descriptor.
+	OpenTableCount int
+	// ReadCount bounds the blocks that are being read from tables; further reads wait.
+	ReadCount int
+	// StoreCount bounds the stores that are open or opening. The default is no limit.
+	StoreCount int
 	// CompactionPacer admits the writes of compactions, and is charged less for them as a store falls behind.
 	CompactionPacer pacing.Pacer
 	Logger          *slog.Logger
@@ -43,6 +52,8 @@ type Engine struct {
 	deferralPolicy     deferralPolicy
 	blockCache         *pebble.Cache
 	fileCache          *pebble.FileCache
+	blockReads         *fifo.Semaphore
+	storeSlots         *storeSlots
 	compactions        *compactionLimiter
 	baseOptions        *pebble.Options
 	writerOptions      sstable.WriterOptions
@@ -69,7 +80,9 @@ func NewEngine(config EngineConfig) *Engine {
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
 		deferralPolicy:     deferralPolicy{decayTime: defaultDeferralDecayTime},
-		fileCache:          pebble.NewFileCache(min(coreCount, 8), maxOpenTables),
+		fileCache:          pebble.NewFileCache(min(coreCount, 8), cmp.Or(config.OpenTableCount, defaultOpenTableCount)),
+		blockReads:         fifo.NewSemaphore(int64(cmp.Or(config.ReadCount, defaultReadCount))),
+		storeSlots:         &storeSlots{limit: int64(cmp.Or(config.StoreCount, math.MaxInt))},
 		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8), compactionPacer),
 		stores:             make(map[*Store]struct{}),
 		releaseUnusedCache: func() {},
@@ -102,8 +115,12 @@ func (e *Engine) Open(directory string) (*Store, error) {
 	e.mutex.Unlock()
 	defer e.opening.Done()
 
+	if err := e.storeSlots.acquireSlot(); err != nil {
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
 	store, err := openStore(e, directory)
 	if err != nil {
+		e.storeSlots.releaseSlot()
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
 	e.mutex.Lock()
@@ -146,6 +163,9 @@ func (e *Engine) listStores() []*Store {
 func (e *Engine) unregisterStore(store *Store) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if _, isOpen := e.stores[store]; isOpen {
+		e.storeSlots.releaseSlot()
+	}
 	delete(e.stores, store)
 	e.reserveUnusedCacheLocked()
 }

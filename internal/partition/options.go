@@ -32,6 +32,7 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 		FS:                 e.fs,
 		Cache:              e.blockCache,
 		FileCache:          e.fileCache,
+		LoadBlockSema:      e.blockReads,
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 
