@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/internal/benchmark"
+	"github.com/porchester-graph/bulkmover/internal/strictjson"
 )
 
 func newBenchTrafficCommand() *cobra.Command {
@@ -98,7 +98,7 @@ An interval's bounds are seconds from the start of the measurement, or Unix seco
 					return err
 				}
 				reports[index] = &benchmark.TrafficReport{}
-				if err := json.Unmarshal(content, reports[index]); err != nil {
+				if err := strictjson.Unmarshal(content, reports[index]); err != nil {
 					return fmt.Errorf("decode %s: %w", path, err)
 				}
 			}

@@ -104,14 +104,13 @@ func newMoveCutoverCommand() *cobra.Command {
 	return addDetachFlag(newMoveIDCommand(&cobra.Command{
 		Use:     "cutover ID",
 		Short:   "Let a move that was started with --cutover manual complete",
-		Example: "  bulkmover move cutover 7",
+		Long:    "Cut a ready move over. A move that is paused or not ready is refused, and still holds its cutover.",
+		Example: "  bulkmover move wait 7 --ready && bulkmover move cutover 7",
 	}, func(in *invocation, id uint64) error {
-		move, err := in.client.Admin().UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: id, HoldCutover: new(false)})
+		request := &bulkmoverpb.UpdateMoveRequest{Id: id, HoldCutover: new(false), RequireReady: true}
+		move, err := in.client.Admin().UpdateMove(in.ctx, request)
 		if err != nil {
 			return err
-		}
-		if move.GetOptions().GetPaused() {
-			fmt.Fprintf(in.stderr, "Move %d is paused; it cuts over after 'bulkmover move resume %[1]d'.\n", id)
 		}
 		return in.followMove(move, isDetached)
 	}), &isDetached)

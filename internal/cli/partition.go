@@ -13,6 +13,7 @@ func init() { registerCommand(newPartitionCommand) }
 
 type partitionView struct {
 	Name         string   `json:"name"`
+	CreationID   uint64   `json:"creation_id"`
 	Group        uint64   `json:"group"`
 	Epoch        uint64   `json:"epoch"`
 	Version      uint64   `json:"version"`
@@ -25,8 +26,8 @@ type partitionView struct {
 
 func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
 	return partitionView{
-		Name: partition.Name, Group: partition.Group, Epoch: partition.Epoch, Version: partition.Version,
-		KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes, Digest: partition.Digest,
+		Name: partition.Name, CreationID: partition.CreationId, Group: partition.Group, Epoch: partition.Epoch,
+		Version: partition.Version, KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes, Digest: partition.Digest,
 		StoredBytes: partition.StoredBytes, Load: newLoadView(partition.Load),
 	}
 }

@@ -28,11 +28,24 @@ func (s *Service) GetPartition(ctx context.Context, request *bulkmoverpb.Partiti
 }
 
 func (s *session) describePartition(ctx context.Context, name string) (partition *bulkmoverpb.Partition, err error) {
+	creationID := s.getCreationID(name)
 	err = s.callOwner(ctx, name, func(ctx context.Context, owner *group) error {
 		partition, err = owner.describePartition(ctx, name)
 		return err
 	})
-	return partition, err
+	if err != nil {
+		return nil, err
+	}
+	partition.CreationId = creationID
+	return partition, nil
+}
+
+// getCreationID returns 0 if the partition does not exist. Call it before asking the owner, so that the
+// figures of a dropped partition never get the ID of the one that replaced it.
+func (s *session) getCreationID(name string) uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.entries[name].GetOperationId()
 }
 
 func (g *group) describePartition(ctx context.Context, name string) (*bulkmoverpb.Partition, error) {
@@ -87,12 +100,12 @@ func (s *Service) ListPartitions(ctx context.Context, _ *bulkmoverpb.ListPartiti
 	if err != nil {
 		return nil, err
 	}
-	namesByOwner := map[*group][]string{}
+	entriesByOwner := map[*group][]*clusterpb.DirectoryEntry{}
 	current.mutex.RLock()
-	for name, entry := range current.entries {
+	for _, entry := range current.entries {
 		if entry.State != clusterpb.DirectoryEntry_STATE_CREATING {
 			owner := current.groups[entry.Group]
-			namesByOwner[owner] = append(namesByOwner[owner], name)
+			entriesByOwner[owner] = append(entriesByOwner[owner], entry)
 		}
 	}
 	current.mutex.RUnlock()
@@ -101,9 +114,9 @@ func (s *Service) ListPartitions(ctx context.Context, _ *bulkmoverpb.ListPartiti
 	var responseMutex sync.Mutex
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(listConcurrency)
-	for owner, names := range namesByOwner {
+	for owner, entries := range entriesByOwner {
 		calls.Go(func() error {
-			partitions, err := current.describeGroupPartitions(ctx, owner, names)
+			partitions, err := current.describeGroupPartitions(ctx, owner, entries)
 			responseMutex.Lock()
 			defer responseMutex.Unlock()
 			response.Partitions = append(response.Partitions, partitions...)
@@ -119,7 +132,7 @@ func (s *Service) ListPartitions(ctx context.Context, _ *bulkmoverpb.ListPartiti
 
 // describeGroupPartitions describes the partitions that the directory assigns to owner. It omits those
 // dropped meanwhile.
-func (s *session) describeGroupPartitions(ctx context.Context, owner *group, names []string) ([]*bulkmoverpb.Partition, error) {
+func (s *session) describeGroupPartitions(ctx context.Context, owner *group, entries []*clusterpb.DirectoryEntry) ([]*bulkmoverpb.Partition, error) {
 	callContext, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
 	response, err := owner.leader.DescribePartitions(callContext, &clusterpb.DescribePartitionsRequest{})
@@ -131,11 +144,11 @@ func (s *session) describeGroupPartitions(ctx context.Context, owner *group, nam
 		partition.Group = owner.id
 		owned[partition.Name] = partition
 	}
-	partitions := make([]*bulkmoverpb.Partition, 0, len(names))
-	for _, name := range names {
-		partition := owned[name]
+	partitions := make([]*bulkmoverpb.Partition, 0, len(entries))
+	for _, entry := range entries {
+		partition := owned[entry.Name]
 		if partition == nil {
-			partition, err = s.describePartition(ctx, name)
+			partition, err = s.describePartition(ctx, entry.Name)
 			if getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
 				continue
 			}
@@ -143,6 +156,7 @@ func (s *session) describeGroupPartitions(ctx context.Context, owner *group, nam
 				return nil, err
 			}
 		}
+		partition.CreationId = entry.OperationId
 		partitions = append(partitions, partition)
 	}
 	return partitions, nil

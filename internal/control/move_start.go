@@ -117,6 +117,9 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 	if err != nil {
 		return nil, err
 	}
+	if err := checkExpectedEntry(entry, request); err != nil {
+		return nil, err
+	}
 	move.SourceGroup = entry.Group
 	if err := s.checkDataGroup(move.DestinationGroup); err != nil {
 		return nil, err
@@ -138,6 +141,18 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 		return nil, newOverloaded("%d moves are queued, which is the limit", queuedCount)
 	}
 	return move, nil
+}
+
+// checkExpectedEntry refuses a request that was planned before the partition was moved or created again.
+func checkExpectedEntry(entry *clusterpb.DirectoryEntry, request *bulkmoverpb.StartMoveRequest) error {
+	if expected := request.ExpectedCreationId; expected != 0 && expected != entry.OperationId {
+		return bulkmoverpb.NewInvalid("partition %q was dropped and created again: its creation_id is %d, not the expected %d",
+			entry.Name, entry.OperationId, expected)
+	}
+	if expected := request.ExpectedSourceGroup; expected != 0 && expected != entry.Group {
+		return bulkmoverpb.NewInvalid("partition %q is in group %d, not in the expected group %d", entry.Name, entry.Group, expected)
+	}
+	return nil
 }
 
 // fillConflicts sets the fields of a dry run that describe the open moves. It requires mutex.

@@ -111,6 +111,9 @@ func (s *Service) UpdateMove(ctx context.Context, request *bulkmoverpb.UpdateMov
 	if err != nil {
 		return nil, err
 	}
+	if request.RequireReady {
+		current.waitUntilReady(ctx, request.Id)
+	}
 	var revision uint64
 	err = current.runTransaction(func(changes *changeSet) error {
 		record, err := current.findMove(request.Id)
@@ -119,6 +122,11 @@ func (s *Service) UpdateMove(ctx context.Context, request *bulkmoverpb.UpdateMov
 		}
 		if err := checkUpdate(record, request); err != nil {
 			return err
+		}
+		if request.RequireReady {
+			if err := current.checkReady(record); err != nil {
+				return err
+			}
 		}
 		options := mergeOptions(record.Move.Options, request)
 		if !proto.Equal(options, record.Move.Options) {

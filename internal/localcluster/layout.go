@@ -3,7 +3,6 @@ package localcluster
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
+	"github.com/porchester-graph/bulkmover/internal/strictjson"
 )
 
 const (
@@ -121,7 +121,7 @@ func (c *Cluster) loadLayout() error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(content, &c.layout); err != nil {
+	if err := strictjson.Unmarshal(content, &c.layout); err != nil {
 		return fmt.Errorf("decode %s: %w", path, err)
 	}
 	if c.layout.FormatVersion != formatVersion {

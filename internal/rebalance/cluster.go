@@ -135,7 +135,8 @@ func (c *Cluster) addMove(moved *partition, source, destination *group) {
 	destination.addPartition(moved)
 	destination.reserveSpace(moved.getRequiredBytes())
 	c.moves = append(c.moves, Move{
-		Partition: moved.Name, SourceGroup: source.id, DestinationGroup: destination.id, Load: moved.load, LogicalBytes: moved.LogicalBytes,
+		Partition: moved.Name, CreationID: moved.CreationId, SourceGroup: source.id, DestinationGroup: destination.id,
+		Load: moved.load, LogicalBytes: moved.LogicalBytes,
 	})
 }
 

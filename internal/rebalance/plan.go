@@ -1,9 +1,7 @@
 package rebalance
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,10 +9,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/strictjson"
 )
 
 const (
-	planFormatVersion = 1
+	// Version 1 is also read. It has no creation_id.
+	planFormatVersion = 2
 	maxPlanBytes      = 16 << 20
 )
 
@@ -32,7 +32,9 @@ type Plan struct {
 
 // Move is one proposed move.
 type Move struct {
-	Partition        string  `json:"partition"`
+	Partition string `json:"partition"`
+	// CreationID tells the measured partition from a later one of the same name.
+	CreationID       uint64  `json:"creation_id"`
 	SourceGroup      uint64  `json:"source_group"`
 	DestinationGroup uint64  `json:"destination_group"`
 	Load             float64 `json:"load"`
@@ -63,22 +65,41 @@ func ReadPlan(input io.Reader) (*Plan, error) {
 		return nil, fmt.Errorf("the plan exceeds the limit of %d bytes", maxPlanBytes)
 	}
 	plan := &Plan{}
-	switch err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), plan); {
-	case err != nil:
+	err = strictjson.Unmarshal(data, plan)
+	// The version is the first field, so a later format is named as such in spite of its unknown fields.
+	if version := plan.FormatVersion; version > planFormatVersion || version < 1 && err == nil {
+		return nil, fmt.Errorf("the plan has format_version %d; this binary reads versions 1 to %d", version, planFormatVersion)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("expected the JSON of 'rebalance plan --output' or '--json': %w", err)
-	case plan.FormatVersion != planFormatVersion:
-		return nil, fmt.Errorf("the plan has format_version %d; this binary reads version %d", plan.FormatVersion, planFormatVersion)
-	case plan.ID == "":
-		return nil, errors.New("the plan has no id")
+	}
+	if err := plan.checkFields(); err != nil {
+		return nil, err
+	}
+	return plan, nil
+}
+
+// checkFields refuses a plan that lacks a field that Start needs, or that moves a partition twice.
+func (p *Plan) checkFields() error {
+	if p.ID == "" {
+		return errors.New("the plan has no id")
+	}
+	if p.Moves == nil {
+		return errors.New(`the plan has no "moves"; a plan that moves nothing has an empty list`)
 	}
 	isListed := map[string]bool{}
-	for _, move := range plan.Moves {
-		if isListed[move.Partition] {
-			return nil, fmt.Errorf("the plan moves partition %q twice", move.Partition)
+	for _, move := range p.Moves {
+		switch {
+		case isListed[move.Partition]:
+			return fmt.Errorf("the plan moves partition %q twice", move.Partition)
+		case move.SourceGroup == 0 || move.DestinationGroup == 0:
+			return fmt.Errorf("the move of partition %q needs a source_group and a destination_group", move.Partition)
+		case move.CreationID == 0 && p.FormatVersion > 1:
+			return fmt.Errorf("the move of partition %q has no creation_id; 'partition show --json' prints it", move.Partition)
 		}
 		isListed[move.Partition] = true
 	}
-	return plan, nil
+	return nil
 }
 
 // Start checks every move of the plan with a dry run, and then starts them. A repeated call returns the
@@ -88,14 +109,11 @@ func (p *Plan) Start(ctx context.Context, admin bulkmoverpb.AdminClient, options
 	for index, planned := range p.Moves {
 		requests[index] = &bulkmoverpb.StartMoveRequest{
 			Partition: planned.Partition, DestinationGroup: planned.DestinationGroup, Options: options, RequestId: p.ID + "/" + planned.Partition,
+			ExpectedCreationId: planned.CreationID, ExpectedSourceGroup: planned.SourceGroup,
 		}
 		check := proto.CloneOf(requests[index])
 		check.DryRun = true
-		move, err := admin.StartMove(ctx, check)
-		if err == nil && move.SourceGroup != planned.SourceGroup {
-			err = fmt.Errorf("it is in group %d, and the plan expects group %d; make a new plan", move.SourceGroup, planned.SourceGroup)
-		}
-		if err != nil {
+		if _, err := admin.StartMove(ctx, check); err != nil {
 			return nil, fmt.Errorf("no move was started, because partition %q cannot move: %w", planned.Partition, err)
 		}
 	}

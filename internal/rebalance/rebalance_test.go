@@ -32,7 +32,9 @@ func newLayout(groupLoads ...[]float64) *layout {
 		})
 		for index, load := range loads {
 			name := fmt.Sprintf("%d.%d", id, index)
-			l.partitions = append(l.partitions, &bulkmoverpb.Partition{Name: name, Group: id, LogicalBytes: partitionBytes, StoredBytes: partitionBytes})
+			l.partitions = append(l.partitions, &bulkmoverpb.Partition{
+				Name: name, CreationId: 1, Group: id, LogicalBytes: partitionBytes, StoredBytes: partitionBytes,
+			})
 			l.loads[name] = load
 		}
 	}
@@ -168,8 +170,13 @@ func TestReadPlan(t *testing.T) {
 	plan.Moves = slices.Repeat(plan.Moves, 2)
 	repeated, _ := json.Marshal(plan)
 	for expected, input := range map[string]string{
-		"--output": "PARTITION  FROM  TO", "format_version 2": `{"format_version": 2}`, "no id": `{"format_version": 1}`,
-		"twice": string(repeated), "limit": strings.Repeat(" ", maxPlanBytes+1),
+		"--output": "PARTITION  FROM  TO", "format_version 3": `{"format_version": 3, "new": 1}`, "no id": `{"format_version": 1}`,
+		`"move"`:               `{"format_version": 2, "id": "a", "move": []}`,
+		`no "moves"`:           `{"format_version": 2, "id": "a"}`,
+		`"cutover"`:            strings.Replace(string(encoded), `"partition":`, `"cutover":"manual","partition":`, 1),
+		"no creation_id":       strings.Replace(string(encoded), `"creation_id":1,`, "", 1),
+		"needs a source_group": strings.Replace(string(encoded), `"source_group":1,`, "", 1),
+		"twice":                string(repeated), "limit": strings.Repeat(" ", maxPlanBytes+1),
 	} {
 		if _, err := ReadPlan(strings.NewReader(input)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("ReadPlan returned %v; expected %q", err, expected)
@@ -206,8 +213,9 @@ func BenchmarkPlanQuality(b *testing.B) {
 	}
 }
 
-func TestPlanMayHaveByteOrderMark(t *testing.T) {
-	if _, err := ReadPlan(strings.NewReader("\uFEFF" + `{"format_version": 1, "id": "a"}`)); err != nil {
+func TestVersion1PlanWithByteOrderMarkIsRead(t *testing.T) {
+	const plan = `{"format_version": 1, "id": "a", "moves": [{"partition": "p", "source_group": 1, "destination_group": 2}]}`
+	if _, err := ReadPlan(strings.NewReader("\uFEFF" + plan)); err != nil {
 		t.Error(err)
 	}
 }

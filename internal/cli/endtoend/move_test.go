@@ -73,7 +73,9 @@ func TestOperatorControlsAndReversesMove(t *testing.T) {
 	id := u.fetchObject(start...).getInteger("id")
 	u.requireFields(u.fetchObject(start...), object{"id": id})
 	requireContains(t, u.runCommand("move", "start", "other", "--to", 2, "--dry-run"), "share a group's bandwidth")
-	u.requireFields(u.fetchList("move", "pause", "--all")[0], object{"id": id, "paused": true})
+	u.requireFailure("not ready, and still holds its cutover", "move", "cutover", id)
+	u.requireFields(u.fetchList("move", "pause", "--all")[0], object{"id": id, "paused": true, "cutover": "manual"})
+	u.requireFailure("is paused", "move", "cutover", id)
 	waitUntil(t, "the paused move reports its allowance", func() bool {
 		u.runCommand("put", name, "written", "while paused")
 		move := u.fetchObject("move", "status", id)

@@ -87,3 +87,16 @@ func TestDrainedGroupStaysRemovedAfterRestart(t *testing.T) {
 	u.requireFailure("group 1 does not exist", "move", "start", "p", "--to", 1)
 	requireEqual(t, "the group count", len(u.fetchObject("status").getList("groups")), 2)
 }
+
+func TestPlanDoesNotMovePartitionThatWasCreatedAgain(t *testing.T) {
+	t.Parallel()
+	u := startOwnCluster(t, t.TempDir(), 2)
+	u.createPartition("p", 1, 10)
+	plan := u.runCommand("group", "drain", 1, "--window", 0, "--dry-run", "--json")
+	u.runCommand("partition", "drop", "p", "--yes")
+	u.createPartition("p", 1, 10)
+	command := u.newCommand("rebalance", "apply", "-")
+	command.Stdin = strings.NewReader(plan)
+	u.requireExit(command, 1, "dropped and created again")
+	requireEqual(t, "the move count", len(u.fetchList("move", "list")), 0)
+}
