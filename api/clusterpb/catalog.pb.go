@@ -191,7 +191,9 @@ type Catalog struct {
 	Partitions map[string]*PartitionRecord `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Stores     map[uint64]*StoreRecord     `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Every unfinished outgoing move, and each partition's latest one.
-	Moves         map[uint64]*OutgoingMove `protobuf:"bytes,5,rep,name=moves,proto3" json:"moves,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Moves map[uint64]*OutgoingMove `protobuf:"bytes,5,rep,name=moves,proto3" json:"moves,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The restore_count of the latest completed FenceStaleEpochs.
+	RestoreCount  uint64 `protobuf:"varint,6,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *Catalog) GetMoves() map[uint64]*OutgoingMove {
 		return x.Moves
 	}
 	return nil
+}
+
+func (x *Catalog) GetRestoreCount() uint64 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
 }
 
 type Member struct {
@@ -933,6 +942,7 @@ type Command struct {
 	//	*Command_DiscardIncoming
 	//	*Command_ExpectMember
 	//	*Command_ChangeMember
+	//	*Command_FenceStaleEpochs
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1146,6 +1156,15 @@ func (x *Command) GetChangeMember() *ChangeMember {
 	return nil
 }
 
+func (x *Command) GetFenceStaleEpochs() *FenceStaleEpochs {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FenceStaleEpochs); ok {
+			return x.FenceStaleEpochs
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1229,6 +1248,10 @@ type Command_ChangeMember struct {
 	ChangeMember *ChangeMember `protobuf:"bytes,31,opt,name=change_member,json=changeMember,proto3,oneof"`
 }
 
+type Command_FenceStaleEpochs struct {
+	FenceStaleEpochs *FenceStaleEpochs `protobuf:"bytes,40,opt,name=fence_stale_epochs,json=fenceStaleEpochs,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_CreatePartition) isCommand_Kind() {}
@@ -1266,6 +1289,8 @@ func (*Command_DiscardIncoming) isCommand_Kind() {}
 func (*Command_ExpectMember) isCommand_Kind() {}
 
 func (*Command_ChangeMember) isCommand_Kind() {}
+
+func (*Command_FenceStaleEpochs) isCommand_Kind() {}
 
 // CreatePartition is idempotent. id becomes the store's identity; the epoch starts at 1.
 type CreatePartition struct {
@@ -2288,11 +2313,85 @@ func (x *ChangeMember) GetReplicaId() uint64 {
 	return 0
 }
 
+// FenceStaleEpochs brings a group that was restored from old disks in line with the directory. Each
+// application gives up one partition that the group should no longer have. The one that finds none completes
+// the restore.
+type FenceStaleEpochs struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RestoreCount uint64                 `protobuf:"varint,1,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// The directory's highest creation or move ID. The fields below say nothing about later operations.
+	LastId uint64 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	// The epoch of each partition that the directory assigns to the group.
+	Epochs map[string]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The moves into the group that have not ended.
+	IncomingMoveIds []uint64 `protobuf:"varint,4,rep,packed,name=incoming_move_ids,json=incomingMoveIds,proto3" json:"incoming_move_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FenceStaleEpochs) Reset() {
+	*x = FenceStaleEpochs{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceStaleEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceStaleEpochs) ProtoMessage() {}
+
+func (x *FenceStaleEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceStaleEpochs.ProtoReflect.Descriptor instead.
+func (*FenceStaleEpochs) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FenceStaleEpochs) GetRestoreCount() uint64 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
+}
+
+func (x *FenceStaleEpochs) GetLastId() uint64 {
+	if x != nil {
+		return x.LastId
+	}
+	return 0
+}
+
+func (x *FenceStaleEpochs) GetEpochs() map[string]uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *FenceStaleEpochs) GetIncomingMoveIds() []uint64 {
+	if x != nil {
+		return x.IncomingMoveIds
+	}
+	return nil
+}
+
 var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xdc\x04\n" +
+	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\x81\x05\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12M\n" +
@@ -2300,7 +2399,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"partitions\x18\x03 \x03(\v2-.bulkmover.cluster.v1.Catalog.PartitionsEntryR\n" +
 	"partitions\x12A\n" +
 	"\x06stores\x18\x04 \x03(\v2).bulkmover.cluster.v1.Catalog.StoresEntryR\x06stores\x12>\n" +
-	"\x05moves\x18\x05 \x03(\v2(.bulkmover.cluster.v1.Catalog.MovesEntryR\x05moves\x1ad\n" +
+	"\x05moves\x18\x05 \x03(\v2(.bulkmover.cluster.v1.Catalog.MovesEntryR\x05moves\x12#\n" +
+	"\rrestore_count\x18\x06 \x01(\x04R\frestoreCount\x1ad\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12;\n" +
 	"\x05value\x18\x02 \x01(\v2%.bulkmover.cluster.v1.PartitionRecordR\x05value:\x028\x01\x1a\\\n" +
@@ -2379,8 +2479,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xd9\n" +
-	"\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xb1\v\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -2403,7 +2502,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bactivate\x18\x16 \x01(\v2\x1e.bulkmover.cluster.v1.ActivateH\x00R\bactivate\x12R\n" +
 	"\x10discard_incoming\x18\x17 \x01(\v2%.bulkmover.cluster.v1.DiscardIncomingH\x00R\x0fdiscardIncoming\x12I\n" +
 	"\rexpect_member\x18\x1e \x01(\v2\".bulkmover.cluster.v1.ExpectMemberH\x00R\fexpectMember\x12I\n" +
-	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMemberB\x06\n" +
+	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12V\n" +
+	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochsB\x06\n" +
 	"\x04kind\"?\n" +
 	"\x0fCreatePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
@@ -2480,7 +2580,15 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x12ACTION_ADD_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x19\n" +
 	"\x15ACTION_RETIRE_REPLICA\x10\x03\x12\x18\n" +
-	"\x14ACTION_REMOVE_MEMBER\x10\x04B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\x83\x02\n" +
+	"\x10FenceStaleEpochs\x12#\n" +
+	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x17\n" +
+	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12J\n" +
+	"\x06epochs\x18\x03 \x03(\v22.bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntryR\x06epochs\x12*\n" +
+	"\x11incoming_move_ids\x18\x04 \x03(\x04R\x0fincomingMoveIds\x1a9\n" +
+	"\vEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_catalog_proto_rawDescOnce sync.Once
@@ -2495,7 +2603,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),      // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),      // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -2526,32 +2634,34 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*DiscardIncoming)(nil),         // 26: bulkmover.cluster.v1.DiscardIncoming
 	(*ExpectMember)(nil),            // 27: bulkmover.cluster.v1.ExpectMember
 	(*ChangeMember)(nil),            // 28: bulkmover.cluster.v1.ChangeMember
-	nil,                             // 29: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                             // 30: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                             // 31: bulkmover.cluster.v1.Catalog.MovesEntry
-	(*bulkmoverpb.NodeAddress)(nil), // 32: bulkmover.v1.NodeAddress
-	(*bulkmoverpb.MoveOptions)(nil), // 33: bulkmover.v1.MoveOptions
-	(*Summary)(nil),                 // 34: bulkmover.cluster.v1.Summary
-	(*Write)(nil),                   // 35: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),                // 36: bulkmover.cluster.v1.Transfer
+	(*FenceStaleEpochs)(nil),        // 29: bulkmover.cluster.v1.FenceStaleEpochs
+	nil,                             // 30: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                             // 31: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                             // 32: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                             // 33: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	(*bulkmoverpb.NodeAddress)(nil), // 34: bulkmover.v1.NodeAddress
+	(*bulkmoverpb.MoveOptions)(nil), // 35: bulkmover.v1.MoveOptions
+	(*Summary)(nil),                 // 36: bulkmover.cluster.v1.Summary
+	(*Write)(nil),                   // 37: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),                // 38: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	29, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	30, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	31, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	32, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	30, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	31, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	32, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	34, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 5: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 6: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 7: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	5,  // 8: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
 	5,  // 9: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	33, // 10: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	35, // 10: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
 	9,  // 11: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 12: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	34, // 13: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	34, // 14: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	35, // 15: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	36, // 13: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	36, // 14: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	37, // 15: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
 	12, // 16: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
 	13, // 17: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
 	14, // 18: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
@@ -2570,22 +2680,24 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	26, // 31: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
 	27, // 32: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
 	28, // 33: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	34, // 34: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	34, // 35: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 36: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 37: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	36, // 38: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	34, // 39: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	32, // 40: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 41: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	6,  // 42: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 43: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 44: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	29, // 34: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
+	36, // 35: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	36, // 36: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 37: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 38: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	38, // 39: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	36, // 40: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	34, // 41: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 42: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	33, // 43: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	6,  // 44: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 45: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 46: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -2614,6 +2726,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_DiscardIncoming)(nil),
 		(*Command_ExpectMember)(nil),
 		(*Command_ChangeMember)(nil),
+		(*Command_FenceStaleEpochs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2621,7 +2734,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

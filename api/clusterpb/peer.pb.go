@@ -235,76 +235,13 @@ func (x *FileFrame) GetData() []byte {
 	return nil
 }
 
-// Witness is a lower bound on what a replica has made durable, as another replica saw it.
-type Witness struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	// The replica ID that it voted for in term; 0 if unknown.
-	Vote uint64 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
-	// A committed index that it acknowledged.
-	MatchIndex    uint64 `protobuf:"varint,3,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Witness) Reset() {
-	*x = Witness{}
-	mi := &file_clusterpb_peer_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Witness) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Witness) ProtoMessage() {}
-
-func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Witness) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Witness) GetVote() uint64 {
-	if x != nil {
-		return x.Vote
-	}
-	return 0
-}
-
-func (x *Witness) GetMatchIndex() uint64 {
-	if x != nil {
-		return x.MatchIndex
-	}
-	return 0
-}
-
 type ReplicaStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NodeId    uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Group     uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The membership that the group began with; empty while this node has no Raft state.
-	Founders []*Member `protobuf:"bytes,4,rep,name=founders,proto3" json:"founders,omitempty"`
+	InitialMembers []*Member `protobuf:"bytes,4,rep,name=initial_members,json=initialMembers,proto3" json:"initial_members,omitempty"`
 	// The membership at applied_index; empty while the replica is not running.
 	Members      []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	LeaderNodeId uint64    `protobuf:"varint,6,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
@@ -315,7 +252,7 @@ type ReplicaStatus struct {
 	// The stores that are under repair or waiting for a file.
 	LaggingStoreIds []uint64 `protobuf:"varint,9,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
 	// By replica ID.
-	Witnesses map[uint64]*Witness `protobuf:"bytes,10,rep,name=witnesses,proto3" json:"witnesses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AcknowledgedStates map[uint64]*AcknowledgedState `protobuf:"bytes,10,rep,name=acknowledged_states,json=acknowledgedStates,proto3" json:"acknowledged_states,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Disk use and transfer counters.
 	Node   *bulkmoverpb.NodeStatus `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
 	Pacing *PacingReport           `protobuf:"bytes,12,opt,name=pacing,proto3" json:"pacing,omitempty"`
@@ -325,13 +262,15 @@ type ReplicaStatus struct {
 	// The index through which the sender's process has truncated its log, because a majority held it
 	// durably. Restoring a snapshot does not raise it.
 	TruncatedIndex uint64 `protobuf:"varint,16,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ReplicaMetadata.
+	RestoreCount  uint64 `protobuf:"varint,17,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	mi := &file_clusterpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +282,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	mi := &file_clusterpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +295,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaStatus) GetNodeId() uint64 {
@@ -380,9 +319,9 @@ func (x *ReplicaStatus) GetReplicaId() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetFounders() []*Member {
+func (x *ReplicaStatus) GetInitialMembers() []*Member {
 	if x != nil {
-		return x.Founders
+		return x.InitialMembers
 	}
 	return nil
 }
@@ -422,9 +361,9 @@ func (x *ReplicaStatus) GetLaggingStoreIds() []uint64 {
 	return nil
 }
 
-func (x *ReplicaStatus) GetWitnesses() map[uint64]*Witness {
+func (x *ReplicaStatus) GetAcknowledgedStates() map[uint64]*AcknowledgedState {
 	if x != nil {
-		return x.Witnesses
+		return x.AcknowledgedStates
 	}
 	return nil
 }
@@ -464,6 +403,13 @@ func (x *ReplicaStatus) GetTruncatedIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetRestoreCount() uint64 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
+}
+
 // PacingReport connects a group's members to its leader's pacing controller.
 type PacingReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -482,7 +428,7 @@ type PacingReport struct {
 
 func (x *PacingReport) Reset() {
 	*x = PacingReport{}
-	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	mi := &file_clusterpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +440,7 @@ func (x *PacingReport) String() string {
 func (*PacingReport) ProtoMessage() {}
 
 func (x *PacingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	mi := &file_clusterpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +453,7 @@ func (x *PacingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacingReport.ProtoReflect.Descriptor instead.
 func (*PacingReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PacingReport) GetUsedBytesPerSecond() float64 {
@@ -547,22 +493,27 @@ func (x *PacingReport) GetBusy() bool {
 
 // ReplicaMetadata is stored with the Raft log, and is lost with it.
 type ReplicaMetadata struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Founders      []*Member              `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
-	Witnesses     map[uint64]*Witness    `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state              protoimpl.MessageState        `protogen:"open.v1"`
+	FormatVersion      uint32                        `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ReplicaId          uint64                        `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	InitialMembers     []*Member                     `protobuf:"bytes,3,rep,name=initial_members,json=initialMembers,proto3" json:"initial_members,omitempty"`
+	AcknowledgedStates map[uint64]*AcknowledgedState `protobuf:"bytes,4,rep,name=acknowledged_states,json=acknowledgedStates,proto3" json:"acknowledged_states,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The newest committed membership that the replica has heard of, and a catalog index that has it.
 	// Admission needs it, and precedes the replay of the log.
-	Members       []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	MembersIndex  uint64    `protobuf:"varint,6,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members      []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	MembersIndex uint64    `protobuf:"varint,6,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
+	// The GroupProgress.restore_count to which acknowledged_states belong.
+	RestoreCount uint64 `protobuf:"varint,7,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// The log at the earliest start that has not been checked against the control group's record; absent if
+	// every start has. The log itself can have grown since then, which would hide that it was old.
+	UncheckedStart *LogState `protobuf:"bytes,8,opt,name=unchecked_start,json=uncheckedStart,proto3" json:"unchecked_start,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +525,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +538,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaMetadata) GetFormatVersion() uint32 {
@@ -604,16 +555,16 @@ func (x *ReplicaMetadata) GetReplicaId() uint64 {
 	return 0
 }
 
-func (x *ReplicaMetadata) GetFounders() []*Member {
+func (x *ReplicaMetadata) GetInitialMembers() []*Member {
 	if x != nil {
-		return x.Founders
+		return x.InitialMembers
 	}
 	return nil
 }
 
-func (x *ReplicaMetadata) GetWitnesses() map[uint64]*Witness {
+func (x *ReplicaMetadata) GetAcknowledgedStates() map[uint64]*AcknowledgedState {
 	if x != nil {
-		return x.Witnesses
+		return x.AcknowledgedStates
 	}
 	return nil
 }
@@ -632,6 +583,20 @@ func (x *ReplicaMetadata) GetMembersIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaMetadata) GetRestoreCount() uint64 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
+}
+
+func (x *ReplicaMetadata) GetUncheckedStart() *LogState {
+	if x != nil {
+		return x.UncheckedStart
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -642,7 +607,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +619,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +632,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinRequest) GetNodeId() uint64 {
@@ -697,7 +662,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +674,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +687,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProposeResponse) GetIndex() uint64 {
@@ -756,7 +721,7 @@ type GetGroupStatusRequest struct {
 
 func (x *GetGroupStatusRequest) Reset() {
 	*x = GetGroupStatusRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +733,7 @@ func (x *GetGroupStatusRequest) String() string {
 func (*GetGroupStatusRequest) ProtoMessage() {}
 
 func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +746,7 @@ func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetGroupStatusRequest) GetControl() *GroupAddress {
@@ -801,7 +766,7 @@ type DescribePartitionsRequest struct {
 
 func (x *DescribePartitionsRequest) Reset() {
 	*x = DescribePartitionsRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +778,7 @@ func (x *DescribePartitionsRequest) String() string {
 func (*DescribePartitionsRequest) ProtoMessage() {}
 
 func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +791,7 @@ func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribePartitionsRequest) GetPartition() string {
@@ -847,7 +812,7 @@ type GetOutgoingMoveRequest struct {
 
 func (x *GetOutgoingMoveRequest) Reset() {
 	*x = GetOutgoingMoveRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +824,7 @@ func (x *GetOutgoingMoveRequest) String() string {
 func (*GetOutgoingMoveRequest) ProtoMessage() {}
 
 func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +837,7 @@ func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveRequest.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetOutgoingMoveRequest) GetMoveId() uint64 {
@@ -901,7 +866,7 @@ type GetOutgoingMoveResponse struct {
 
 func (x *GetOutgoingMoveResponse) Reset() {
 	*x = GetOutgoingMoveResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +878,7 @@ func (x *GetOutgoingMoveResponse) String() string {
 func (*GetOutgoingMoveResponse) ProtoMessage() {}
 
 func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +891,7 @@ func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveResponse.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetOutgoingMoveResponse) GetMove() *OutgoingMove {
@@ -954,7 +919,7 @@ type VerifyStoreRequest struct {
 
 func (x *VerifyStoreRequest) Reset() {
 	*x = VerifyStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +931,7 @@ func (x *VerifyStoreRequest) String() string {
 func (*VerifyStoreRequest) ProtoMessage() {}
 
 func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +944,7 @@ func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreRequest.ProtoReflect.Descriptor instead.
 func (*VerifyStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerifyStoreRequest) GetStoreId() uint64 {
@@ -1006,7 +971,7 @@ type VerifyStoreResponse struct {
 
 func (x *VerifyStoreResponse) Reset() {
 	*x = VerifyStoreResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +983,7 @@ func (x *VerifyStoreResponse) String() string {
 func (*VerifyStoreResponse) ProtoMessage() {}
 
 func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +996,7 @@ func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreResponse.ProtoReflect.Descriptor instead.
 func (*VerifyStoreResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VerifyStoreResponse) GetMaintained() *Summary {
@@ -1066,7 +1031,7 @@ type WatchStoreRequest struct {
 
 func (x *WatchStoreRequest) Reset() {
 	*x = WatchStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1043,7 @@ func (x *WatchStoreRequest) String() string {
 func (*WatchStoreRequest) ProtoMessage() {}
 
 func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1056,7 @@ func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchStoreRequest.ProtoReflect.Descriptor instead.
 func (*WatchStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchStoreRequest) GetPartition() string {
@@ -1169,7 +1134,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1146,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1159,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreReport) GetCatalogIndex() uint64 {
@@ -1322,7 +1287,7 @@ type ChangeBacklog struct {
 
 func (x *ChangeBacklog) Reset() {
 	*x = ChangeBacklog{}
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1299,7 @@ func (x *ChangeBacklog) String() string {
 func (*ChangeBacklog) ProtoMessage() {}
 
 func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1312,7 @@ func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBacklog.ProtoReflect.Descriptor instead.
 func (*ChangeBacklog) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeBacklog) GetIndexBytes() uint64 {
@@ -1374,7 +1339,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1351,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1364,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitRangeRequest) GetStoreId() uint64 {
@@ -1426,7 +1391,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1403,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1416,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRangeResponse) GetRanges() []*KeyRange {
@@ -1484,7 +1449,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1461,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1474,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportRequest) GetStoreId() uint64 {
@@ -1608,7 +1573,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1585,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1598,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportResponse) GetTransfer() *Transfer {
@@ -1659,7 +1624,7 @@ type ReleaseExportRequest struct {
 
 func (x *ReleaseExportRequest) Reset() {
 	*x = ReleaseExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1636,7 @@ func (x *ReleaseExportRequest) String() string {
 func (*ReleaseExportRequest) ProtoMessage() {}
 
 func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1649,7 @@ func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseExportRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseExportRequest) GetFile() *File {
@@ -1706,7 +1671,7 @@ type EncodedPeerAddress struct {
 
 func (x *EncodedPeerAddress) Reset() {
 	*x = EncodedPeerAddress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1683,7 @@ func (x *EncodedPeerAddress) String() string {
 func (*EncodedPeerAddress) ProtoMessage() {}
 
 func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1696,7 @@ func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedPeerAddress.ProtoReflect.Descriptor instead.
 func (*EncodedPeerAddress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EncodedPeerAddress) GetGroup() uint64 {
@@ -1771,7 +1736,7 @@ type StageFileRequest struct {
 
 func (x *StageFileRequest) Reset() {
 	*x = StageFileRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1748,7 @@ func (x *StageFileRequest) String() string {
 func (*StageFileRequest) ProtoMessage() {}
 
 func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1761,7 @@ func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageFileRequest.ProtoReflect.Descriptor instead.
 func (*StageFileRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StageFileRequest) GetStoreId() uint64 {
@@ -1849,7 +1814,7 @@ type ApplyRepairRequest struct {
 
 func (x *ApplyRepairRequest) Reset() {
 	*x = ApplyRepairRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1826,7 @@ func (x *ApplyRepairRequest) String() string {
 func (*ApplyRepairRequest) ProtoMessage() {}
 
 func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1839,7 @@ func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRepairRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRepairRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplyRepairRequest) GetKind() isApplyRepairRequest_Kind {
@@ -1948,7 +1913,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[28]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +1925,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[28]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +1938,7 @@ func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest_Changes.ProtoReflect.Descriptor instead.
 func (*ExportRequest_Changes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20, 0}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ExportRequest_Changes) GetFrom() uint64 {
@@ -2001,7 +1966,7 @@ var File_clusterpb_peer_proto protoreflect.FileDescriptor
 
 const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x15clusterpb/store.proto\"'\n" +
+	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x15clusterpb/store.proto\x1a\x17clusterpb/witness.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xc9\x01\n" +
 	"\x0fReadFileRequest\x12\x19\n" +
@@ -2010,50 +1975,48 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpriority\x18\x03 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12/\n" +
 	"\x14min_bytes_per_second\x18\x04 \x01(\x04R\x11minBytesPerSecond\"\x1f\n" +
 	"\tFileFrame\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"R\n" +
-	"\aWitness\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1f\n" +
-	"\vmatch_index\x18\x03 \x01(\x04R\n" +
-	"matchIndex\"\xf7\x05\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xd8\x06\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\x128\n" +
-	"\bfounders\x18\x04 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\bfounders\x126\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12E\n" +
+	"\x0finitial_members\x18\x04 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\x0einitialMembers\x126\n" +
 	"\amembers\x18\x05 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12$\n" +
 	"\x0eleader_node_id\x18\x06 \x01(\x04R\fleaderNodeId\x12#\n" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rdurable_index\x18\b \x01(\x04R\fdurableIndex\x12*\n" +
-	"\x11lagging_store_ids\x18\t \x03(\x04R\x0flaggingStoreIds\x12P\n" +
-	"\twitnesses\x18\n" +
-	" \x03(\v22.bulkmover.cluster.v1.ReplicaStatus.WitnessesEntryR\twitnesses\x12,\n" +
+	"\x11lagging_store_ids\x18\t \x03(\x04R\x0flaggingStoreIds\x12l\n" +
+	"\x13acknowledged_states\x18\n" +
+	" \x03(\v2;.bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntryR\x12acknowledgedStates\x12,\n" +
 	"\x04node\x18\v \x01(\v2\x18.bulkmover.v1.NodeStatusR\x04node\x12:\n" +
 	"\x06pacing\x18\f \x01(\v2\".bulkmover.cluster.v1.PacingReportR\x06pacing\x12\"\n" +
 	"\rlast_log_term\x18\x0e \x01(\x04R\vlastLogTerm\x12$\n" +
 	"\x0elast_log_index\x18\x0f \x01(\x04R\flastLogIndex\x12'\n" +
-	"\x0ftruncated_index\x18\x10 \x01(\x04R\x0etruncatedIndex\x1a[\n" +
-	"\x0eWitnessesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"\xaf\x01\n" +
+	"\x0ftruncated_index\x18\x10 \x01(\x04R\x0etruncatedIndex\x12#\n" +
+	"\rrestore_count\x18\x11 \x01(\x04R\frestoreCount\x1an\n" +
+	"\x17AcknowledgedStatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xaf\x01\n" +
 	"\fPacingReport\x121\n" +
 	"\x15used_bytes_per_second\x18\x01 \x01(\x01R\x12usedBytesPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x18\n" +
 	"\aprobing\x18\x04 \x01(\bR\aprobing\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy\"\x9f\x03\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\"\xc9\x04\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\x128\n" +
-	"\bfounders\x18\x03 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\bfounders\x12R\n" +
-	"\twitnesses\x18\x04 \x03(\v24.bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntryR\twitnesses\x126\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12E\n" +
+	"\x0finitial_members\x18\x03 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\x0einitialMembers\x12n\n" +
+	"\x13acknowledged_states\x18\x04 \x03(\v2=.bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntryR\x12acknowledgedStates\x126\n" +
 	"\amembers\x18\x05 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12#\n" +
-	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x1a[\n" +
-	"\x0eWitnessesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.WitnessR\x05value:\x028\x01\"E\n" +
+	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x12#\n" +
+	"\rrestore_count\x18\a \x01(\x04R\frestoreCount\x12G\n" +
+	"\x0funchecked_start\x18\b \x01(\v2\x1e.bulkmover.cluster.v1.LogStateR\x0euncheckedStart\x1an\n" +
+	"\x17AcknowledgedStatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"E\n" +
 	"\vJoinRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -2191,41 +2154,41 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                              // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                          // 1: bulkmover.cluster.v1.RaftBatch
 	(*ReadFileRequest)(nil),                    // 2: bulkmover.cluster.v1.ReadFileRequest
 	(*FileFrame)(nil),                          // 3: bulkmover.cluster.v1.FileFrame
-	(*Witness)(nil),                            // 4: bulkmover.cluster.v1.Witness
-	(*ReplicaStatus)(nil),                      // 5: bulkmover.cluster.v1.ReplicaStatus
-	(*PacingReport)(nil),                       // 6: bulkmover.cluster.v1.PacingReport
-	(*ReplicaMetadata)(nil),                    // 7: bulkmover.cluster.v1.ReplicaMetadata
-	(*JoinRequest)(nil),                        // 8: bulkmover.cluster.v1.JoinRequest
-	(*ProposeResponse)(nil),                    // 9: bulkmover.cluster.v1.ProposeResponse
-	(*GetGroupStatusRequest)(nil),              // 10: bulkmover.cluster.v1.GetGroupStatusRequest
-	(*DescribePartitionsRequest)(nil),          // 11: bulkmover.cluster.v1.DescribePartitionsRequest
-	(*GetOutgoingMoveRequest)(nil),             // 12: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*GetOutgoingMoveResponse)(nil),            // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*VerifyStoreRequest)(nil),                 // 14: bulkmover.cluster.v1.VerifyStoreRequest
-	(*VerifyStoreResponse)(nil),                // 15: bulkmover.cluster.v1.VerifyStoreResponse
-	(*WatchStoreRequest)(nil),                  // 16: bulkmover.cluster.v1.WatchStoreRequest
-	(*StoreReport)(nil),                        // 17: bulkmover.cluster.v1.StoreReport
-	(*ChangeBacklog)(nil),                      // 18: bulkmover.cluster.v1.ChangeBacklog
-	(*SplitRangeRequest)(nil),                  // 19: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),                 // 20: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),                      // 21: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),                     // 22: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),               // 23: bulkmover.cluster.v1.ReleaseExportRequest
-	(*EncodedPeerAddress)(nil),                 // 24: bulkmover.cluster.v1.EncodedPeerAddress
-	(*StageFileRequest)(nil),                   // 25: bulkmover.cluster.v1.StageFileRequest
-	(*ApplyRepairRequest)(nil),                 // 26: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                                        // 27: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
-	nil,                                        // 28: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
-	(*ExportRequest_Changes)(nil),              // 29: bulkmover.cluster.v1.ExportRequest.Changes
-	(*File)(nil),                               // 30: bulkmover.cluster.v1.File
-	(*Member)(nil),                             // 31: bulkmover.cluster.v1.Member
-	(*bulkmoverpb.NodeStatus)(nil),             // 32: bulkmover.v1.NodeStatus
+	(*ReplicaStatus)(nil),                      // 4: bulkmover.cluster.v1.ReplicaStatus
+	(*PacingReport)(nil),                       // 5: bulkmover.cluster.v1.PacingReport
+	(*ReplicaMetadata)(nil),                    // 6: bulkmover.cluster.v1.ReplicaMetadata
+	(*JoinRequest)(nil),                        // 7: bulkmover.cluster.v1.JoinRequest
+	(*ProposeResponse)(nil),                    // 8: bulkmover.cluster.v1.ProposeResponse
+	(*GetGroupStatusRequest)(nil),              // 9: bulkmover.cluster.v1.GetGroupStatusRequest
+	(*DescribePartitionsRequest)(nil),          // 10: bulkmover.cluster.v1.DescribePartitionsRequest
+	(*GetOutgoingMoveRequest)(nil),             // 11: bulkmover.cluster.v1.GetOutgoingMoveRequest
+	(*GetOutgoingMoveResponse)(nil),            // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*VerifyStoreRequest)(nil),                 // 13: bulkmover.cluster.v1.VerifyStoreRequest
+	(*VerifyStoreResponse)(nil),                // 14: bulkmover.cluster.v1.VerifyStoreResponse
+	(*WatchStoreRequest)(nil),                  // 15: bulkmover.cluster.v1.WatchStoreRequest
+	(*StoreReport)(nil),                        // 16: bulkmover.cluster.v1.StoreReport
+	(*ChangeBacklog)(nil),                      // 17: bulkmover.cluster.v1.ChangeBacklog
+	(*SplitRangeRequest)(nil),                  // 18: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),                 // 19: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),                      // 20: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),                     // 21: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),               // 22: bulkmover.cluster.v1.ReleaseExportRequest
+	(*EncodedPeerAddress)(nil),                 // 23: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),                   // 24: bulkmover.cluster.v1.StageFileRequest
+	(*ApplyRepairRequest)(nil),                 // 25: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                                        // 26: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	nil,                                        // 27: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	(*ExportRequest_Changes)(nil),              // 28: bulkmover.cluster.v1.ExportRequest.Changes
+	(*File)(nil),                               // 29: bulkmover.cluster.v1.File
+	(*Member)(nil),                             // 30: bulkmover.cluster.v1.Member
+	(*bulkmoverpb.NodeStatus)(nil),             // 31: bulkmover.v1.NodeStatus
+	(*LogState)(nil),                           // 32: bulkmover.cluster.v1.LogState
 	(*GroupAddress)(nil),                       // 33: bulkmover.cluster.v1.GroupAddress
 	(*OutgoingMove)(nil),                       // 34: bulkmover.cluster.v1.OutgoingMove
 	(*bulkmoverpb.MoveProgress)(nil),           // 35: bulkmover.v1.MoveProgress
@@ -2235,88 +2198,90 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*StoreState)(nil),                         // 39: bulkmover.cluster.v1.StoreState
 	(*KeyRange)(nil),                           // 40: bulkmover.cluster.v1.KeyRange
 	(*Transfer)(nil),                           // 41: bulkmover.cluster.v1.Transfer
-	(*SnapshotBound)(nil),                      // 42: bulkmover.cluster.v1.SnapshotBound
-	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 43: bulkmover.v1.RemoveNodeRequest
-	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 44: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                            // 45: bulkmover.cluster.v1.Command
-	(*bulkmoverpb.Empty)(nil),                  // 46: bulkmover.v1.Empty
-	(*bulkmoverpb.GroupStatus)(nil),            // 47: bulkmover.v1.GroupStatus
-	(*bulkmoverpb.ListPartitionsResponse)(nil), // 48: bulkmover.v1.ListPartitionsResponse
+	(*AcknowledgedState)(nil),                  // 42: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),                      // 43: bulkmover.cluster.v1.SnapshotBound
+	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 44: bulkmover.v1.RemoveNodeRequest
+	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 45: bulkmover.v1.TransferLeaderRequest
+	(*Command)(nil),                            // 46: bulkmover.cluster.v1.Command
+	(*bulkmoverpb.Empty)(nil),                  // 47: bulkmover.v1.Empty
+	(*bulkmoverpb.GroupStatus)(nil),            // 48: bulkmover.v1.GroupStatus
+	(*bulkmoverpb.ListPartitionsResponse)(nil), // 49: bulkmover.v1.ListPartitionsResponse
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	30, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	29, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
 	0,  // 1: bulkmover.cluster.v1.ReadFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	31, // 2: bulkmover.cluster.v1.ReplicaStatus.founders:type_name -> bulkmover.cluster.v1.Member
-	31, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	27, // 4: bulkmover.cluster.v1.ReplicaStatus.witnesses:type_name -> bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry
-	32, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
-	6,  // 6: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	31, // 7: bulkmover.cluster.v1.ReplicaMetadata.founders:type_name -> bulkmover.cluster.v1.Member
-	28, // 8: bulkmover.cluster.v1.ReplicaMetadata.witnesses:type_name -> bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry
-	31, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	33, // 10: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	34, // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	35, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	36, // 13: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	36, // 14: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	31, // 15: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	37, // 16: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	38, // 17: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	39, // 18: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	18, // 19: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	40, // 20: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	40, // 21: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	40, // 22: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	29, // 23: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 24: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	41, // 25: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	39, // 26: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	30, // 27: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	30, // 28: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	24, // 29: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 30: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	41, // 31: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	39, // 32: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	4,  // 33: bulkmover.cluster.v1.ReplicaStatus.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	4,  // 34: bulkmover.cluster.v1.ReplicaMetadata.WitnessesEntry.value:type_name -> bulkmover.cluster.v1.Witness
-	42, // 35: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	1,  // 36: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 37: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	5,  // 38: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	8,  // 39: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	43, // 40: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	44, // 41: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	45, // 42: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	10, // 43: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	11, // 44: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	12, // 45: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	14, // 46: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	16, // 47: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	19, // 48: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	21, // 49: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	23, // 50: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	25, // 51: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	46, // 52: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 53: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	5,  // 54: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	46, // 55: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	46, // 56: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	46, // 57: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	9,  // 58: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	47, // 59: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	48, // 60: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	13, // 61: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	15, // 62: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	17, // 63: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	20, // 64: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	22, // 65: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
-	46, // 66: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	46, // 67: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
-	52, // [52:68] is the sub-list for method output_type
-	36, // [36:52] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	30, // 2: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
+	30, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	26, // 4: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	31, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	5,  // 6: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
+	30, // 7: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	27, // 8: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	30, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	32, // 10: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	33, // 11: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	34, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	35, // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	36, // 14: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	36, // 15: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	30, // 16: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	37, // 17: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	38, // 18: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	39, // 19: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	17, // 20: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	40, // 21: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	40, // 22: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	40, // 23: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	28, // 24: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 25: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	41, // 26: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	39, // 27: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	29, // 28: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	29, // 29: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	23, // 30: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 31: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	41, // 32: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	39, // 33: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	42, // 34: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	42, // 35: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	43, // 36: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	1,  // 37: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
+	2,  // 38: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	4,  // 39: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
+	7,  // 40: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
+	44, // 41: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	45, // 42: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	46, // 43: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	9,  // 44: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	10, // 45: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	11, // 46: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	13, // 47: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	15, // 48: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 49: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	20, // 50: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	22, // 51: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	24, // 52: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	47, // 53: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 54: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	4,  // 55: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	47, // 56: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	47, // 57: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	47, // 58: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	8,  // 59: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	48, // 60: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	49, // 61: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	12, // 62: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	14, // 63: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	16, // 64: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	19, // 65: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	21, // 66: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
+	47, // 67: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	47, // 68: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
+	53, // [53:69] is the sub-list for method output_type
+	37, // [37:53] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -2326,11 +2291,12 @@ func file_clusterpb_peer_proto_init() {
 	}
 	file_clusterpb_catalog_proto_init()
 	file_clusterpb_store_proto_init()
-	file_clusterpb_peer_proto_msgTypes[20].OneofWrappers = []any{
+	file_clusterpb_witness_proto_init()
+	file_clusterpb_peer_proto_msgTypes[19].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
 	}
-	file_clusterpb_peer_proto_msgTypes[25].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[24].OneofWrappers = []any{
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
@@ -2341,7 +2307,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

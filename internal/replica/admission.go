@@ -48,33 +48,33 @@ func (r *Replica) waitForAdmission(ctx context.Context) error {
 
 func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err error) {
 	members := r.peers.getMembers()
-	var founders []*clusterpb.Member
+	var initialMembers []*clusterpb.Member
 	for _, member := range members {
 		known := r.peers.getPeer(member.NodeId)
 		if member.NodeId != r.config.NodeID && !known.hasEnded {
 			return fmt.Sprintf("node %d has not answered", member.NodeId), nil
 		}
-		if len(known.status.GetFounders()) > 0 {
-			founders = known.status.Founders
+		if len(known.status.GetInitialMembers()) > 0 {
+			initialMembers = known.status.InitialMembers
 		}
 	}
-	if err := r.checkWitness(); err != nil {
+	if err := r.checkLostState(); err != nil {
 		return "", err
 	}
 	hasMajority := catalog.HasMajority(members, func(member *clusterpb.Member) bool {
 		return member.NodeId == r.config.NodeID || r.peers.getStatus(member) != nil
 	})
 	switch {
-	case r.getAppliedIndex() == 0 && founders == nil:
+	case r.getAppliedIndex() == 0 && initialMembers == nil:
 		return r.formGroup(members)
 	case !hasMajority:
 		return "no majority of the group answers", nil
 	case r.getAppliedIndex() > 0:
 		return "", nil
-	case catalog.FindMember(founders, r.config.NodeID).GetReplicaId() == r.peers.getReplicaID():
-		return "", r.bootstrap(founders)
+	case catalog.FindMember(initialMembers, r.config.NodeID).GetReplicaId() == r.peers.getReplicaID():
+		return "", r.bootstrap(initialMembers)
 	}
-	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.Founders = founders })
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.InitialMembers = initialMembers })
 	if err := r.saveMetadata(); err != nil {
 		return "", err
 	}
@@ -87,10 +87,10 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 // formGroup bootstraps the group if every seed is up, none has ever had a log, and this node has
 // the lowest ID. The others then adopt its choice of replica IDs.
 func (r *Replica) formGroup(seeds []*clusterpb.Member) (waitReason string, err error) {
-	if len(r.peers.getMetadata().Founders) > 0 || catalog.FindMember(seeds, r.config.NodeID) == nil {
+	if len(r.peers.getMetadata().InitialMembers) > 0 || catalog.FindMember(seeds, r.config.NodeID) == nil {
 		return "no member of the existing group answers", nil
 	}
-	var founders []*clusterpb.Member
+	var initialMembers []*clusterpb.Member
 	for _, seed := range seeds {
 		replicaID := r.peers.getReplicaID()
 		if known := r.peers.getPeer(seed.NodeId); seed.NodeId != r.config.NodeID {
@@ -99,26 +99,26 @@ func (r *Replica) formGroup(seeds []*clusterpb.Member) (waitReason string, err e
 			}
 			replicaID = known.status.ReplicaId
 		}
-		founders = append(founders, &clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true})
+		initialMembers = append(initialMembers, &clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true})
 	}
-	slices.SortFunc(founders, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
-	return "", r.bootstrap(founders)
+	slices.SortFunc(initialMembers, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
+	return "", r.bootstrap(initialMembers)
 }
 
 // bootstrap gives the log the first snapshot of a new group.
-func (r *Replica) bootstrap(founders []*clusterpb.Member) error {
+func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
 	if names, err := r.config.FS.List(r.getStoresDirectory()); err != nil || len(names) > 0 {
 		return errors.Join(err, fmt.Errorf("%s holds %d stores and no node of group %d has a log; a new group would delete them",
 			r.getStoresDirectory(), len(names), r.config.Group))
 	}
-	snapshot, err := newSnapshot(catalog.New(founders), 1, 1)
+	snapshot, err := newSnapshot(catalog.New(initialMembers), 1, 1)
 	if err != nil {
 		return err
 	}
 	if err := r.log.Reset(snapshot, &raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(1))}); err != nil {
 		return err
 	}
-	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.Founders = founders })
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.InitialMembers = initialMembers })
 	if err := r.saveMetadata(); err != nil {
 		return err
 	}

@@ -136,7 +136,7 @@ func (l *loop) tick() {
 	l.expireReadBatches(now)
 	if status := l.raw.BasicStatus(); status.RaftState == raft.StateLeader {
 		l.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			l.peers.recordWitness(id, &clusterpb.Witness{MatchIndex: min(progress.Match, status.GetCommit())})
+			l.peers.recordAcknowledgedState(id, &clusterpb.AcknowledgedState{MatchIndex: min(progress.Match, status.GetCommit())})
 		})
 	}
 }
@@ -176,11 +176,11 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgVoteResp:
 		// A replica sends these only after its term and vote are durable.
-		witness := &clusterpb.Witness{Term: message.GetTerm()}
+		acknowledged := &clusterpb.AcknowledgedState{Term: message.GetTerm()}
 		if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
-			witness.Vote = l.replicaID
+			acknowledged.Vote = l.replicaID
 		}
-		l.peers.recordWitness(message.GetFrom(), witness)
+		l.peers.recordAcknowledgedState(message.GetFrom(), acknowledged)
 	}
 	if l.isVoteSafe(message) {
 		l.stepOrDefer(message)

@@ -45,7 +45,7 @@ type peer struct {
 }
 
 // peerSet is what a replica knows of its group outside the log: each member's address and status,
-// and the witnesses that expose an old disk.
+// and the acknowledged states that expose an old disk.
 type peerSet struct {
 	nodeID, group uint64
 	pool          *transport.Pool
@@ -63,8 +63,8 @@ type peerSet struct {
 }
 
 func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
-	if metadata.Witnesses == nil {
-		metadata.Witnesses = map[uint64]*clusterpb.Witness{}
+	if metadata.AcknowledgedStates == nil {
+		metadata.AcknowledgedStates = map[uint64]*clusterpb.AcknowledgedState{}
 	}
 	p := &peerSet{
 		nodeID: config.NodeID, group: config.Group, pool: config.Pool, budget: config.Budget, logger: config.Logger,
@@ -228,35 +228,35 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 	}
 }
 
-// mergeStatus learns the membership and witnesses in another member's status.
+// mergeStatus learns the membership and acknowledged states in another member's status.
 func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 	if other.Group != p.group {
 		return bulkmoverpb.NewInvalid("node %d is in group %d and node %d is in group %d", other.NodeId, other.Group, p.nodeID, p.group)
 	}
 	p.observeMembers(other.Members, other.AppliedIndex)
 	p.budget.ObservePeer(other.NodeId, other.LeaderNodeId == other.NodeId, other.Pacing)
-	for replicaID, witness := range other.Witnesses {
-		p.recordWitness(replicaID, witness)
+	for replicaID, acknowledged := range other.AcknowledgedStates {
+		p.recordAcknowledgedState(replicaID, acknowledged)
 	}
 	return nil
 }
 
-// recordWitness raises the lower bound on what a replica has made durable.
-func (p *peerSet) recordWitness(replicaID uint64, seen *clusterpb.Witness) {
+// recordAcknowledgedState raises the lower bound on what a replica has made durable.
+func (p *peerSet) recordAcknowledgedState(replicaID uint64, seen *clusterpb.AcknowledgedState) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	witness := p.metadata.Witnesses[replicaID]
-	if witness == nil {
+	acknowledged := p.metadata.AcknowledgedStates[replicaID]
+	if acknowledged == nil {
 		if member := catalog.FindMember(p.metadata.Members, getNodeID(replicaID)); member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
 			return
 		}
-		witness = &clusterpb.Witness{}
-		p.metadata.Witnesses[replicaID] = witness
+		acknowledged = &clusterpb.AcknowledgedState{}
+		p.metadata.AcknowledgedStates[replicaID] = acknowledged
 	}
-	if seen.GetTerm() > witness.Term || seen.GetTerm() == witness.Term && witness.Vote == 0 {
-		witness.Term, witness.Vote = seen.GetTerm(), seen.GetVote()
+	if seen.GetTerm() > acknowledged.Term || seen.GetTerm() == acknowledged.Term && acknowledged.Vote == 0 {
+		acknowledged.Term, acknowledged.Vote = seen.GetTerm(), seen.GetVote()
 	}
-	witness.MatchIndex = max(witness.MatchIndex, seen.GetMatchIndex())
+	acknowledged.MatchIndex = max(acknowledged.MatchIndex, seen.GetMatchIndex())
 }
 
 func (p *peerSet) getReplicaID() uint64 {
@@ -265,14 +265,14 @@ func (p *peerSet) getReplicaID() uint64 {
 	return p.metadata.ReplicaId
 }
 
-// getMetadata returns a copy of the metadata, without the witnesses of replicas that have left.
+// getMetadata returns a copy of the metadata, without the acknowledged states of replicas that have left.
 func (p *peerSet) getMetadata() *clusterpb.ReplicaMetadata {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for replicaID := range p.metadata.Witnesses {
+	for replicaID := range p.metadata.AcknowledgedStates {
 		member := catalog.FindMember(p.metadata.Members, getNodeID(replicaID))
 		if p.membersIndex > 0 && member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
-			delete(p.metadata.Witnesses, replicaID)
+			delete(p.metadata.AcknowledgedStates, replicaID)
 		}
 	}
 	return proto.CloneOf(p.metadata)

@@ -209,7 +209,7 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return raftLoop.run(ctx) })
 	workers.Go(func() error { return raftLoop.appender.run(ctx) })
 	workers.Go(func() error { return (&truncator{replica: r}).run(ctx) })
-	workers.Go(func() error { return r.runWitnessChecks(ctx) })
+	workers.Go(func() error { return r.runLostStateChecks(ctx) })
 	workers.Go(func() error { return r.runLeaderTasks(ctx) })
 	workers.Go(func() error { return r.runDiskMaintenance(ctx) })
 	workers.Go(func() error { return r.runDiskMeasurement(ctx) })

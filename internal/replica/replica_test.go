@@ -65,23 +65,23 @@ func setPeerStatus(r *Replica, nodeID uint64, status *clusterpb.ReplicaStatus) {
 	r.peers.peers[nodeID] = &peer{status: status, isLive: true, isCurrent: true}
 }
 
-func TestWitnessExposesOldLog(t *testing.T) {
+func TestAcknowledgedStateExposesOldLog(t *testing.T) {
 	for name, test := range map[string]struct {
-		witness *clusterpb.Witness
-		isLost  bool
+		acknowledged *clusterpb.AcknowledgedState
+		isLost       bool
 	}{
-		"the same state":            {&clusterpb.Witness{Term: 5, Vote: getTestReplicaID(2), MatchIndex: 2}, false},
-		"a vote in an earlier term": {&clusterpb.Witness{Term: 4, Vote: getTestReplicaID(3)}, false},
-		"a later term":              {&clusterpb.Witness{Term: 6}, true},
-		"a later index":             {&clusterpb.Witness{Term: 5, MatchIndex: 3}, true},
-		"another vote in the term":  {&clusterpb.Witness{Term: 5, Vote: getTestReplicaID(3)}, true},
+		"the same state":            {&clusterpb.AcknowledgedState{Term: 5, Vote: getTestReplicaID(2), MatchIndex: 2}, false},
+		"a vote in an earlier term": {&clusterpb.AcknowledgedState{Term: 4, Vote: getTestReplicaID(3)}, false},
+		"a later term":              {&clusterpb.AcknowledgedState{Term: 6}, true},
+		"a later index":             {&clusterpb.AcknowledgedState{Term: 5, MatchIndex: 3}, true},
+		"another vote in the term":  {&clusterpb.AcknowledgedState{Term: 5, Vote: getTestReplicaID(3)}, true},
 	} {
 		r, _ := newTestReplica(t, newVoters(3))
 		hardState := &raftpb.HardState{Term: new(uint64(5)), Vote: new(getTestReplicaID(2))}
 		requireNoError(t, r.log.Append(hardState, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(5))}}))
-		_, err := r.ExchangeStatus(&clusterpb.ReplicaStatus{NodeId: 2, Witnesses: map[uint64]*clusterpb.Witness{getTestReplicaID(1): test.witness}})
+		_, err := r.ExchangeStatus(&clusterpb.ReplicaStatus{NodeId: 2, AcknowledgedStates: map[uint64]*clusterpb.AcknowledgedState{getTestReplicaID(1): test.acknowledged}})
 		requireNoError(t, err)
-		if err := r.checkWitness(); errors.Is(err, errLostState) != test.isLost {
+		if err := r.checkLostState(); errors.Is(err, errLostState) != test.isLost {
 			t.Errorf("%s: the check returns %v; expected lost state: %t", name, err, test.isLost)
 		}
 	}
@@ -93,7 +93,7 @@ func TestRetiredReplicaIDIsLostState(t *testing.T) {
 	members[0].ReplicaId++
 	_, err := r.ExchangeStatus(&clusterpb.ReplicaStatus{NodeId: 2, AppliedIndex: 9, Members: members})
 	requireNoError(t, err)
-	if err := r.checkWitness(); !errors.Is(err, errLostState) {
+	if err := r.checkLostState(); !errors.Is(err, errLostState) {
 		t.Errorf("the check returns %v; expected %v", err, errLostState)
 	}
 }
@@ -239,14 +239,14 @@ func TestCommittedPromotionSurvivesPowerLoss(t *testing.T) {
 	waitUntilDurable(2, 2)
 }
 
-// The log's snapshot lists the founders until the first truncation, whatever has replaced them.
-func TestRestartKeepsMembershipAndWitnessesPastTheSnapshot(t *testing.T) {
+// The log's snapshot lists the initial members until the first truncation, whatever has replaced them.
+func TestRestartKeepsMembershipAndAcknowledgedStatesPastTheSnapshot(t *testing.T) {
 	r, fs := newTestReplica(t, newVoters(3))
 	members := newVoters(4)
 	members[1].ReplicaId++
 	members = slices.Delete(members, 2, 3)
 	r.peers.observeMembers(members, 9)
-	r.peers.recordWitness(members[2].ReplicaId, &clusterpb.Witness{Term: 7})
+	r.peers.recordAcknowledgedState(members[2].ReplicaId, &clusterpb.AcknowledgedState{Term: 7})
 	requireNoError(t, newAppender(r).write(nil, true))
 
 	config := r.config
@@ -261,7 +261,7 @@ func TestRestartKeepsMembershipAndWitnessesPastTheSnapshot(t *testing.T) {
 	if waitReason, err := restarted.tryAdmission(t.Context()); waitReason != "" || err != nil {
 		t.Errorf("admission waits because %q, with error %v; expected neither", waitReason, err)
 	}
-	if witness := restarted.GetStatus().Witnesses[members[2].ReplicaId]; witness.GetTerm() != 7 {
-		t.Errorf("the witness of the newest member is %v; expected term 7", witness)
+	if acknowledged := restarted.GetStatus().AcknowledgedStates[members[2].ReplicaId]; acknowledged.GetTerm() != 7 {
+		t.Errorf("the acknowledged state of the newest member is %v; expected term 7", acknowledged)
 	}
 }

@@ -19,7 +19,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	r.catalogMutex.RUnlock()
 	metadata, copies, disk := r.peers.getMetadata(), r.copies.GetStatus(appliedIndex), r.disk.Load()
 	status := &clusterpb.ReplicaStatus{
-		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, Founders: metadata.Founders, Witnesses: metadata.Witnesses,
+		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, InitialMembers: metadata.InitialMembers, AcknowledgedStates: metadata.AcknowledgedStates,
 		Members: members, LeaderNodeId: r.GetLeadership().NodeID, AppliedIndex: appliedIndex,
 		DurableIndex: copies.DurableIndex, TruncatedIndex: r.truncatedIndex.Load(), LaggingStoreIds: copies.LaggingIDs, Pacing: r.config.Budget.GetReport(),
 		Node: &bulkmoverpb.NodeStatus{

@@ -30,7 +30,7 @@ func (c *testCluster) waitUntilWitnessed(id uint64) {
 	status := c.getReplicaStatus(id)
 	for _, peer := range listPeers(id) {
 		c.waitUntil(func() error {
-			witness := c.getReplicaStatus(peer).Witnesses[status.ReplicaId]
+			witness := c.getReplicaStatus(peer).AcknowledgedStates[status.ReplicaId]
 			return checkCondition(witness.GetMatchIndex() >= status.AppliedIndex, "node %d has witness %v; expected index %d", peer, witness, status.AppliedIndex)
 		})
 	}
