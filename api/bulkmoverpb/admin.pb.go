@@ -523,7 +523,8 @@ type NodeStatus struct {
 	SyncedTerm  uint64 `protobuf:"varint,22,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
 	SyncedIndex uint64 `protobuf:"varint,23,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
 	// Why the node may not vote or answer, such as an old disk; empty if nothing fences it.
-	FenceReason   string `protobuf:"bytes,24,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
+	FenceReason   string       `protobuf:"bytes,24,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
+	Scrub         *ScrubStatus `protobuf:"bytes,25,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +727,95 @@ func (x *NodeStatus) GetFenceReason() string {
 	return ""
 }
 
+func (x *NodeStatus) GetScrub() *ScrubStatus {
+	if x != nil {
+		return x.Scrub
+	}
+	return nil
+}
+
+// ScrubStatus describes how a node checks its stored files against their checksums.
+type ScrubStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bytes of moved partitions that the node has yet to read back. Their sources keep their copies until then.
+	ReadBackPendingBytes uint64 `protobuf:"varint,1,opt,name=read_back_pending_bytes,json=readBackPendingBytes,proto3" json:"read_back_pending_bytes,omitempty"`
+	// The bytes checked since the process started.
+	CheckedBytes uint64 `protobuf:"varint,2,opt,name=checked_bytes,json=checkedBytes,proto3" json:"checked_bytes,omitempty"`
+	// When the least recently checked partition was last read in full. A partition that has never been counts
+	// from when the process opened it. 0 without partitions.
+	OldestCheckUnixMs int64 `protobuf:"varint,3,opt,name=oldest_check_unix_ms,json=oldestCheckUnixMs,proto3" json:"oldest_check_unix_ms,omitempty"`
+	// The table files that are damaged now, and the key ranges replaced since the process started.
+	DamagedTableCount  uint64 `protobuf:"varint,4,opt,name=damaged_table_count,json=damagedTableCount,proto3" json:"damaged_table_count,omitempty"`
+	RestoredRangeCount uint64 `protobuf:"varint,5,opt,name=restored_range_count,json=restoredRangeCount,proto3" json:"restored_range_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ScrubStatus) Reset() {
+	*x = ScrubStatus{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubStatus) ProtoMessage() {}
+
+func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
+func (*ScrubStatus) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ScrubStatus) GetReadBackPendingBytes() uint64 {
+	if x != nil {
+		return x.ReadBackPendingBytes
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetCheckedBytes() uint64 {
+	if x != nil {
+		return x.CheckedBytes
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetOldestCheckUnixMs() int64 {
+	if x != nil {
+		return x.OldestCheckUnixMs
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetDamagedTableCount() uint64 {
+	if x != nil {
+		return x.DamagedTableCount
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetRestoredRangeCount() uint64 {
+	if x != nil {
+		return x.RestoredRangeCount
+	}
+	return 0
+}
+
 type Load struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	ReadsPerSecond      float64                `protobuf:"fixed64,1,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
@@ -740,7 +830,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +842,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +855,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Load) GetReadsPerSecond() float64 {
@@ -833,7 +923,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +935,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +948,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Partition) GetName() string {
@@ -948,7 +1038,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1050,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1063,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreatePartitionRequest) GetName() string {
@@ -999,7 +1089,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1101,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1114,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionRequest) GetName() string {
@@ -1042,7 +1132,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1144,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1157,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type ListPartitionsResponse struct {
@@ -1080,7 +1170,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1182,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1195,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*Partition {
@@ -1130,7 +1220,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1232,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1245,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verification) GetName() string {
@@ -1209,7 +1299,7 @@ type MoveOptions struct {
 
 func (x *MoveOptions) Reset() {
 	*x = MoveOptions{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1311,7 @@ func (x *MoveOptions) String() string {
 func (*MoveOptions) ProtoMessage() {}
 
 func (x *MoveOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1324,7 @@ func (x *MoveOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOptions.ProtoReflect.Descriptor instead.
 func (*MoveOptions) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveOptions) GetPaused() bool {
@@ -1297,7 +1387,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1399,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1412,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveProgress) GetState() MoveState {
@@ -1457,7 +1547,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1559,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1572,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Move) GetId() uint64 {
@@ -1625,7 +1715,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1727,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1740,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartMoveRequest) GetPartition() string {
@@ -1721,7 +1811,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1823,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1836,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveRequest) GetId() uint64 {
@@ -1773,7 +1863,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1875,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1888,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListMovesRequest) GetMaxEndedCount() uint32 {
@@ -1818,7 +1908,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1920,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1933,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -1870,7 +1960,7 @@ type UpdateMoveRequest struct {
 
 func (x *UpdateMoveRequest) Reset() {
 	*x = UpdateMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1972,7 @@ func (x *UpdateMoveRequest) String() string {
 func (*UpdateMoveRequest) ProtoMessage() {}
 
 func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1985,7 @@ func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMoveRequest.ProtoReflect.Descriptor instead.
 func (*UpdateMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateMoveRequest) GetId() uint64 {
@@ -1950,7 +2040,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2052,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2065,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeAddress) GetId() uint64 {
@@ -2002,7 +2092,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2104,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2117,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddGroupRequest) GetId() uint64 {
@@ -2053,7 +2143,7 @@ type AcceptRestoreRequest struct {
 
 func (x *AcceptRestoreRequest) Reset() {
 	*x = AcceptRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2155,7 @@ func (x *AcceptRestoreRequest) String() string {
 func (*AcceptRestoreRequest) ProtoMessage() {}
 
 func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2168,7 @@ func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AcceptRestoreRequest) GetGroup() uint64 {
@@ -2099,7 +2189,7 @@ type RemoveGroupRequest struct {
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2201,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2214,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -2156,7 +2246,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2258,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2271,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -2223,7 +2313,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2325,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2338,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -2278,7 +2368,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2380,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2393,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -2341,7 +2431,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2443,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2456,7 @@ func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification_Replica.ProtoReflect.Descriptor instead.
 func (*Verification_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Verification_Replica) GetNodeId() uint64 {
@@ -2411,7 +2501,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2513,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2526,7 @@ func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress_Replica.ProtoReflect.Descriptor instead.
 func (*MoveProgress_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *MoveProgress_Replica) GetNodeId() uint64 {
@@ -2502,7 +2592,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12#\n" +
 	"\rrestore_count\x18\t \x01(\x04R\frestoreCount\x12'\n" +
 	"\x0fcommitted_index\x18\n" +
-	" \x01(\x04R\x0ecommittedIndex\"\x8a\a\n" +
+	" \x01(\x04R\x0ecommittedIndex\"\xbb\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2532,7 +2622,14 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vsynced_term\x18\x16 \x01(\x04R\n" +
 	"syncedTerm\x12!\n" +
 	"\fsynced_index\x18\x17 \x01(\x04R\vsyncedIndex\x12!\n" +
-	"\ffence_reason\x18\x18 \x01(\tR\vfenceReason\"\x86\x02\n" +
+	"\ffence_reason\x18\x18 \x01(\tR\vfenceReason\x12/\n" +
+	"\x05scrub\x18\x19 \x01(\v2\x19.bulkmover.v1.ScrubStatusR\x05scrub\"\xfc\x01\n" +
+	"\vScrubStatus\x125\n" +
+	"\x17read_back_pending_bytes\x18\x01 \x01(\x04R\x14readBackPendingBytes\x12#\n" +
+	"\rchecked_bytes\x18\x02 \x01(\x04R\fcheckedBytes\x12/\n" +
+	"\x14oldest_check_unix_ms\x18\x03 \x01(\x03R\x11oldestCheckUnixMs\x12.\n" +
+	"\x13damaged_table_count\x18\x04 \x01(\x04R\x11damagedTableCount\x120\n" +
+	"\x14restored_range_count\x18\x05 \x01(\x04R\x12restoredRangeCount\"\x86\x02\n" +
 	"\x04Load\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x121\n" +
@@ -2731,7 +2828,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                 // 0: bulkmover.v1.MoveState
 	(*Empty)(nil),                  // 1: bulkmover.v1.Empty
@@ -2741,93 +2838,95 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*LoadSample)(nil),             // 5: bulkmover.v1.LoadSample
 	(*GroupStatus)(nil),            // 6: bulkmover.v1.GroupStatus
 	(*NodeStatus)(nil),             // 7: bulkmover.v1.NodeStatus
-	(*Load)(nil),                   // 8: bulkmover.v1.Load
-	(*Partition)(nil),              // 9: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil), // 10: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),       // 11: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),  // 12: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil), // 13: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),           // 14: bulkmover.v1.Verification
-	(*MoveOptions)(nil),            // 15: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),           // 16: bulkmover.v1.MoveProgress
-	(*Move)(nil),                   // 17: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),       // 18: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),            // 19: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),       // 20: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),      // 21: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),      // 22: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),            // 23: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),        // 24: bulkmover.v1.AddGroupRequest
-	(*AcceptRestoreRequest)(nil),   // 25: bulkmover.v1.AcceptRestoreRequest
-	(*RemoveGroupRequest)(nil),     // 26: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),     // 27: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),      // 28: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),  // 29: bulkmover.v1.TransferLeaderRequest
-	(*Verification_Replica)(nil),   // 30: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),   // 31: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                  // 32: bulkmover.v1.Route
+	(*ScrubStatus)(nil),            // 8: bulkmover.v1.ScrubStatus
+	(*Load)(nil),                   // 9: bulkmover.v1.Load
+	(*Partition)(nil),              // 10: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil), // 11: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),       // 12: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),  // 13: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil), // 14: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),           // 15: bulkmover.v1.Verification
+	(*MoveOptions)(nil),            // 16: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),           // 17: bulkmover.v1.MoveProgress
+	(*Move)(nil),                   // 18: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),       // 19: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),            // 20: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),       // 21: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),      // 22: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),      // 23: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),            // 24: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),        // 25: bulkmover.v1.AddGroupRequest
+	(*AcceptRestoreRequest)(nil),   // 26: bulkmover.v1.AcceptRestoreRequest
+	(*RemoveGroupRequest)(nil),     // 27: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),     // 28: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),      // 29: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),  // 30: bulkmover.v1.TransferLeaderRequest
+	(*Verification_Replica)(nil),   // 31: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),   // 32: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                  // 33: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	6,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
-	17, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
+	18, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
 	5,  // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
 	7,  // 3: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
-	8,  // 4: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
-	9,  // 5: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
-	8,  // 6: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	9,  // 7: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	30, // 8: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	0,  // 9: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	31, // 10: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	15, // 11: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	16, // 12: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	15, // 13: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	17, // 14: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	23, // 15: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	23, // 16: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 17: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	1,  // 18: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	3,  // 19: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	10, // 20: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	11, // 21: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	12, // 22: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	11, // 23: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	11, // 24: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	18, // 25: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	19, // 26: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	20, // 27: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	22, // 28: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	19, // 29: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	24, // 30: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	26, // 31: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	25, // 32: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	27, // 33: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	28, // 34: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	29, // 35: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	32, // 36: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	32, // 37: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	4,  // 38: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	9,  // 39: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	9,  // 40: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	13, // 41: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 42: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	14, // 43: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	17, // 44: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	17, // 45: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	21, // 46: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	17, // 47: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	17, // 48: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	6,  // 49: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	1,  // 50: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	6,  // 51: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	6,  // 52: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 53: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 54: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	36, // [36:55] is the sub-list for method output_type
-	17, // [17:36] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 4: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
+	10, // 5: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
+	8,  // 6: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	9,  // 7: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	10, // 8: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	31, // 9: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	0,  // 10: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	32, // 11: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	16, // 12: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	17, // 13: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	16, // 14: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	18, // 15: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	24, // 16: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	24, // 17: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 18: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	1,  // 19: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	3,  // 20: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	11, // 21: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	12, // 22: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	13, // 23: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	12, // 24: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	12, // 25: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	19, // 26: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	20, // 27: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	21, // 28: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	23, // 29: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	20, // 30: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	25, // 31: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	27, // 32: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	26, // 33: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	28, // 34: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	29, // 35: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	30, // 36: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	33, // 37: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	33, // 38: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	4,  // 39: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	10, // 40: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	10, // 41: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	14, // 42: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 43: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	15, // 44: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	18, // 45: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	18, // 46: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	22, // 47: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	18, // 48: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	18, // 49: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	6,  // 50: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	1,  // 51: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	6,  // 52: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	6,  // 53: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 54: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 55: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	37, // [37:56] is the sub-list for method output_type
+	18, // [18:37] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -2836,14 +2935,14 @@ func file_bulkmoverpb_admin_proto_init() {
 		return
 	}
 	file_bulkmoverpb_kv_proto_init()
-	file_bulkmoverpb_admin_proto_msgTypes[21].OneofWrappers = []any{}
+	file_bulkmoverpb_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -300,8 +300,11 @@ type StoreState struct {
 	// The bytes ever added to and trimmed from the change index. They differ between replicas.
 	ChangeIndexAddedBytes   uint64 `protobuf:"varint,8,opt,name=change_index_added_bytes,json=changeIndexAddedBytes,proto3" json:"change_index_added_bytes,omitempty"`
 	ChangeIndexTrimmedBytes uint64 `protobuf:"varint,9,opt,name=change_index_trimmed_bytes,json=changeIndexTrimmedBytes,proto3" json:"change_index_trimmed_bytes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// True during a repair of a damaged store. The hashes of unreadable records cannot be subtracted from the
+	// summary, so the repair ends by adopting its peer's.
+	IsSummaryUnknown bool `protobuf:"varint,10,opt,name=is_summary_unknown,json=isSummaryUnknown,proto3" json:"is_summary_unknown,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreState) Reset() {
@@ -395,6 +398,13 @@ func (x *StoreState) GetChangeIndexTrimmedBytes() uint64 {
 		return x.ChangeIndexTrimmedBytes
 	}
 	return 0
+}
+
+func (x *StoreState) GetIsSummaryUnknown() bool {
+	if x != nil {
+		return x.IsSummaryUnknown
+	}
+	return false
 }
 
 // File identifies an SSTable by its XXH3-128 checksum.
@@ -907,7 +917,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0fsnapshot_bounds\x18\x04 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\"B\n" +
 	"\rSnapshotBound\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe1\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8f\x04\n" +
 	"\n" +
 	"StoreState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
@@ -918,7 +928,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06repair\x18\x06 \x01(\v2 .bulkmover.cluster.v1.CheckpointR\x06repair\x12,\n" +
 	"\x12change_index_floor\x18\a \x01(\x04R\x10changeIndexFloor\x127\n" +
 	"\x18change_index_added_bytes\x18\b \x01(\x04R\x15changeIndexAddedBytes\x12;\n" +
-	"\x1achange_index_trimmed_bytes\x18\t \x01(\x04R\x17changeIndexTrimmedBytes\"\x83\x01\n" +
+	"\x1achange_index_trimmed_bytes\x18\t \x01(\x04R\x17changeIndexTrimmedBytes\x12,\n" +
+	"\x12is_summary_unknown\x18\n" +
+	" \x01(\bR\x10isSummaryUnknown\"\x83\x01\n" +
 	"\x04File\x12#\n" +
 	"\rchecksum_high\x18\x01 \x01(\x06R\fchecksumHigh\x12!\n" +
 	"\fchecksum_low\x18\x02 \x01(\x06R\vchecksumLow\x12\x12\n" +

@@ -1,10 +1,10 @@
 package staging
 
 import (
-	"fmt"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/porchester-graph/bulkmover/internal/durablefs"
 )
 
 // preallocateFile skips tmpfs, where the call allocates every page and holds a processor for tens of milliseconds.
@@ -21,20 +21,9 @@ func preallocateFile(file vfs.File, sizeBytes uint64) error {
 func enableDirectWrites(file vfs.File, sizeBytes uint64) bool {
 	return file.Fd() != vfs.InvalidFd &&
 		unix.Ftruncate(int(file.Fd()), int64(sizeBytes)) == nil &&
-		setDirectFlag(file, unix.O_DIRECT) == nil
+		durablefs.SetDirectIO(file, true) == nil
 }
 
 func disableDirectWrites(file vfs.File) error {
-	return setDirectFlag(file, 0)
-}
-
-func setDirectFlag(file vfs.File, flag int) error {
-	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
-	if err == nil {
-		_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags&^unix.O_DIRECT|flag)
-	}
-	if err != nil {
-		return fmt.Errorf("set O_DIRECT to %t: %w", flag != 0, err)
-	}
-	return nil
+	return durablefs.SetDirectIO(file, false)
 }
