@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -9,11 +10,15 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
 
-// A checkpoint with this many bytes of bounds takes no more. A missing bound only makes batches larger.
-const (
-	maxSnapshotBoundBytes      = 128 << 10
-	snapshotBoundOverheadBytes = 1 << 10
-)
+// NewSnapshotBoundLimit returns the limit that this binary puts in the chunks that it exports. It can be tuned,
+// because a receiver obeys the limit in the chunk. A missing bound only makes batches larger.
+func NewSnapshotBoundLimit() *clusterpb.SnapshotBoundLimit {
+	return &clusterpb.SnapshotBoundLimit{MaxBytes: 128 << 10, OverheadBytes: 1 << 10}
+}
+
+// protocol2BoundLimit is the limit of a chunk that names none. It is part of the log's format: with any other
+// value, a replay of such a chunk gives a checkpoint that the other replicas lack.
+var protocol2BoundLimit = &clusterpb.SnapshotBoundLimit{MaxBytes: 128 << 10, OverheadBytes: 1 << 10}
 
 // SnapshotBounds tells which writes a receiver's chunks already contain, so that change batches can omit them.
 // Its start keys ascend, and its indexes do not descend. No method modifies it.
@@ -22,16 +27,23 @@ type SnapshotBounds []*clusterpb.SnapshotBound
 // ListRequestBounds returns the bounds for a request for changes. The last has no limit: the requester
 // must end the batch at or before the snapshot of every chunk that is applied before it.
 func ListRequestBounds(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint) SnapshotBounds {
+	return appendUncoveredBound(coverage, checkpoint, NewSnapshotBoundLimit())
+}
+
+// appendUncoveredBound returns the checkpoint's bounds and, within limit, one for the keys past coverage.
+func appendUncoveredBound(
+	coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, limit *clusterpb.SnapshotBoundLimit,
+) SnapshotBounds {
 	bounds := SnapshotBounds(checkpoint.GetSnapshotBounds())
-	sizeBytes := 0
+	var sizeBytes uint64
 	for _, bound := range bounds {
-		sizeBytes += len(bound.StartKey) + snapshotBoundOverheadBytes
+		sizeBytes += uint64(len(bound.StartKey)) + limit.OverheadBytes
 	}
 	uncovered := &clusterpb.SnapshotBound{Index: math.MaxUint64}
 	if len(coverage) > 0 {
 		uncovered.StartKey = coverage[len(coverage)-1].End
 	}
-	if sizeBytes >= maxSnapshotBoundBytes || len(coverage) > 0 && len(uncovered.StartKey) == 0 {
+	if sizeBytes >= limit.MaxBytes || len(coverage) > 0 && len(uncovered.StartKey) == 0 {
 		return bounds
 	}
 	return append(slices.Clip(bounds), uncovered)
@@ -81,7 +93,7 @@ func containsOmittedWrites(coverage keyrange.Set, checkpoint *clusterpb.Checkpoi
 func getBoundsAfterChunk(coverage keyrange.Set, checkpoint *clusterpb.Checkpoint, chunk *clusterpb.Chunk) SnapshotBounds {
 	bounds := SnapshotBounds(checkpoint.SnapshotBounds)
 	if chunk.AddsSnapshotBound {
-		bounds = ListRequestBounds(coverage, checkpoint)
+		bounds = appendUncoveredBound(coverage, checkpoint, cmp.Or(chunk.SnapshotBoundLimit, protocol2BoundLimit))
 	}
 	bounds = bounds.lowerIndexes(chunk.SnapshotIndex, checkpoint.ChangesThrough, func(bound *clusterpb.SnapshotBound) bool {
 		return keyrange.Overlaps(keyrange.Set{chunk.Range}, &clusterpb.KeyRange{Start: bound.StartKey})

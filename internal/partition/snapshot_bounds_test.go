@@ -62,7 +62,7 @@ func TestSnapshotBoundsAreLimitedInBytes(t *testing.T) {
 		destination.receive(source.exportChunk(newRange(start, end), 1<<20))
 		start = end
 	}
-	if sizeBytes := proto.Size(destination.GetState().Move); sizeBytes > maxSnapshotBoundBytes+bulkmoverpb.MaxKeyBytes {
+	if sizeBytes := proto.Size(destination.GetState().Move); sizeBytes > int(NewSnapshotBoundLimit().MaxBytes)+bulkmoverpb.MaxKeyBytes {
 		t.Errorf("the checkpoint is %d bytes", sizeBytes)
 	}
 	part := source.exportChangesFor(destination.GetState(), 0)
@@ -72,6 +72,29 @@ func TestSnapshotBoundsAreLimitedInBytes(t *testing.T) {
 		t.Errorf("a checkpoint at its limit rejected the batch, and stays at index %d", checkpoint.ChangesThrough)
 	}
 	destination.requireContent(source.model)
+}
+
+// The count for a chunk without a limit is part of the log's format, and must never change.
+func TestChunkDecidesTheLimitOnBounds(t *testing.T) {
+	for expectedCount, limit := range map[int]*clusterpb.SnapshotBoundLimit{
+		66:  nil,
+		4:   {MaxBytes: 3000},
+		100: {MaxBytes: 1 << 20, OverheadBytes: 1 << 10},
+	} {
+		state := &clusterpb.StoreState{Summary: &clusterpb.Summary{}, Move: &clusterpb.Checkpoint{}}
+		var start []byte
+		for index := range uint64(100) {
+			end := fmt.Appendf(nil, "%01000d", index)
+			_, state = PlanTransfer(state, &clusterpb.Transfer{Chunks: []*clusterpb.Chunk{{
+				Range: &clusterpb.KeyRange{Start: start, End: end}, SnapshotIndex: index + 1,
+				AddsSnapshotBound: true, SnapshotBoundLimit: limit,
+			}}})
+			start = end
+		}
+		if count := len(state.Move.SnapshotBounds); count != expectedCount {
+			t.Errorf("the limit {%v} gives %d bounds; expected %d", limit, count, expectedCount)
+		}
+	}
 }
 
 // Chunks and batches arrive late, repeatedly and in any order, as from stale movers. Each value is its write's index.
