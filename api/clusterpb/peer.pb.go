@@ -1966,7 +1966,7 @@ var File_clusterpb_peer_proto protoreflect.FileDescriptor
 
 const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x15clusterpb/store.proto\x1a\x17clusterpb/witness.proto\"'\n" +
+	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x15clusterpb/store.proto\x1a\x17clusterpb/witness.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xc9\x01\n" +
 	"\x0fReadFileRequest\x12\x19\n" +
@@ -2122,7 +2122,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rRaftTransport\x12>\n" +
 	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x13.bulkmover.v1.Empty(\x012\\\n" +
 	"\x04Bulk\x12T\n" +
-	"\bReadFile\x12%.bulkmover.cluster.v1.ReadFileRequest\x1a\x1f.bulkmover.cluster.v1.FileFrame0\x012\xcc\t\n" +
+	"\bReadFile\x12%.bulkmover.cluster.v1.ReadFileRequest\x1a\x1f.bulkmover.cluster.v1.FileFrame0\x012\x9a\n" +
+	"\n" +
 	"\x04Peer\x12Z\n" +
 	"\x0eExchangeStatus\x12#.bulkmover.cluster.v1.ReplicaStatus\x1a#.bulkmover.cluster.v1.ReplicaStatus\x12>\n" +
 	"\x04Join\x12!.bulkmover.cluster.v1.JoinRequest\x1a\x13.bulkmover.v1.Empty\x12D\n" +
@@ -2132,7 +2133,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0eGetGroupStatus\x12+.bulkmover.cluster.v1.GetGroupStatusRequest\x1a\x19.bulkmover.v1.GroupStatus\x12k\n" +
 	"\x12DescribePartitions\x12/.bulkmover.cluster.v1.DescribePartitionsRequest\x1a$.bulkmover.v1.ListPartitionsResponse\x12n\n" +
 	"\x0fGetOutgoingMove\x12,.bulkmover.cluster.v1.GetOutgoingMoveRequest\x1a-.bulkmover.cluster.v1.GetOutgoingMoveResponse\x12b\n" +
-	"\vVerifyStore\x12(.bulkmover.cluster.v1.VerifyStoreRequest\x1a).bulkmover.cluster.v1.VerifyStoreResponse\x12X\n" +
+	"\vVerifyStore\x12(.bulkmover.cluster.v1.VerifyStoreRequest\x1a).bulkmover.cluster.v1.VerifyStoreResponse\x12L\n" +
+	"\x10GetDigestSamples\x12\x13.bulkmover.v1.Empty\x1a#.bulkmover.cluster.v1.DigestSamples\x12X\n" +
 	"\n" +
 	"WatchStore\x12'.bulkmover.cluster.v1.WatchStoreRequest\x1a!.bulkmover.cluster.v1.StoreReport\x12_\n" +
 	"\n" +
@@ -2206,6 +2208,7 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*bulkmoverpb.Empty)(nil),                  // 47: bulkmover.v1.Empty
 	(*bulkmoverpb.GroupStatus)(nil),            // 48: bulkmover.v1.GroupStatus
 	(*bulkmoverpb.ListPartitionsResponse)(nil), // 49: bulkmover.v1.ListPartitionsResponse
+	(*DigestSamples)(nil),                      // 50: bulkmover.cluster.v1.DigestSamples
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	29, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
@@ -2256,29 +2259,31 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	10, // 45: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
 	11, // 46: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
 	13, // 47: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	15, // 48: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	18, // 49: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	20, // 50: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	22, // 51: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	24, // 52: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	47, // 53: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 54: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	4,  // 55: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	47, // 56: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	47, // 57: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	47, // 58: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	8,  // 59: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	48, // 60: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	49, // 61: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	12, // 62: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	14, // 63: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	16, // 64: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	19, // 65: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	21, // 66: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
-	47, // 67: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	47, // 68: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
-	53, // [53:69] is the sub-list for method output_type
-	37, // [37:53] is the sub-list for method input_type
+	47, // 48: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.v1.Empty
+	15, // 49: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 50: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	20, // 51: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	22, // 52: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	24, // 53: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	47, // 54: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 55: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	4,  // 56: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	47, // 57: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	47, // 58: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	47, // 59: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	8,  // 60: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	48, // 61: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	49, // 62: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	12, // 63: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	14, // 64: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	50, // 65: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
+	16, // 66: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	19, // 67: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	21, // 68: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
+	47, // 69: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	47, // 70: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
+	54, // [54:71] is the sub-list for method output_type
+	37, // [37:54] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -2290,6 +2295,7 @@ func file_clusterpb_peer_proto_init() {
 		return
 	}
 	file_clusterpb_catalog_proto_init()
+	file_clusterpb_digest_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_witness_proto_init()
 	file_clusterpb_peer_proto_msgTypes[19].OneofWrappers = []any{

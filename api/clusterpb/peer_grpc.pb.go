@@ -239,6 +239,7 @@ const (
 	Peer_DescribePartitions_FullMethodName = "/bulkmover.cluster.v1.Peer/DescribePartitions"
 	Peer_GetOutgoingMove_FullMethodName    = "/bulkmover.cluster.v1.Peer/GetOutgoingMove"
 	Peer_VerifyStore_FullMethodName        = "/bulkmover.cluster.v1.Peer/VerifyStore"
+	Peer_GetDigestSamples_FullMethodName   = "/bulkmover.cluster.v1.Peer/GetDigestSamples"
 	Peer_WatchStore_FullMethodName         = "/bulkmover.cluster.v1.Peer/WatchStore"
 	Peer_SplitRange_FullMethodName         = "/bulkmover.cluster.v1.Peer/SplitRange"
 	Peer_Export_FullMethodName             = "/bulkmover.cluster.v1.Peer/Export"
@@ -272,6 +273,8 @@ type PeerClient interface {
 	GetOutgoingMove(ctx context.Context, in *GetOutgoingMoveRequest, opts ...grpc.CallOption) (*GetOutgoingMoveResponse, error)
 	// VerifyStore rescans the snapshot that a VerifyPartition command left on this replica.
 	VerifyStore(ctx context.Context, in *VerifyStoreRequest, opts ...grpc.CallOption) (*VerifyStoreResponse, error)
+	// GetDigestSamples returns the digests that the latest SampleDigests commands recorded on this replica.
+	GetDigestSamples(ctx context.Context, in *bulkmoverpb.Empty, opts ...grpc.CallOption) (*DigestSamples, error)
 	// WatchStore reports this replica's copy of a store, after waiting briefly for it to advance.
 	WatchStore(ctx context.Context, in *WatchStoreRequest, opts ...grpc.CallOption) (*StoreReport, error)
 	// SplitRange divides the start of a key range into ranges of about one chunk each.
@@ -381,6 +384,16 @@ func (c *peerClient) VerifyStore(ctx context.Context, in *VerifyStoreRequest, op
 	return out, nil
 }
 
+func (c *peerClient) GetDigestSamples(ctx context.Context, in *bulkmoverpb.Empty, opts ...grpc.CallOption) (*DigestSamples, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DigestSamples)
+	err := c.cc.Invoke(ctx, Peer_GetDigestSamples_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) WatchStore(ctx context.Context, in *WatchStoreRequest, opts ...grpc.CallOption) (*StoreReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StoreReport)
@@ -457,6 +470,8 @@ type PeerServer interface {
 	GetOutgoingMove(context.Context, *GetOutgoingMoveRequest) (*GetOutgoingMoveResponse, error)
 	// VerifyStore rescans the snapshot that a VerifyPartition command left on this replica.
 	VerifyStore(context.Context, *VerifyStoreRequest) (*VerifyStoreResponse, error)
+	// GetDigestSamples returns the digests that the latest SampleDigests commands recorded on this replica.
+	GetDigestSamples(context.Context, *bulkmoverpb.Empty) (*DigestSamples, error)
 	// WatchStore reports this replica's copy of a store, after waiting briefly for it to advance.
 	WatchStore(context.Context, *WatchStoreRequest) (*StoreReport, error)
 	// SplitRange divides the start of a key range into ranges of about one chunk each.
@@ -502,6 +517,9 @@ func (UnimplementedPeerServer) GetOutgoingMove(context.Context, *GetOutgoingMove
 }
 func (UnimplementedPeerServer) VerifyStore(context.Context, *VerifyStoreRequest) (*VerifyStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyStore not implemented")
+}
+func (UnimplementedPeerServer) GetDigestSamples(context.Context, *bulkmoverpb.Empty) (*DigestSamples, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetDigestSamples not implemented")
 }
 func (UnimplementedPeerServer) WatchStore(context.Context, *WatchStoreRequest) (*StoreReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method WatchStore not implemented")
@@ -701,6 +719,24 @@ func _Peer_VerifyStore_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_GetDigestSamples_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(bulkmoverpb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetDigestSamples(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetDigestSamples_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetDigestSamples(ctx, req.(*bulkmoverpb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_WatchStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(WatchStoreRequest)
 	if err := dec(in); err != nil {
@@ -833,6 +869,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VerifyStore",
 			Handler:    _Peer_VerifyStore_Handler,
+		},
+		{
+			MethodName: "GetDigestSamples",
+			Handler:    _Peer_GetDigestSamples_Handler,
 		},
 		{
 			MethodName: "WatchStore",

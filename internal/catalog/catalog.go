@@ -105,6 +105,8 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 	case *clusterpb.Command_VerifyPartition:
 		owned, err := c.ResolveRead(kind.VerifyPartition.GetPartition())
 		return Effect{StoreID: owned.StoreID, IsStoreCommand: true}, err
+	case *clusterpb.Command_SampleDigests:
+		return Effect{}, nil
 	case *clusterpb.Command_CreatePartition:
 		return c.createPartition(kind.CreatePartition)
 	case *clusterpb.Command_DropPartition:
@@ -128,7 +130,7 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 	case *clusterpb.Command_Ingest:
 		return c.ingest(kind.Ingest)
 	case *clusterpb.Command_Activate:
-		return c.activate(kind.Activate)
+		return c.activate(index, kind.Activate)
 	case *clusterpb.Command_DiscardIncoming:
 		return c.discardIncoming(kind.DiscardIncoming)
 	case *clusterpb.Command_ExpectMember:

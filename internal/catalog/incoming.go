@@ -81,7 +81,7 @@ func (c *Catalog) ingest(command *clusterpb.Ingest) (Effect, error) {
 	return Effect{StoreID: record.StoreId, IsStoreCommand: true}, nil
 }
 
-func (c *Catalog) activate(command *clusterpb.Activate) (Effect, error) {
+func (c *Catalog) activate(index uint64, command *clusterpb.Activate) (Effect, error) {
 	name, id := command.GetPartition(), command.GetMoveId()
 	record := c.getIncoming(name, id)
 	switch {
@@ -96,7 +96,12 @@ func (c *Catalog) activate(command *clusterpb.Activate) (Effect, error) {
 	record.Incoming.ReservedBytes = 0
 	record.Incoming.ActivatedIndex = c.state.Stores[record.StoreId].LastIndex
 	record.Incoming.RetainChangesUntilUnixMs = command.RetainChangesUntilUnixMs
-	return Effect{StoreID: record.StoreId}, nil
+	if command.Summary == nil {
+		return Effect{StoreID: record.StoreId}, nil
+	}
+	// Each copy checks the summary when it applies this index. Reads, writes and the source's clean-up wait for that.
+	record.Incoming.ActivatedIndex = index
+	return Effect{StoreID: record.StoreId, IsStoreCommand: true}, nil
 }
 
 func (c *Catalog) discardIncoming(command *clusterpb.DiscardIncoming) (Effect, error) {

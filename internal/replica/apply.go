@@ -85,6 +85,9 @@ func (l *loop) applyCommandLocked(command *clusterpb.Command, sizeBytes int, wai
 	if effect.RemovedStoreID != 0 {
 		l.copies.Remove(effect.RemovedStoreID)
 	}
+	if command.GetSampleDigests() != nil {
+		l.copies.RequestSamples(l.catalog.GetOwnedLastIndexes())
+	}
 	result := Result{Index: l.appliedIndex, StoreID: effect.StoreID}
 	entry := storecopy.Entry{
 		Index: l.appliedIndex, Command: command, SizeBytes: int32(sizeBytes),

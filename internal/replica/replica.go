@@ -211,6 +211,8 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return (&truncator{replica: r}).run(ctx) })
 	workers.Go(func() error { return r.runLostStateChecks(ctx) })
 	workers.Go(func() error { return r.runLeaderTasks(ctx) })
+	workers.Go(func() error { return r.runDigestSampling(ctx) })
+	workers.Go(func() error { return r.runDigestComparison(ctx) })
 	workers.Go(func() error { return r.runDiskMaintenance(ctx) })
 	workers.Go(func() error { return r.runDiskMeasurement(ctx) })
 	return workers.Wait()

@@ -39,6 +39,10 @@ func (c *Copy) applyEntries(store *partition.Store, entries []Entry) error {
 		resultsByIndex[write.Index] = results[position]
 	}
 	c.mutex.Lock()
+	if c.isDisputed.Load() {
+		// A result is a read: it tells whether a condition was met.
+		resultsByIndex = nil
+	}
 	c.removeEntriesLocked(writes[len(writes)-1].Index, resultsByIndex)
 	c.mutex.Unlock()
 	c.changed.Broadcast()
@@ -50,6 +54,8 @@ func (c *Copy) applyCommand(store *partition.Store, index uint64, command *clust
 	switch kind := command.Kind.(type) {
 	case *clusterpb.Command_Ingest:
 		return c.applyIngest(store, index, kind.Ingest)
+	case *clusterpb.Command_Activate:
+		return c.applyActivate(store, index, kind.Activate.Summary)
 	case *clusterpb.Command_VerifyPartition:
 		return c.takeSnapshot(store, index)
 	default:

@@ -47,6 +47,9 @@ type Copy struct {
 	isRepairing, isWaitingForFile atomic.Bool
 	// isFailing is true from a failed step, as on a full disk, until the copy advances or is idle.
 	isFailing atomic.Bool
+	// isDisputed is true while the copy's digest differs from another replica's and no majority confirms it.
+	// isDivergent adds that a majority has another digest. Both are written under mutex, and a repair clears them.
+	isDisputed, isDivergent atomic.Bool
 
 	mutex sync.Mutex
 	// queue holds every command of the store in (requiredIndex, lastIndex], in order. A store whose
@@ -59,6 +62,9 @@ type Copy struct {
 	flushedIndex uint64
 	// unflushedFiles holds, in order of index, the staged files that a replay of the log would need.
 	unflushedFiles []appliedFile
+	// sampleIndex is the applied index at which to take the next sample; 0 if none. sample is the latest, or nil.
+	sampleIndex uint64
+	sample      *clusterpb.DigestSample
 	// snapshots holds the views that VerifyPartition commands took, by index.
 	snapshots map[uint64]*partition.View
 }
@@ -76,9 +82,9 @@ func (c *Copy) GetStore() *partition.Store {
 	return nil
 }
 
-// IsLagging reports whether the copy is under repair, waiting for a file or failing.
+// IsLagging reports whether the copy is under repair, waiting for a file, failing or disputed.
 func (c *Copy) IsLagging() bool {
-	return c.isRepairing.Load() || c.isWaitingForFile.Load() || c.isFailing.Load()
+	return c.isRepairing.Load() || c.isWaitingForFile.Load() || c.isFailing.Load() || c.isDisputed.Load()
 }
 
 // FillReport sets the fields of report that describe the copy.
@@ -125,6 +131,14 @@ func (c *Copy) newUnavailableError() error {
 // Read calls read with the store once it has applied index. The caller must discard what it read
 // unless Read returns nil.
 func (c *Copy) Read(ctx context.Context, index uint64, read func(*partition.Store) error) error {
+	if c.isDisputed.Load() {
+		return bulkmoverpb.NewUnavailable("this replica's copy of store %d differs from another replica's", c.id)
+	}
+	return c.useStore(ctx, index, read)
+}
+
+// useStore is Read for work that answers no client, and that a disputed copy therefore still does.
+func (c *Copy) useStore(ctx context.Context, index uint64, read func(*partition.Store) error) error {
 	period, err := c.waitForIndex(ctx, index)
 	if err != nil {
 		return err
@@ -143,7 +157,7 @@ func (c *Copy) Read(ctx context.Context, index uint64, read func(*partition.Stor
 // OpenView returns a snapshot for an export, at or past index.
 func (c *Copy) OpenView(ctx context.Context, index uint64) (*partition.View, error) {
 	var view *partition.View
-	err := c.Read(ctx, index, func(store *partition.Store) (err error) {
+	err := c.useStore(ctx, index, func(store *partition.Store) (err error) {
 		view, err = store.NewExportView()
 		return err
 	})
@@ -157,7 +171,7 @@ func (c *Copy) OpenView(ctx context.Context, index uint64) (*partition.View, err
 // flushThrough makes the copy durable through index, at which its last command was lastIndex. It does
 // nothing if the copy is lagging.
 func (c *Copy) flushThrough(ctx context.Context, index, lastIndex uint64) error {
-	err := c.Read(ctx, lastIndex, func(store *partition.Store) error {
+	err := c.useStore(ctx, lastIndex, func(store *partition.Store) error {
 		if store.GetDurableIndex() >= lastIndex {
 			return nil
 		}
@@ -211,6 +225,9 @@ func (c *Copy) step() error {
 	}
 	if c.isDamaged.Load() || store.GetState().Repair != nil || store.GetState().AppliedIndex < c.getRequiredIndex() {
 		return c.runRepair()
+	}
+	if c.isDivergent.Load() {
+		return c.beginDivergenceRepair(store)
 	}
 	if c.usable.Load() == nil {
 		c.usable.Store(&usablePeriod{store})

@@ -69,8 +69,12 @@ func (c *Copy) peekEntries(appliedIndex uint64) []Entry {
 		return nil
 	}
 	c.removeEntriesLocked(appliedIndex, nil)
+	c.takeSampleLocked()
 	count, sizeBytes := 0, 0
 	for ; count < len(c.queue) && count < maxApplyBatchEntries && sizeBytes < maxApplyBatchBytes; count++ {
+		if count > 0 && c.queue[count-1].Index == c.sampleIndex {
+			break
+		}
 		sizeBytes += int(c.queue[count].SizeBytes)
 	}
 	return slices.Clone(c.queue[:count])

@@ -27,6 +27,7 @@ func (c *Copy) runRepair() error {
 	c.releaseWriters()
 	c.mutex.Lock()
 	c.flushedIndex, c.unflushedFiles = 0, nil
+	c.forgetDigestLocked()
 	c.mutex.Unlock()
 
 	release, err := acquireSlot(c.ctx, c.set.repairSlots)

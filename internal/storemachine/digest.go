@@ -1,0 +1,63 @@
+package storemachine
+
+import (
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+// HasCommittedSummary reports whether a store in state holds exactly what the source of its move committed.
+func HasCommittedSummary(state *clusterpb.StoreState, committed *clusterpb.Summary) bool {
+	return keyrange.IsFull(state.Coverage) && isSameSummary(state.Summary, committed)
+}
+
+func isSameSummary(a, b *clusterpb.Summary) bool {
+	return a.HasSameRecords(b) && a.GetVersion() == b.GetVersion()
+}
+
+// Verdict is the result of comparing a copy's digest with those of the other replicas.
+type Verdict int
+
+const (
+	// Undecided means that too few replicas have a sample at the same index. The previous verdict stays.
+	Undecided Verdict = iota
+	// Confirmed means that a majority has the copy's digest.
+	Confirmed
+	// Disputed means that a replica has another digest, and no digest has a majority. The copy may be the
+	// correct one, so it is kept, but it serves nothing.
+	Disputed
+	// Divergent means that a majority has another digest. The copy serves nothing and is repaired.
+	Divergent
+)
+
+// CompareSamples returns the verdict on a copy's own sample, given the other members' samples of the same
+// store. Those at another applied index, and nil ones, do not count.
+//
+// A learner's sample counts like a voter's, so that a replacement node can end a dispute in a group that has
+// lost a member. Two digests can then each have a majority of voterCount, which is a dispute too.
+func CompareSamples(own *clusterpb.DigestSample, others []*clusterpb.DigestSample, voterCount int) Verdict {
+	countMatches := func(summary *clusterpb.Summary) (matchCount int) {
+		for _, other := range others {
+			if other.GetAppliedIndex() == own.AppliedIndex && isSameSummary(other.GetSummary(), summary) {
+				matchCount++
+			}
+		}
+		return matchCount
+	}
+	// differentCount is the size of the largest set of replicas that share one other digest.
+	sameCount, differentCount := 1+countMatches(own.Summary), 0
+	for _, other := range others {
+		if !isSameSummary(other.GetSummary(), own.Summary) {
+			differentCount = max(differentCount, countMatches(other.GetSummary()))
+		}
+	}
+	switch {
+	case sameCount > max(voterCount/2, differentCount):
+		return Confirmed
+	case differentCount > max(voterCount/2, sameCount):
+		return Divergent
+	case differentCount > 0:
+		return Disputed
+	default:
+		return Undecided
+	}
+}
