@@ -64,10 +64,11 @@ func (m *Mover) stepCopy() {
 	state := m.destination.state
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
 	if !hasChunksLeft && partition.IsComparable(state.Move) && !state.Summary.HasSameRecords(state.Move.ExporterSummary) {
-		m.abortForMismatch(state.Move.ExporterSummary, state.Summary)
+		m.recoverFromMismatch(state.Move.ExporterSummary, state.Summary)
 		return
 	}
 	if m.move.Spec.Options.GetPaused() {
+		m.stepPaused()
 		return
 	}
 	if m.recoverLostChanges() {
@@ -100,11 +101,6 @@ func (m *Mover) spareLeader(hasChunksLeft bool) {
 	}
 }
 
-func (m *Mover) abortForMismatch(source, destination *clusterpb.Summary) {
-	m.abortMove("digest mismatch: the source has %d keys with digest %s and the destination has %d keys with digest %s",
-		source.KeyCount, source.FormatDigest(), destination.KeyCount, destination.FormatDigest())
-}
-
 // stepWindow advances the items in flight. It returns false until the checkpoint is known.
 func (m *Mover) stepWindow() bool {
 	m.detectLostFile()
@@ -128,7 +124,7 @@ func (m *Mover) stepWindow() bool {
 		Coverage: state.Coverage, ChangesThrough: state.Move.GetChangesThrough(), SnapshotBounds: partition.ListRequestBounds(state.Coverage, state.Move),
 	}
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
-	if !hasChunksLeft {
+	if !hasChunksLeft || m.isBacklogOverThreshold() {
 		position.WrittenBytesPerSecond = m.sources.GetNewestReport().GetWrittenBytesPerSecond()
 	}
 	m.session.Step(position, m.listExporters(hasChunksLeft), m.listReceivers())

@@ -37,8 +37,8 @@ type cutoverState struct {
 	previousBatchIndex uint64
 	// batchLimitIncrease is what the batches so far have added to initialBatchLimit.
 	batchLimitIncrease time.Duration
-	// lagging holds, by node ID, the latest progress of each replica that has delayed the cutover.
-	lagging map[uint64]replicaProgress
+	// majorityCurrentAt is when a majority of the destination was first current, with the cutover not held.
+	majorityCurrentAt time.Time
 
 	retryAt      time.Time
 	retryBackoff time.Duration
@@ -46,15 +46,11 @@ type cutoverState struct {
 	attempt *attempt
 }
 
-// replicaProgress is the furthest position of a replica's copy, and when it was first observed.
-type replicaProgress struct {
-	appliedIndex, copiedBytes uint64
-	observedAt                time.Time
-}
-
 // attempt is one attempt at the cutover.
 type attempt struct {
 	deadline time.Time
+	// leftBehindNodeIDs holds the destination's members that were down or not current at the freeze.
+	leftBehindNodeIDs []uint64
 	// index is the Freeze entry's log index, and lastWriteIndex the source store's last index at
 	// that entry. Both are 0 until the Freeze is known to be applied.
 	index, lastWriteIndex uint64
@@ -123,7 +119,7 @@ func (m *Mover) stepCatchUp() {
 		m.startChanges(0)
 		return
 	}
-	started := &attempt{deadline: m.calls.Now.Add(m.selectFreezeTimeout())}
+	started := &attempt{deadline: m.calls.Now.Add(m.selectFreezeTimeout()), leftBehindNodeIDs: m.listLaggingNodeIDs()}
 	freeze := &clusterpb.Freeze{MoveId: m.move.Spec.Id, UnixMs: m.calls.Now.UnixMilli()}
 	isSent := m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_Freeze{Freeze: freeze}}, func(response *clusterpb.ProposeResponse, err error) {
 		switch {
@@ -171,49 +167,14 @@ func (m *Mover) findCutoverWaitReason() string {
 	case options.GetMaxRate() > 0 && m.calls.Now.Before(m.copy.rateLimitedUntil):
 		return rateLimitReason
 	case options.GetHoldCutover():
-		m.cutover.batchLimitIncrease = 0
+		m.cutover.batchLimitIncrease, m.cutover.majorityCurrentAt = 0, time.Time{}
 		return manualCutoverReason
 	case m.calls.Now.Before(m.cutover.retryAt):
 		return "backoff after a failed cutover attempt"
 	case m.destination.getLeader() == nil:
 		return fmt.Sprintf("group %d has no leader", m.move.Spec.Destination.Id)
 	}
-	// A follower that answers but has stalled, as on a hung disk, counts as one that is down.
-	canCommit := m.isCurrent(m.destination.getLeader()) && m.destination.hasMajority(m.isCurrent)
-	for _, replica := range m.destination.listLiveMembers() {
-		if m.isCurrent(replica) {
-			delete(m.cutover.lagging, replica.NodeID)
-		} else if !canCommit || !m.cutover.hasStalled(replica, m.calls.Now) {
-			return fmt.Sprintf("node %d: catching up", replica.NodeID)
-		}
-	}
-	return ""
-}
-
-// isCurrent reports whether a destination replica has every chunk, and lacks at most the latest change batch.
-func (m *Mover) isCurrent(replica *transfer.WatchedReplica) bool {
-	state := m.destination.getState(replica)
-	return keyrange.IsFull(state.GetCoverage()) && state.AppliedIndex >= m.cutover.previousBatchIndex
-}
-
-// hasStalled reports whether the copy of a replica that is behind has not advanced for stallTimeout. Once
-// it has every chunk, changes are no progress: it can apply them and stay behind for as long as writes arrive.
-// Neither is a repair that starts over, until it passes its earlier size.
-func (c *cutoverState) hasStalled(replica *transfer.WatchedReplica, now time.Time) bool {
-	previous, isKnown := c.lagging[replica.NodeID]
-	latest := replicaProgress{previous.appliedIndex, previous.copiedBytes, now}
-	if !replica.Report.HasFullCoverage {
-		latest.appliedIndex = max(latest.appliedIndex, replica.GetState().GetAppliedIndex())
-		latest.copiedBytes = max(latest.copiedBytes, replica.Report.CopiedBytes)
-	}
-	if isKnown && previous.appliedIndex == latest.appliedIndex && previous.copiedBytes == latest.copiedBytes {
-		return now.Sub(previous.observedAt) > stallTimeout
-	}
-	if c.lagging == nil {
-		c.lagging = map[uint64]replicaProgress{}
-	}
-	c.lagging[replica.NodeID] = latest
-	return false
+	return m.findReplicaWaitReason()
 }
 
 // stepFrozen drives the attempt in progress, or unfreezes a partition that no attempt of this mover
@@ -274,6 +235,7 @@ func (m *Mover) commitIfPrepared(current *attempt) {
 	}
 	commit := &clusterpb.CommitMove{
 		MoveId: m.move.Spec.Id, Attempt: current.index, Summary: current.summary, DestinationSummary: m.destination.getState(leader).Summary,
+		LeftBehindNodeIds: current.leftBehindNodeIDs,
 	}
 	m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: commit}}, nil)
 }

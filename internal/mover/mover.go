@@ -58,6 +58,8 @@ type Mover struct {
 	cutover cutoverState
 	meter   meter
 
+	// isKeptCopyGone makes a reverse move begin as an ordinary one.
+	isKeptCopyGone bool
 	// abortReason, once set, makes the mover propose an abort until the move is decided.
 	abortReason string
 	// waitReason says why the latest Step started no work; it is empty if nothing prevented it.
@@ -91,6 +93,7 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 		m.stepDecided()
 		return false
 	}
+	m.sources.ChangesAfter = m.destination.state.GetMove().GetChangesThrough()
 	m.sources.Step(sourceGroup.ListAddresses())
 	if m.isStoreReplaced() {
 		m.endSession()
@@ -157,14 +160,15 @@ func (m *Mover) beginIncoming() {
 		m.waitReason = fmt.Sprintf("waiting for a majority of group %d", spec.Destination.Id)
 		return
 	}
-	requiredBytes := getRequiredBytes(source)
-	if spec.ReversesMoveId != 0 {
-		requiredBytes = 0
+	begin := &clusterpb.BeginIncoming{StartIndex: m.move.StartIndex, ReservedBytes: getRequiredBytes(source), ReversesMoveId: spec.ReversesMoveId}
+	if m.isKeptCopyGone {
+		begin.StartIndex, begin.ReversesMoveId = source.State.AppliedIndex, 0
 	}
-	if m.destination.latest.Partition.GetHighestId() < spec.Id && m.abortIfTooLarge(requiredBytes) {
+	// The kept copy of a reverse move already occupies the space.
+	if begin.ReversesMoveId == 0 && m.destination.latest.Partition.GetHighestId() < spec.Id && m.abortIfTooLarge(begin.ReservedBytes) {
 		return
 	}
-	m.proposeBeginIncoming(&clusterpb.BeginIncoming{StartIndex: m.move.StartIndex, ReservedBytes: requiredBytes, ReversesMoveId: spec.ReversesMoveId})
+	m.proposeBeginIncoming(begin)
 }
 
 // abortIfTooLarge aborts the move, and returns true, if a live destination replica lacks requiredBytes. The
@@ -190,9 +194,16 @@ func getRequiredBytes(source *clusterpb.StoreReport) uint64 {
 // proposeBeginIncoming adds the move's identity to begin, and starts a session for the store that results.
 func (m *Mover) proposeBeginIncoming(begin *clusterpb.BeginIncoming) {
 	begin.MoveId, begin.Partition, begin.Source, begin.Epoch = m.move.Spec.Id, m.move.Spec.Partition, m.sourceGroup, m.move.Epoch
+	begin.PreservesPreviousMove = true
 	command := &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}
-	m.proposeAtDestination(command, func(response *clusterpb.ProposeResponse, err error) {
+	propose := m.proposeAtDestination
+	if begin.ReversesMoveId != 0 {
+		// A rejection does not abort the move. If it has another cause, the ordinary command is rejected too.
+		propose = m.destination.proposeCommand
+	}
+	propose(command, func(response *clusterpb.ProposeResponse, err error) {
 		if err != nil {
+			m.isKeptCopyGone = m.isKeptCopyGone || isRejection(err)
 			return
 		}
 		m.endSession()

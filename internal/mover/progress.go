@@ -11,7 +11,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
-	"github.com/porchester-graph/bulkmover/internal/partition"
 )
 
 const (
@@ -34,8 +33,6 @@ type meter struct {
 	// appliedIndex is the checkpoint's index, which last changed at advancedAt.
 	appliedIndex uint64
 	advancedAt   time.Time
-	// sentChangeBytes is the size of the source's change index when the destination reached changesThrough.
-	changesThrough, sentChangeBytes uint64
 	// writesPerEntry is the partition's share of the source's log in the latest samples that have a write.
 	writesPerEntry float64
 }
@@ -50,11 +47,7 @@ func (t *meter) recordSample(m *Mover) {
 	}
 	source := m.sources.Find(m.config.Address.GetNodeID()).GetState()
 	if source != nil && (len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval) {
-		indexBytes := source.ChangeIndexAddedBytes
-		if through := state.Move.GetChangesThrough(); len(t.samples) == 0 || through != t.changesThrough {
-			t.changesThrough, t.sentChangeBytes = through, indexBytes
-		}
-		t.appendSample(sample{now, state.Summary.GetLogicalBytes(), indexBytes, source.AppliedIndex, source.Summary.GetVersion()})
+		t.appendSample(sample{now, state.Summary.GetLogicalBytes(), source.ChangeIndexAddedBytes, source.AppliedIndex, source.Summary.GetVersion()})
 	}
 }
 
@@ -100,10 +93,8 @@ func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 		progress.LagWrites = estimateLagWrites(m.sources.GetNewestReport().GetState(), state, m.meter.writesPerEntry)
 	}
 	var changeIndexRate float64
-	if progress.Rate, changeIndexRate = m.meter.getRates(); changeIndexRate > 0 {
-		unsentBytes := float64(m.meter.samples[len(m.meter.samples)-1].changeIndexBytes) - float64(m.meter.sentChangeBytes)
-		progress.PauseAllowanceMs = uint64(max(1, (partition.RetainedChangeIndexBytes*0.75-unsentBytes)/changeIndexRate*1000))
-	}
+	progress.Rate, changeIndexRate = m.meter.getRates()
+	progress.PauseAllowanceMs = m.getPauseAllowanceMs(changeIndexRate)
 	switch {
 	case m.findLowDisk() != nil:
 		progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
@@ -170,7 +161,7 @@ func DescribeMove(move *clusterpb.OutgoingMove, report *bulkmoverpb.MoveProgress
 		progress = &bulkmoverpb.MoveProgress{
 			State: bulkmoverpb.MoveState_MOVE_STATE_CUTOVER, CopiedBytes: size, TotalBytes: size, CutoverMs: move.CutoverMs,
 			SourceDigest: move.Summary.FormatDigest(), DestinationDigest: move.DestinationSummary.FormatDigest(),
-			Replicas: progress.Replicas, SourceRetained: !move.Finished,
+			Replicas: progress.Replicas, SourceRetained: !move.Finished, LeftBehindNodeIds: move.LeftBehindNodeIds,
 		}
 		if move.Delivered {
 			progress.State = bulkmoverpb.MoveState_MOVE_STATE_COMPLETED

@@ -6,7 +6,6 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
-	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
@@ -19,8 +18,8 @@ const (
 )
 
 // recoverLostChanges returns true if no reachable source replica can list the changes that the destination
-// lacks. If a change index has reached its limit it aborts the move, since another copy would end the same
-// way. Otherwise repairs have emptied the change indexes, and it restarts the copy.
+// lacks. If a change index has reached its limit, the store is unusable. Otherwise repairs have emptied the
+// change indexes, and it restarts the copy.
 func (m *Mover) recoverLostChanges() bool {
 	exporters := m.listExporters(false)
 	if len(exporters) <= len(m.sources.Replicas)/2 || !m.session.AreAllBelowFloor(exporters) {
@@ -31,18 +30,14 @@ func (m *Mover) recoverLostChanges() bool {
 		m.copy.changesLostAt = m.calls.Now
 	}
 	isDown := func(replica *transfer.WatchedReplica) bool { return !replica.IsLive }
-	switch source := m.sources.GetNewestReport(); {
+	switch {
 	case slices.ContainsFunc(m.sources.Replicas, hasFullChangeIndex):
-		m.abortMove("the source's change index no longer reaches back to index %d: the move was paused too long, or writes are faster than it",
-			m.destination.state.Move.GetChangesThrough())
+		m.abandonStore("the source's change index no longer reaches back to index %d: "+
+			"the destination could not receive changes for too long, or writes are faster than the move", m.destination.state.Move.GetChangesThrough())
 	case slices.ContainsFunc(m.sources.Replicas, isDown) && m.calls.Now.Sub(m.copy.changesLostAt) < restartDelay:
 		m.waitReason = "waiting for a source replica that has the older changes"
-	case m.abortIfTooLarge(getRequiredBytes(source)):
-	case source.Partition.GetState() == catalog.Serving && source.Partition.OutgoingMoveId == m.move.Spec.Id:
-		m.proposeBeginIncoming(&clusterpb.BeginIncoming{
-			StartIndex: source.State.AppliedIndex, ReservedBytes: getRequiredBytes(source),
-			ReplacesStoreId: m.session.GetConfig().ReceiverStoreID, UnfrozenIndex: source.CatalogIndex,
-		})
+	default:
+		m.restartCopy()
 	}
 	return true
 }
@@ -50,7 +45,37 @@ func (m *Mover) recoverLostChanges() bool {
 // hasFullChangeIndex relies on a trim leaving three quarters of the limit, and a repair nothing.
 func hasFullChangeIndex(replica *transfer.WatchedReplica) bool {
 	state := replica.GetState()
-	return state.GetChangeIndexAddedBytes()-state.GetChangeIndexTrimmedBytes() > partition.RetainedChangeIndexBytes/2
+	return state.GetChangeIndexAddedBytes()-state.GetChangeIndexTrimmedBytes() > replica.Report.GetChangeIndexLimitBytes()/2
+}
+
+func (m *Mover) recoverFromMismatch(source, destination *clusterpb.Summary) {
+	m.abandonStore("digest mismatch: the source has %d keys with digest %s and the destination has %d keys with digest %s",
+		source.KeyCount, source.FormatDigest(), destination.KeyCount, destination.FormatDigest())
+}
+
+// abandonStore reacts to a destination store that cannot become equal to the source. If that store is the kept
+// copy of an earlier move, the cause can be older than this move, so the partition is copied in full. Otherwise
+// another copy could end the same way, and the move aborts with the formatted reason.
+func (m *Mover) abandonStore(format string, arguments ...any) {
+	if m.destination.latest.Partition.GetIncoming().GetUsesKeptStore() {
+		m.restartCopy()
+	} else {
+		m.abortMove(format, arguments...)
+	}
+}
+
+// restartCopy asks the destination to replace the session's store with an empty one.
+func (m *Mover) restartCopy() {
+	source := m.sources.GetNewestReport()
+	if source.GetPartition().GetState() != catalog.Serving || source.Partition.OutgoingMoveId != m.move.Spec.Id {
+		return
+	}
+	if requiredBytes := getRequiredBytes(source); !m.abortIfTooLarge(requiredBytes) {
+		m.proposeBeginIncoming(&clusterpb.BeginIncoming{
+			StartIndex: source.State.AppliedIndex, ReservedBytes: requiredBytes,
+			ReplacesStoreId: m.session.GetConfig().ReceiverStoreID, UnfrozenIndex: source.CatalogIndex,
+		})
+	}
 }
 
 // isStoreReplaced reports whether a restart, by any mover, has replaced the store that the session fills.
@@ -76,6 +101,6 @@ func (m *Mover) detectLostFile() {
 	case m.copy.allBlockedSince.IsZero():
 		m.copy.allBlockedSince = m.calls.Now
 	case m.calls.Now.Sub(m.copy.allBlockedSince) > lostFileTimeout:
-		m.abortMove("no replica of group %d has been able to apply the move for %s: a staged file is lost", m.move.Spec.Destination.Id, lostFileTimeout)
+		m.abandonStore("no replica of group %d has been able to apply the move for %s: a staged file is lost", m.move.Spec.Destination.Id, lostFileTimeout)
 	}
 }

@@ -79,6 +79,7 @@ func (n *node) buildStoreReport(request *clusterpb.WatchStoreRequest) (*clusterp
 	})
 	if local != nil {
 		local.FillReport(report)
+		local.FillChangeIndexReport(request, report)
 	}
 	return report, local
 }

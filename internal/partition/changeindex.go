@@ -18,8 +18,9 @@ const (
 	changeKeyBytes    = 9
 	changeHeaderBytes = 8
 
-	minChangeIndexBytes      = 4 << 20
-	maxChangeIndexBytes      = 1 << 30
+	minChangeIndexBytes = 4 << 20
+	maxChangeIndexBytes = 1 << 30
+	// RetainedChangeIndexBytes is the default of EngineConfig.RetainedChangeIndexBytes.
 	RetainedChangeIndexBytes = 4 << 30
 )
 
@@ -30,10 +31,13 @@ func (s *Store) SetRetainChanges(retain bool) { s.retainsChanges.Store(retain) }
 // GetChangeIndexLimit returns the size above which a mutation trims the change index.
 func (s *Store) GetChangeIndexLimit() uint64 {
 	if s.retainsChanges.Load() {
-		return RetainedChangeIndexBytes
+		return s.engine.retainedChangeIndexBytes
 	}
-	return min(max(s.GetState().Summary.LogicalBytes/8, minChangeIndexBytes), maxChangeIndexBytes)
+	return min(max(s.GetState().Summary.LogicalBytes/8, minChangeIndexBytes), maxChangeIndexBytes, s.engine.retainedChangeIndexBytes)
 }
+
+// GetRetainedChangeIndexLimit returns the change index limit that applies while a move is in progress.
+func (s *Store) GetRetainedChangeIndexLimit() uint64 { return s.engine.retainedChangeIndexBytes }
 
 // encodeChangeRecord overwrites buffer with the record of mutations. previousBytes is
 // ChangeIndexAddedBytes before the record, and addedBytes is its value afterwards.

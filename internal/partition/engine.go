@@ -39,6 +39,8 @@ type EngineConfig struct {
 	ReadCount int
 	// StoreCount bounds the stores that are open or opening. The default is no limit.
 	StoreCount int
+	// RetainedChangeIndexBytes limits the change index of a store that a move needs.
+	RetainedChangeIndexBytes uint64
 	// CompactionPacer admits the writes of compactions, and is charged less for them as a store falls behind.
 	CompactionPacer pacing.Pacer
 	Logger          *slog.Logger
@@ -59,6 +61,8 @@ type Engine struct {
 	writerOptions      sstable.WriterOptions
 	readerOptions      sstable.ReaderOptions
 
+	retainedChangeIndexBytes uint64
+
 	stopWorkers context.CancelFunc
 	workers     sync.WaitGroup
 	// opening counts the Open calls in progress.
@@ -76,6 +80,8 @@ func NewEngine(config EngineConfig) *Engine {
 	compactionPacer := cmp.Or[pacing.Pacer](config.CompactionPacer, pacing.Unlimited{})
 	coreCount := runtime.GOMAXPROCS(0)
 	e := &Engine{
+		retainedChangeIndexBytes: cmp.Or(config.RetainedChangeIndexBytes, RetainedChangeIndexBytes),
+
 		fs:                 cmp.Or(config.FS, vfs.Default),
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),

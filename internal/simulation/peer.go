@@ -10,6 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/replica"
 )
 
@@ -142,7 +143,7 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 	n.runWhen(time.Duration(request.WaitMs)*time.Millisecond, hasChanged, func() {
 		report := &clusterpb.StoreReport{
 			CatalogIndex: n.appliedIndex, Members: n.members, Partition: n.catalog.GetPartition(request.Partition),
-			AvailableDiskBytes: availableDiskBytes - n.usedDiskBytes, DiskLow: n.isDiskLow,
+			AvailableDiskBytes: availableDiskBytes - n.usedDiskBytes, DiskLow: n.isDiskLow, ChangeIndexLimitBytes: partition.RetainedChangeIndexBytes,
 		}
 		storeID := cmp.Or(request.StoreId, report.Partition.GetStoreId())
 		report.Store = n.catalog.GetStore(storeID)

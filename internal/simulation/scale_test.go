@@ -105,7 +105,9 @@ func TestFollowerMisses500Gigabytes(t *testing.T) {
 						n.resumeProcess()
 					}
 				}
-				s.waitForCommit(move, 2*time.Hour)
+				// The cutover does not wait for the repair.
+				s.pollUntil("the move and the repair have ended", 2*time.Hour, func() bool { return move.hasEnded && follower.isCurrent(follower) })
+				s.waitForCommit(move, 0)
 				s.requireEvents("snapshot installed", "incremental repair", "repair finished")
 			})
 			ratio := float64(follower.receivedBytes-earlierBytes) / float64(sizeBytes-heldBytes)

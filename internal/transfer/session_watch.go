@@ -45,6 +45,8 @@ type Watcher struct {
 	Replicas []*WatchedReplica
 	// Interval is the least time between two calls to one node.
 	Interval time.Duration
+	// ChangesAfter, unless it is 0, makes the reports measure the changes after that log index.
+	ChangesAfter uint64
 }
 
 // NewWatcher returns a Watcher for store storeID, or for the partition's current store if it is 0.
@@ -77,7 +79,7 @@ func (w *Watcher) Step(addresses []clusterpb.PeerAddress) {
 }
 
 func (w *Watcher) startWatch(replica *WatchedReplica) {
-	request := &clusterpb.WatchStoreRequest{Partition: w.partition, StoreId: w.storeID}
+	request := &clusterpb.WatchStoreRequest{Partition: w.partition, StoreId: w.storeID, ChangesAfter: w.ChangesAfter}
 	if replica.IsLive {
 		request.AfterIndex, request.WaitMs = replica.Report.GetState().GetAppliedIndex(), uint64(watchWait.Milliseconds())
 	}

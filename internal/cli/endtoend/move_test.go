@@ -76,10 +76,10 @@ func TestOperatorControlsAndReversesMove(t *testing.T) {
 	u.requireFailure("not ready, and still holds its cutover", "move", "cutover", id)
 	u.requireFields(u.fetchList("move", "pause", "--all")[0], object{"id": id, "paused": true, "cutover": "manual"})
 	u.requireFailure("is paused", "move", "cutover", id)
-	waitUntil(t, "the paused move reports its allowance", func() bool {
+	waitUntil(t, "the paused move reports no rate and no limit on its pause", func() bool {
 		u.runCommand("put", name, "written", "while paused")
 		move := u.fetchObject("move", "status", id)
-		return move["state"] == "paused" && move["rate"] == 0.0 && move.getInteger("pause_allowance_ms") > 0
+		return move["state"] == "paused" && move["rate"] == 0.0 && move.getInteger("pause_allowance_ms") == 0
 	})
 	u.requireFields(u.fetchObject("move", "set-rate", id, "0"), object{"max_rate": 0, "state": "paused"})
 	u.runCommand("move", "resume", id)
