@@ -178,7 +178,7 @@ func (x ChangeMember_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMember_Action.Descriptor instead.
 func (ChangeMember_Action) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25, 0}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Catalog is the replicated state that every replica of a group holds in full. It is the whole
@@ -578,8 +578,12 @@ type IncomingMove struct {
 	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Whether this reverse move changes the store that the reversed move kept.
 	UsesKeptStore bool `protobuf:"varint,8,opt,name=uses_kept_store,json=usesKeptStore,proto3" json:"uses_kept_store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by RevokeIncoming.
+	IsRevoked bool `protobuf:"varint,20,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	// From Activate, for a control group that cannot ask the source.
+	CommittedSummary *Summary `protobuf:"bytes,21,opt,name=committed_summary,json=committedSummary,proto3" json:"committed_summary,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IncomingMove) Reset() {
@@ -666,6 +670,20 @@ func (x *IncomingMove) GetUsesKeptStore() bool {
 		return x.UsesKeptStore
 	}
 	return false
+}
+
+func (x *IncomingMove) GetIsRevoked() bool {
+	if x != nil {
+		return x.IsRevoked
+	}
+	return false
+}
+
+func (x *IncomingMove) GetCommittedSummary() *Summary {
+	if x != nil {
+		return x.CommittedSummary
+	}
+	return nil
 }
 
 // MoveSpec is the control group's request to a source group.
@@ -940,6 +958,7 @@ type Command struct {
 	//	*Command_Ingest
 	//	*Command_Activate
 	//	*Command_DiscardIncoming
+	//	*Command_RevokeIncoming
 	//	*Command_ExpectMember
 	//	*Command_ChangeMember
 	//	*Command_FenceStaleEpochs
@@ -1138,6 +1157,15 @@ func (x *Command) GetDiscardIncoming() *DiscardIncoming {
 	return nil
 }
 
+func (x *Command) GetRevokeIncoming() *RevokeIncoming {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RevokeIncoming); ok {
+			return x.RevokeIncoming
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetExpectMember() *ExpectMember {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ExpectMember); ok {
@@ -1239,6 +1267,10 @@ type Command_DiscardIncoming struct {
 	DiscardIncoming *DiscardIncoming `protobuf:"bytes,23,opt,name=discard_incoming,json=discardIncoming,proto3,oneof"`
 }
 
+type Command_RevokeIncoming struct {
+	RevokeIncoming *RevokeIncoming `protobuf:"bytes,29,opt,name=revoke_incoming,json=revokeIncoming,proto3,oneof"`
+}
+
 type Command_ExpectMember struct {
 	ExpectMember *ExpectMember `protobuf:"bytes,30,opt,name=expect_member,json=expectMember,proto3,oneof"`
 }
@@ -1285,6 +1317,8 @@ func (*Command_Ingest) isCommand_Kind() {}
 func (*Command_Activate) isCommand_Kind() {}
 
 func (*Command_DiscardIncoming) isCommand_Kind() {}
+
+func (*Command_RevokeIncoming) isCommand_Kind() {}
 
 func (*Command_ExpectMember) isCommand_Kind() {}
 
@@ -2200,6 +2234,60 @@ func (x *DiscardIncoming) GetFailure() string {
 	return ""
 }
 
+// RevokeIncoming stops a move without its source, and keeps its store. It is idempotent, and is rejected
+// once the move is prepared.
+type RevokeIncoming struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MoveId        uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	Partition     string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeIncoming) Reset() {
+	*x = RevokeIncoming{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeIncoming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeIncoming) ProtoMessage() {}
+
+func (x *RevokeIncoming) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeIncoming.ProtoReflect.Descriptor instead.
+func (*RevokeIncoming) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RevokeIncoming) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
+}
+
+func (x *RevokeIncoming) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
 // ExpectMember permits a node to join. It is idempotent.
 type ExpectMember struct {
 	state          protoimpl.MessageState   `protogen:"open.v1"`
@@ -2211,7 +2299,7 @@ type ExpectMember struct {
 
 func (x *ExpectMember) Reset() {
 	*x = ExpectMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	mi := &file_clusterpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2311,7 @@ func (x *ExpectMember) String() string {
 func (*ExpectMember) ProtoMessage() {}
 
 func (x *ExpectMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	mi := &file_clusterpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2324,7 @@ func (x *ExpectMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectMember.ProtoReflect.Descriptor instead.
 func (*ExpectMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpectMember) GetNode() *bulkmoverpb.NodeAddress {
@@ -2264,7 +2352,7 @@ type ChangeMember struct {
 
 func (x *ChangeMember) Reset() {
 	*x = ChangeMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[25]
+	mi := &file_clusterpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2364,7 @@ func (x *ChangeMember) String() string {
 func (*ChangeMember) ProtoMessage() {}
 
 func (x *ChangeMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[25]
+	mi := &file_clusterpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2377,7 @@ func (x *ChangeMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMember.ProtoReflect.Descriptor instead.
 func (*ChangeMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeMember) GetAction() ChangeMember_Action {
@@ -2331,7 +2419,7 @@ type FenceStaleEpochs struct {
 
 func (x *FenceStaleEpochs) Reset() {
 	*x = FenceStaleEpochs{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[26]
+	mi := &file_clusterpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2431,7 @@ func (x *FenceStaleEpochs) String() string {
 func (*FenceStaleEpochs) ProtoMessage() {}
 
 func (x *FenceStaleEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[26]
+	mi := &file_clusterpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2444,7 @@ func (x *FenceStaleEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStaleEpochs.ProtoReflect.Descriptor instead.
 func (*FenceStaleEpochs) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FenceStaleEpochs) GetRestoreCount() uint64 {
@@ -2440,7 +2528,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vStoreRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xd7\x02\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xc2\x03\n" +
 	"\fIncomingMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06source\x18\x02 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x06source\x12%\n" +
@@ -2449,7 +2537,10 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0factivated_index\x18\x05 \x01(\x04R\x0eactivatedIndex\x12>\n" +
 	"\x1cretain_changes_until_unix_ms\x18\x06 \x01(\x03R\x18retainChangesUntilUnixMs\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\x12&\n" +
-	"\x0fuses_kept_store\x18\b \x01(\bR\rusesKeptStore\"\xf9\x01\n" +
+	"\x0fuses_kept_store\x18\b \x01(\bR\rusesKeptStore\x12\x1d\n" +
+	"\n" +
+	"is_revoked\x18\x14 \x01(\bR\tisRevoked\x12J\n" +
+	"\x11committed_summary\x18\x15 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x10committedSummary\"\xf9\x01\n" +
 	"\bMoveSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12D\n" +
@@ -2479,7 +2570,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xb1\v\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\x82\f\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -2500,7 +2591,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0ebegin_incoming\x18\x14 \x01(\v2#.bulkmover.cluster.v1.BeginIncomingH\x00R\rbeginIncoming\x126\n" +
 	"\x06ingest\x18\x15 \x01(\v2\x1c.bulkmover.cluster.v1.IngestH\x00R\x06ingest\x12<\n" +
 	"\bactivate\x18\x16 \x01(\v2\x1e.bulkmover.cluster.v1.ActivateH\x00R\bactivate\x12R\n" +
-	"\x10discard_incoming\x18\x17 \x01(\v2%.bulkmover.cluster.v1.DiscardIncomingH\x00R\x0fdiscardIncoming\x12I\n" +
+	"\x10discard_incoming\x18\x17 \x01(\v2%.bulkmover.cluster.v1.DiscardIncomingH\x00R\x0fdiscardIncoming\x12O\n" +
+	"\x0frevoke_incoming\x18\x1d \x01(\v2$.bulkmover.cluster.v1.RevokeIncomingH\x00R\x0erevokeIncoming\x12I\n" +
 	"\rexpect_member\x18\x1e \x01(\v2\".bulkmover.cluster.v1.ExpectMemberH\x00R\fexpectMember\x12I\n" +
 	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12V\n" +
 	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochsB\x06\n" +
@@ -2566,7 +2658,10 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0fDiscardIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"g\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"G\n" +
+	"\x0eRevokeIncoming\x12\x17\n" +
+	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\tR\tpartition\"g\n" +
 	"\fExpectMember\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.bulkmover.v1.NodeAddressR\x04node\x12(\n" +
 	"\x10replaces_node_id\x18\x02 \x01(\x04R\x0ereplacesNodeId\"\x8d\x02\n" +
@@ -2603,7 +2698,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),      // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),      // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -2632,72 +2727,75 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*Ingest)(nil),                  // 24: bulkmover.cluster.v1.Ingest
 	(*Activate)(nil),                // 25: bulkmover.cluster.v1.Activate
 	(*DiscardIncoming)(nil),         // 26: bulkmover.cluster.v1.DiscardIncoming
-	(*ExpectMember)(nil),            // 27: bulkmover.cluster.v1.ExpectMember
-	(*ChangeMember)(nil),            // 28: bulkmover.cluster.v1.ChangeMember
-	(*FenceStaleEpochs)(nil),        // 29: bulkmover.cluster.v1.FenceStaleEpochs
-	nil,                             // 30: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                             // 31: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                             // 32: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                             // 33: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	(*bulkmoverpb.NodeAddress)(nil), // 34: bulkmover.v1.NodeAddress
-	(*bulkmoverpb.MoveOptions)(nil), // 35: bulkmover.v1.MoveOptions
+	(*RevokeIncoming)(nil),          // 27: bulkmover.cluster.v1.RevokeIncoming
+	(*ExpectMember)(nil),            // 28: bulkmover.cluster.v1.ExpectMember
+	(*ChangeMember)(nil),            // 29: bulkmover.cluster.v1.ChangeMember
+	(*FenceStaleEpochs)(nil),        // 30: bulkmover.cluster.v1.FenceStaleEpochs
+	nil,                             // 31: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                             // 32: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                             // 33: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                             // 34: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	(*bulkmoverpb.NodeAddress)(nil), // 35: bulkmover.v1.NodeAddress
 	(*Summary)(nil),                 // 36: bulkmover.cluster.v1.Summary
-	(*Write)(nil),                   // 37: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),                // 38: bulkmover.cluster.v1.Transfer
+	(*bulkmoverpb.MoveOptions)(nil), // 37: bulkmover.v1.MoveOptions
+	(*Write)(nil),                   // 38: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),                // 39: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	30, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	31, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	32, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	34, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	31, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	32, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	33, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	35, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 5: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 6: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 7: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	5,  // 8: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	5,  // 9: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	35, // 10: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
-	9,  // 11: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	1,  // 12: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	36, // 13: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	36, // 14: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	37, // 15: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	12, // 16: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	13, // 17: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	14, // 18: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	16, // 19: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
-	15, // 20: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
-	9,  // 21: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	17, // 22: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	18, // 23: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	19, // 24: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	20, // 25: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	21, // 26: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	22, // 27: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	23, // 28: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	24, // 29: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	25, // 30: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	26, // 31: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	27, // 32: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	28, // 33: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	29, // 34: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
-	36, // 35: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	36, // 36: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 37: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 38: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	38, // 39: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	36, // 40: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	34, // 41: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 42: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	33, // 43: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	6,  // 44: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 45: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 46: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	36, // 9: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 10: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
+	37, // 11: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	9,  // 12: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	1,  // 13: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
+	36, // 14: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	36, // 15: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	38, // 16: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	12, // 17: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	13, // 18: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	14, // 19: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	16, // 20: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	15, // 21: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 22: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	17, // 23: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	18, // 24: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	19, // 25: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	20, // 26: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	21, // 27: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	22, // 28: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	23, // 29: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	24, // 30: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	25, // 31: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	26, // 32: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	27, // 33: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	28, // 34: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	29, // 35: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	30, // 36: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
+	36, // 37: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	36, // 38: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 39: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 40: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	39, // 41: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	36, // 42: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	35, // 43: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 44: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	34, // 45: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	6,  // 46: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 47: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 48: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -2724,6 +2822,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_Ingest)(nil),
 		(*Command_Activate)(nil),
 		(*Command_DiscardIncoming)(nil),
+		(*Command_RevokeIncoming)(nil),
 		(*Command_ExpectMember)(nil),
 		(*Command_ChangeMember)(nil),
 		(*Command_FenceStaleEpochs)(nil),
@@ -2734,7 +2833,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

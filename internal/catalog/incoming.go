@@ -29,6 +29,9 @@ func (c *Catalog) newIncomingEndedRefusal(name string, id uint64) error {
 
 func (c *Catalog) beginIncoming(index uint64, command *clusterpb.BeginIncoming) (Effect, error) {
 	name, id := command.GetPartition(), command.GetMoveId()
+	if err := c.checkNotRevoked(name, id); err != nil {
+		return Effect{}, err
+	}
 	if record := c.getIncoming(name, id); record != nil {
 		if command.ReplacesStoreId == record.StoreId && record.Incoming.PreparedAttempt <= command.UnfrozenIndex {
 			c.endRetention(record.StoreId)
@@ -74,6 +77,9 @@ func (c *Catalog) ingest(command *clusterpb.Ingest) (Effect, error) {
 	if record == nil {
 		return Effect{}, c.newIncomingEndedRefusal(command.GetPartition(), command.GetMoveId())
 	}
+	if err := c.checkNotRevoked(command.Partition, command.MoveId); err != nil {
+		return Effect{}, err
+	}
 	if command.StoreId != 0 && command.StoreId != record.StoreId {
 		return Effect{}, bulkmoverpb.NewUnavailable("store %d has replaced store %d of move %d", record.StoreId, command.StoreId, command.MoveId)
 	}
@@ -100,7 +106,7 @@ func (c *Catalog) activate(index uint64, command *clusterpb.Activate) (Effect, e
 		return Effect{StoreID: record.StoreId}, nil
 	}
 	// Each copy checks the summary when it applies this index. Reads, writes and the source's clean-up wait for that.
-	record.Incoming.ActivatedIndex = index
+	record.Incoming.ActivatedIndex, record.Incoming.CommittedSummary = index, proto.CloneOf(command.Summary)
 	return Effect{StoreID: record.StoreId, IsStoreCommand: true}, nil
 }
 
