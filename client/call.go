@@ -32,7 +32,7 @@ const (
 	// would often interrupt the attempt, and make the outcome unknown.
 	overloadDeadlineMargin = 2 * time.Second
 
-	// refreshInterval is how often a call that keeps failing looks its partition up again.
+	// refreshInterval spaces the lookups of a partition whose calls keep failing.
 	refreshInterval = time.Second
 	// movedLookupInterval spaces the lookups of a partition whose cached owner disowns it.
 	movedLookupInterval = 20 * time.Millisecond
@@ -146,6 +146,7 @@ func (c *call) isRetryable() bool {
 }
 
 func (c *call) fail(cause error) error {
+	c.refreshRoute()
 	isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED
 	if cause == nil && !c.isAnswered && c.last.refusal != nil && !isOverloaded && c.client.ctx.Err() == nil {
 		cause = c.newUnreachableError()
@@ -258,6 +259,21 @@ func (c *call) waitForNewRoute(ctx context.Context, owner *group, target *node) 
 	_ = notify.WaitForWakeup(ctx, c.client.startLookup(c.entry, c.route, interval).done, timeout)
 }
 
+// refreshRoute starts a lookup after a failure that a stale route can cause: every cached replica may have been
+// replaced, or a redirect may be out of date. The lookup belongs to the client and outlives the call, so calls with
+// short deadlines or without retries repair the route for later ones.
+func (c *call) refreshRoute() {
+	if c.route == nil || c.client.ctx.Err() != nil {
+		return
+	}
+	switch c.last.refusal.GetReason() {
+	case bulkmoverpb.Refusal_REASON_MOVED:
+		c.client.startLookup(c.entry, c.route, refreshInterval)
+	case bulkmoverpb.Refusal_REASON_NOT_LEADER, bulkmoverpb.Refusal_REASON_UNAVAILABLE, bulkmoverpb.Refusal_REASON_UNSPECIFIED:
+		c.client.startLookup(c.entry, nil, refreshInterval)
+	}
+}
+
 // waitForNextRound sleeps for the backoff. It returns the reason if the call must end instead.
 func (c *call) waitForNextRound(ctx context.Context) error {
 	elapsed := time.Since(c.startedAt)
@@ -267,16 +283,7 @@ func (c *call) waitForNextRound(ctx context.Context) error {
 	if c.retryTimeout > 0 && elapsed >= c.retryTimeout {
 		return fmt.Errorf("still unavailable after %v of retries through endpoints %s", c.retryTimeout, strings.Join(c.client.endpoints, ","))
 	}
-	if c.route != nil && (elapsed >= refreshInterval || c.route.group.id == unknownGroupID) {
-		// Every cached replica may have been replaced, or a redirect may be out of date.
-		switch c.last.refusal.GetReason() {
-		case bulkmoverpb.Refusal_REASON_MOVED:
-			c.client.startLookup(c.entry, c.route, refreshInterval)
-		case bulkmoverpb.Refusal_REASON_CUTOVER, bulkmoverpb.Refusal_REASON_OVERLOADED:
-		default:
-			c.client.startLookup(c.entry, nil, refreshInterval)
-		}
-	}
+	c.refreshRoute()
 	c.backoff = computeBackoff(c.backoff, elapsed)
 	if isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED; isOverloaded && c.kind == kindWrite {
 		c.backoff = min(max(elapsed, minOverloadWriteBackoff), maxOverloadWriteBackoff)

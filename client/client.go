@@ -51,6 +51,7 @@ type settings struct {
 	retryTimeout         time.Duration
 	unreachableTimeout   time.Duration
 	dialOptions          []grpc.DialOption
+	clusterID            clusterID
 	certificateDirectory string
 	credentials          *security.Credentials // nil for plaintext
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,6 +67,7 @@ func newNode(clientContext context.Context, address string, settings *settings) 
 func buildDialOptions(settings *settings) []grpc.DialOption {
 	return append([]grpc.DialOption{
 		grpc.WithTransportCredentials(settings.credentials.NewTransportCredentials()),
+		grpc.WithPerRPCCredentials(&settings.clusterID),
 		grpc.WithNoProxy(),
 		// Leaves only gRPC's transparent retry, of a request that the server did not process.
 		grpc.WithDisableRetry(),
@@ -187,13 +189,23 @@ var unsentMarker net.Addr = &net.TCPAddr{}
 
 // send makes one unary call on connection.
 func (n *node) send(ctx context.Context, connection *connection, method string, request, response any, options []grpc.CallOption) outcome {
-	remote := peer.Peer{Addr: unsentMarker}
-	options = append(options[:len(options):len(options)], grpc.Peer(&remote))
-	err := connection.Invoke(metadata.AppendToOutgoingContext(ctx, DirectHeader, "1"), method, request, response, options...)
-	if err != nil && remote.Addr == unsentMarker && bulkmoverpb.GetRefusal(err) == nil {
-		return newUnsentOutcome("no connection to %s: %s", n.address, n.describeDialFailure(err))
+	remote, wasClusterKnown := peer.Peer{Addr: unsentMarker}, n.settings.clusterID.isKnown()
+	err := connection.Invoke(metadata.AppendToOutgoingContext(ctx, DirectHeader, "1"), method, request, response,
+		append(slices.Clip(options), grpc.Peer(&remote))...)
+	if err == nil {
+		return n.recordOutcome(nil)
 	}
-	return n.recordOutcome(err)
+	switch refusal := bulkmoverpb.GetRefusal(err); {
+	case refusal == nil && remote.Addr == unsentMarker:
+		return newUnsentOutcome("no connection to %s: %s", n.address, n.describeDialFailure(err))
+	case refusal.GetReason() != bulkmoverpb.Refusal_REASON_WRONG_NODE:
+		return n.recordOutcome(err)
+	case !wasClusterKnown && len(refusal.ClusterId) > 0:
+		n.settings.clusterID.adopt(string(refusal.ClusterId))
+		return n.send(ctx, connection, method, request, response, options)
+	}
+	// Another cluster's refusal is no answer: to this cluster, the address is unreachable.
+	return newUnsentOutcome("%s refused the call: %s", n.address, status.Convert(err).Message())
 }
 
 // recordOutcome classifies the result of a call that may have reached the node.

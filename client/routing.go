@@ -110,14 +110,16 @@ func (c *Client) runLookup(entry *partitionEntry, obsolete *partitionRoute) outc
 	err := directoryCall.run(ctx)
 	cancel()
 	if err == nil && isDataRoute(route) {
-		entry.offerRoute(&partitionRoute{group: c.updateGroup(route), epoch: route.Epoch}, obsolete)
+		listed := &partitionRoute{group: c.updateGroup(route), epoch: route.Epoch}
+		entry.offerRoute(listed, obsolete)
+		c.resolveConflict(entry, listed)
 		return outcome{isAnswered: true}
 	}
 	if refusal := bulkmoverpb.GetRefusal(err); refusal != nil && !refusal.IsRetryable() {
 		c.partitions.CompareAndDelete(entry.name, entry)
 		return outcome{err: err, refusal: refusal, isAnswered: true}
 	}
-	if discovered := c.discoverRoute(entry.name); discovered != nil {
+	if discovered := c.discoverRoute(entry.name, c.getNodes(c.endpoints)); discovered != nil {
 		if cached := entry.route.Load(); cached != nil && cached.group.id == unknownGroupID {
 			obsolete = cached
 		}
@@ -133,12 +135,28 @@ func (c *Client) runLookup(entry *partitionEntry, obsolete *partitionRoute) outc
 	return result
 }
 
-// discoverRoute finds a partition without the control group, by reading from it at every endpoint.
+// resolveConflict handles a directory entry, listed, that names another group than the cached route and has no
+// higher epoch. Either the directory has not yet learned of a move, or the partition was dropped and created again.
+// The listed group knows which: it redirects or it serves the partition. If it is silent, the cached route stays.
+func (c *Client) resolveConflict(entry *partitionEntry, listed *partitionRoute) {
+	cached := entry.route.Load()
+	if cached.group == listed.group {
+		return
+	}
+	switch discovered := c.discoverRoute(entry.name, *listed.group.nodes.Load()); {
+	case discovered == nil:
+	case discovered.group.id == unknownGroupID || discovered.group == listed.group:
+		entry.offerRoute(listed, cached)
+	default:
+		entry.offerRoute(discovered, cached)
+	}
+}
+
+// discoverRoute finds a partition without the control group, by reading from it at each of endpoints.
 // It returns nil if none serves it or knows its route.
-func (c *Client) discoverRoute(partition string) *partitionRoute {
+func (c *Client) discoverRoute(partition string, endpoints []*node) *partitionRoute {
 	ctx, cancel := context.WithTimeout(c.ctx, discoveryTimeout)
 	defer cancel()
-	endpoints := c.getNodes(c.endpoints)
 	routes := make(chan *partitionRoute, len(endpoints))
 	semaphore := make(chan struct{}, discoveryConcurrency)
 	for _, endpoint := range endpoints {

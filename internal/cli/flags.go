@@ -19,6 +19,7 @@ import (
 
 const (
 	endpointsVariable    = "BULKMOVER_ENDPOINTS"
+	clusterIDVariable    = "BULKMOVER_CLUSTER_ID"
 	certificatesVariable = "BULKMOVER_CERTS"
 	// defaultEndpoints is the control group that "bulkmover dev" starts by default.
 	defaultEndpoints = "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003"
@@ -30,6 +31,7 @@ const (
 // clientFlags are the flags of every command that calls a cluster.
 type clientFlags struct {
 	endpoints            string
+	clusterID            string
 	certificateDirectory string
 	retryTimeout         time.Duration
 }
@@ -38,6 +40,8 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	flags := &clientFlags{}
 	cmd.Flags().StringVar(&flags.endpoints, "endpoints", "",
 		fmt.Sprintf("addresses of any nodes, as `HOST:PORT,...` (default $%s, or %s)", endpointsVariable, defaultEndpoints))
+	cmd.Flags().StringVar(&flags.clusterID, "cluster-id", os.Getenv(clusterIDVariable),
+		"call only the cluster `NAME` (or set $"+clusterIDVariable+"; default: that of the first endpoint to answer)")
 	addCertificatesFlag(cmd, &flags.certificateDirectory)
 	cmd.Flags().DurationVar(&flags.retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry a refused request; 0 is no limit")
 	return flags
@@ -62,7 +66,7 @@ func (f *clientFlags) newClient() (*client.Client, error) {
 	if f.retryTimeout < 0 {
 		return nil, newUsageError("--retry-timeout is %v; it must not be negative", f.retryTimeout)
 	}
-	cluster, err := client.New(f.getEndpoints(),
+	cluster, err := client.New(f.getEndpoints(), client.WithClusterID(f.clusterID),
 		client.WithCertificates(f.certificateDirectory), client.WithRetryTimeout(f.retryTimeout), client.WithUnreachableTimeout(unreachableTimeout))
 	if err != nil {
 		return nil, newUsageError("%w", err)

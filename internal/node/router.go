@@ -41,7 +41,8 @@ type router struct {
 func newRouter(config Config) (*router, error) {
 	// This node is an endpoint too, so that the proxy learns a new control membership from it.
 	proxy, err := client.New(append([]string{config.getAddress()}, config.ControlAddresses...),
-		client.WithCertificates(config.CertificateDirectory), client.WithConnections(1), client.WithRetryTimeout(proxyRetryTimeout))
+		client.WithClusterID(config.ClusterID), client.WithCertificates(config.CertificateDirectory),
+		client.WithConnections(1), client.WithRetryTimeout(proxyRetryTimeout))
 	if err != nil {
 		return nil, fmt.Errorf("--control: %w", err)
 	}

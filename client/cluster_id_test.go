@@ -1,0 +1,59 @@
+package client
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/transport"
+)
+
+// startClusterNode starts a group of one mock node, behind the checks that a real node of clusterID applies.
+func startClusterNode(t *testing.T, clusterID string, groupID uint64, handler mockHandler) *mockGroup {
+	listener := listenOnLoopback(t)
+	n := &mockNode{listener: listener, address: listener.Addr().String()}
+	n.setHandler(handler)
+	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall})
+	t.Cleanup(multiplexer.Close)
+	n.server = transport.NewServer(transport.Config{ClusterID: clusterID}, grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.serveCall))
+	bulkmoverpb.RegisterKVServer(n.server, mockKVServer{multiplexer: multiplexer})
+	bulkmoverpb.RegisterDirectoryServer(n.server, bulkmoverpb.UnimplementedDirectoryServer{})
+	go func() { _ = n.server.Serve(listener) }()
+	t.Cleanup(n.server.Stop)
+	return &mockGroup{id: groupID, nodes: []*mockNode{n}}
+}
+
+func TestClientKeepsTheClusterOfItsFirstAnswer(t *testing.T) {
+	owner, otherOwner := startClusterNode(t, "öwn", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
+	control := startClusterNode(t, "öwn", 0, respondWith(otherOwner.getRoute(0, 1)))
+	c := newTestClient(t, control.getAddresses(), WithoutRetries())
+	// The first write is unary and tries to open the stream, which the later ones would use.
+	for range 20 {
+		err := putTestKey(t, c)
+		requireErrorClass(t, err, ErrRetryable)
+		if !strings.Contains(err.Error(), `for cluster "öwn"; this node is in cluster "other"`) {
+			t.Fatalf("error %q does not name both clusters", err)
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+
+	control.setHandler(respondWith(owner.getRoute(0, 2)))
+	for owner.countCalls("Multiplex") == 0 {
+		putUntilSuccess(t, c)
+	}
+	requireCallCount(t, otherOwner, "Put", 0)
+}
+
+func TestConfiguredClusterSkipsAnEndpointOfAnother(t *testing.T) {
+	owner, otherOwner := startClusterNode(t, "own", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
+	control := startClusterNode(t, "own", 0, respondWith(owner.getRoute(0, 1)))
+	otherControl := startClusterNode(t, "other", 0, respondWith(otherOwner.getRoute(0, 1)))
+	c := newTestClient(t, append(otherControl.getAddresses(), control.getAddresses()...), WithClusterID("own"))
+	requireSuccess(t, putTestKey(t, c))
+	requireCallCount(t, owner, "Put", 1)
+	requireCallCount(t, otherControl, "Lookup", 0)
+}
