@@ -10,8 +10,11 @@ import (
 var (
 	// ErrClosed is returned by every call on a closed store or view.
 	ErrClosed = errors.New("store is closed")
-	// ErrDamaged marks an error that was caused by corrupt or missing files of the store.
+	// ErrDamaged marks an error that was caused by corrupt or missing files, after which the store must be replaced.
 	ErrDamaged = errors.New("store is damaged")
+	// ErrRangeDamaged marks an error that was caused by one damaged table. The store stays exact outside that table's
+	// key range, which ListDamage returns and a Restore replaces.
+	ErrRangeDamaged = errors.New("a key range of the store is damaged")
 	// ErrNotCovered means that the store does not hold the whole of a key range.
 	ErrNotCovered = errors.New("key range is outside the store's coverage")
 	// ErrBelowFloor means that the change index does not reach back to the requested index.

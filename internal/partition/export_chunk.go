@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -54,11 +55,12 @@ func (v *View) ExportChunk(
 	return chunk, buffer, nil
 }
 
-// copyRecords writes the records of keyRange to builder. If it stops at maxBytes, it sets
-// keyRange.End to the first key that it left out.
+// copyRecords writes the records of keyRange to builder. If it stops early, it lowers keyRange.End. It stops at
+// maxBytes, and before a damaged block, so that another replica can export from there on.
 func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, maxBytes int, meter *pacingMeter) (recordCount int, err error) {
 	// sizeBound is an upper bound on the table's size, refreshed only when it reaches maxBytes.
 	sizeBound := 0
+	var lastKey []byte
 	err = v.scanUncached(newDataBounds(keyRange.Start, keyRange.End), func(dataKey, value []byte) (bool, error) {
 		recordBytes := len(dataKey) + len(value)
 		if sizeBound += recordBytes + recordOverheadBytes; sizeBound > maxBytes && recordCount > 0 {
@@ -72,8 +74,12 @@ func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, 
 			return false, err
 		}
 		recordCount++
+		lastKey = append(lastKey[:0], decodeDataKey(dataKey)...)
 		return true, builder.writer.Set(dataKey, value)
 	})
+	if errors.Is(err, ErrRangeDamaged) && recordCount > 0 {
+		keyRange.End, err = getNextKey(lastKey), nil
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -75,6 +75,7 @@ func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 		ChangeIndexFloor:        state.ChangeIndexFloor,
 		ChangeIndexAddedBytes:   state.ChangeIndexAddedBytes,
 		ChangeIndexTrimmedBytes: state.ChangeIndexTrimmedBytes,
+		IsSummaryUnknown:        state.IsSummaryUnknown,
 	}
 }
 

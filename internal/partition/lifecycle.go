@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
@@ -99,6 +101,9 @@ func (s *Store) FinishRepair(peer *clusterpb.StoreState) error {
 			return err
 		}
 		state.AppliedIndex = peer.GetAppliedIndex()
+		if state.IsSummaryUnknown {
+			state.Summary, state.IsSummaryUnknown = proto.CloneOf(peer.GetSummary()), false
+		}
 		state.Summary.Version = peer.GetSummary().GetVersion()
 		state.Move = peer.GetMove()
 		state.Repair = nil
@@ -126,7 +131,7 @@ func CheckRepairResult(state, peer *clusterpb.StoreState) error {
 			ErrNotConverged, repair.ChangesThrough, repair.MaxExportIndex, peerIndex)
 	case !keyrange.Contains(state.Coverage, peer.GetCoverage()...) || !keyrange.Contains(peer.GetCoverage(), state.Coverage...):
 		return fmt.Errorf("%w: coverage differs from the peer's at index %d", ErrNotConverged, peerIndex)
-	case !state.Summary.HasSameRecords(peer.GetSummary()):
+	case !state.IsSummaryUnknown && !state.Summary.HasSameRecords(peer.GetSummary()):
 		return fmt.Errorf("%w at index %d: %s with %d keys, expected %s with %d keys", ErrDigestMismatch, peerIndex,
 			state.Summary.FormatDigest(), state.Summary.KeyCount, peer.GetSummary().FormatDigest(), peer.GetSummary().GetKeyCount())
 	}

@@ -47,14 +47,19 @@ func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path P
 	})
 }
 
-// ApplyRepair is ApplyTransfer for the repair's checkpoint. The applied index does not change.
+// ApplyRepair is ApplyTransfer for the repair's checkpoint. The applied index does not change. A store under repair
+// cannot restore a key range, so a damaged table gives ErrDamaged.
 func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
-	return s.runMutation(func(state *clusterpb.StoreState) error {
+	err := s.runMutation(func(state *clusterpb.StoreState) error {
 		if state.Repair == nil {
 			return errNoRepair
 		}
 		return s.applyTransfer(state, state.AppliedIndex, transfer, path)
 	})
+	if errors.Is(err, ErrRangeDamaged) {
+		return s.classifyError(fmt.Errorf("%w: %w", ErrDamaged, err))
+	}
+	return err
 }
 
 // applyTransfer takes up to two atomic steps, the ingest and the change batch. Only the last sets

@@ -32,6 +32,13 @@ type Store struct {
 	memtables      memtableUsage
 	deferral       compactionDeferral
 	writeRate      writeRate
+	damagedTables  damagedTables
+	scrub          scrubState
+
+	// Pebble removes the keys of a replaced span before it makes their replacements visible, and also from open
+	// snapshots. A read therefore starts under replacementMutex, and a snapshot ends when replacementCount changes.
+	replacementMutex sync.RWMutex
+	replacementCount atomic.Uint64
 
 	// flushErrors holds the error of a background flush until flushDatabase reads it.
 	flushErrors chan error
@@ -57,6 +64,7 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 		flushErrors: make(chan error, 1),
 	}
 	s.isReleased = sync.NewCond(&s.mutex)
+	s.loadScrubProgress()
 	if err := s.openDatabase(); err != nil {
 		return nil, err
 	}
@@ -172,6 +180,8 @@ func (s *Store) Get(key []byte) (value []byte, found bool, err error) {
 		return nil, false, err
 	}
 	defer s.release()
+	s.replacementMutex.RLock()
+	defer s.replacementMutex.RUnlock()
 	err = visitValue(s.database, encodeDataKey(key), func(stored []byte) { value, found = bytes.Clone(stored), true })
 	return value, found, s.classifyError(err)
 }

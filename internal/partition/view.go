@@ -21,8 +21,10 @@ type View struct {
 	iterator *pebble.Iterator
 	// snapshot serves point reads instead, if the view is for an export.
 	snapshot *pebble.Snapshot
-	dataKey  []byte
-	value    []byte
+	// replacementCount is the store's when the view was opened.
+	replacementCount uint64
+	dataKey          []byte
+	value            []byte
 }
 
 // NewView returns a view of the current state.
@@ -40,8 +42,10 @@ func (s *Store) newView(hasSnapshot bool) (*View, error) {
 	if err := s.acquire(); err != nil {
 		return nil, err
 	}
+	s.replacementMutex.RLock()
+	defer s.replacementMutex.RUnlock()
 	sequence := s.sequence.Load()
-	view, reader := &View{store: s, state: s.GetState()}, pebble.Reader(s.database)
+	view, reader := &View{store: s, state: s.GetState(), replacementCount: s.replacementCount.Load()}, pebble.Reader(s.database)
 	if hasSnapshot {
 		view.snapshot = s.database.NewSnapshot()
 		reader = view.snapshot
@@ -99,6 +103,9 @@ func (v *View) seekRecord(key []byte) (value []byte, found bool, err error) {
 			v.value = append(v.value[:0], stored...)
 			value, found = v.value, true
 		})
+		if v.store.replacementCount.Load() != v.replacementCount {
+			return nil, false, errRangeReplaced
+		}
 	}
 	return value, found, v.store.classifyError(err)
 }

@@ -89,8 +89,11 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 		}
 	}
 	distinct, byPosition := mergeEqualKeys(uses)
-	if err := s.prefetchRecords(distinct, keyrange.IsFull(state.Coverage)); err != nil {
-		return nil, err
+	// Only the summary needs the previous records of a repair's changes, and they may be in another damaged table.
+	if !state.IsSummaryUnknown {
+		if err := s.prefetchRecords(distinct, keyrange.IsFull(state.Coverage)); err != nil {
+			return nil, err
+		}
 	}
 	s.writeRate.addBytes(writtenBytes)
 	return &recordWriter{

@@ -1,0 +1,120 @@
+package partition
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+const tableSuffix = ".sst"
+
+// damagedTables holds the numbers of the table files in which a read has failed. It is not stored: after a restart,
+// the scrub or another read finds the damage again.
+type damagedTables struct {
+	mutex       sync.Mutex
+	fileNumbers map[uint64]bool
+}
+
+// Damage lists the parts of a store that its damaged tables make unreadable. The rest of the store is exact.
+type Damage struct {
+	// Ranges holds the key ranges of the damaged tables of records.
+	Ranges keyrange.Set
+	// IncludesMetadata is true if a table of the change index or of the state is damaged.
+	IncludesMetadata bool
+}
+
+// findDamagedPath returns the path of the file that caused a read error, or "" if the error names none.
+func findDamagedPath(err error) string {
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return info.Path
+	}
+	if pathError, isPathError := errors.AsType[*os.PathError](err); isPathError {
+		return pathError.Path
+	}
+	return ""
+}
+
+// markFileDamaged records damage to the file at path. It returns ErrRangeDamaged if the file is a table of an open
+// store. Otherwise the whole store is damaged, and it returns ErrDamaged.
+func (s *Store) markFileDamaged(path string, cause error) error {
+	name, isTable := strings.CutSuffix(s.engine.fs.PathBase(path), tableSuffix)
+	fileNumber, err := strconv.ParseUint(name, 10, 64)
+	if !isTable || err != nil || s.GetState() == nil {
+		s.markDamaged(cause)
+		return ErrDamaged
+	}
+	s.damagedTables.mutex.Lock()
+	defer s.damagedTables.mutex.Unlock()
+	if s.damagedTables.fileNumbers == nil {
+		s.damagedTables.fileNumbers = map[uint64]bool{}
+	}
+	if !s.damagedTables.fileNumbers[fileNumber] {
+		s.damagedTables.fileNumbers[fileNumber] = true
+		s.logger.Error("a table is damaged", "path", path, "error", cause)
+	}
+	return ErrRangeDamaged
+}
+
+// GetDamagedTableCount returns the number of table files that were found damaged. ListDamage subtracts those
+// that the store no longer uses.
+func (s *Store) GetDamagedTableCount() int {
+	s.damagedTables.mutex.Lock()
+	defer s.damagedTables.mutex.Unlock()
+	return len(s.damagedTables.fileNumbers)
+}
+
+// ListDamage returns the damage that is known now.
+func (s *Store) ListDamage() (Damage, error) {
+	s.damagedTables.mutex.Lock()
+	fileNumbers := maps.Clone(s.damagedTables.fileNumbers)
+	s.damagedTables.mutex.Unlock()
+	tables, err := s.listTables()
+	if err != nil {
+		return Damage{}, err
+	}
+	var damage Damage
+	isLive := map[uint64]bool{}
+	for _, table := range tables {
+		if !fileNumbers[uint64(table.BackingSSTNum)] {
+			continue
+		}
+		isLive[uint64(table.BackingSSTNum)] = true
+		// splitTablesAtData keeps records and metadata in separate tables.
+		if bytes.Compare(table.Smallest.UserKey, dataLowerBound) < 0 {
+			damage.IncludesMetadata = true
+			continue
+		}
+		damage.Ranges = keyrange.Add(damage.Ranges, &clusterpb.KeyRange{
+			Start: decodeDataKey(table.Smallest.UserKey), End: getNextKey(decodeDataKey(table.Largest.UserKey)),
+		})
+	}
+	s.damagedTables.mutex.Lock()
+	defer s.damagedTables.mutex.Unlock()
+	maps.DeleteFunc(s.damagedTables.fileNumbers, func(number uint64, _ bool) bool {
+		return fileNumbers[number] && !isLive[number]
+	})
+	return damage, nil
+}
+
+// listTables returns the live tables of every level. It reads no file.
+func (s *Store) listTables(options ...pebble.SSTablesOption) ([]pebble.SSTableInfo, error) {
+	if err := s.acquire(); err != nil {
+		return nil, err
+	}
+	defer s.release()
+	levels, err := s.database.SSTables(options...)
+	return slices.Concat(levels...), err
+}
+
+// getNextKey returns the lowest key above key.
+func getNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
