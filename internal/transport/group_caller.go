@@ -26,13 +26,15 @@ const (
 
 // GroupCaller makes unary calls to a group's leader. It follows REASON_NOT_LEADER routes, skips
 // nodes that are down or refuse with REASON_UNAVAILABLE or REASON_WRONG_NODE, and remembers the node that answered.
+// While it cannot reach the leader, a follower forwards its calls.
 //
 // A slow call cannot be distinguished from a paused node, so an unanswered attempt is left running
 // while the other addresses are polled for a new leader. A request may therefore execute more than
 // once, also concurrently: use GroupCaller for idempotent calls only, and without call options that
 // write results, such as grpc.Header. It is safe for concurrent use.
 type GroupCaller struct {
-	pool *Pool
+	pool         *Pool
+	reachability reachability
 
 	mutex      sync.Mutex
 	configured []clusterpb.PeerAddress
@@ -44,7 +46,7 @@ type GroupCaller struct {
 
 // NewGroupCaller returns a caller for the group that has members at addresses.
 func (p *Pool) NewGroupCaller(addresses []clusterpb.PeerAddress) *GroupCaller {
-	return &GroupCaller{pool: p, configured: slices.Clone(addresses)}
+	return &GroupCaller{pool: p, reachability: reachability{failedAt: map[uint64]time.Time{}}, configured: slices.Clone(addresses)}
 }
 
 // SetAddresses replaces the group's addresses, for calls in progress too.
@@ -134,7 +136,9 @@ func (c *GroupCaller) invokeAddress(ctx context.Context, address clusterpb.PeerA
 	if err != nil {
 		return err
 	}
-	return connection.Invoke(ctx, method, request, reply, options...)
+	return c.reachability.invoke(ctx, address.GetNodeID(), connection, func(ctx context.Context) error {
+		return connection.Invoke(ctx, method, request, reply, options...)
+	})
 }
 
 // selectAddress returns the preferred address that is in neither set, or the zero address if there is none.

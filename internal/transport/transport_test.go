@@ -61,6 +61,7 @@ func startFailingServer(t testing.TB) (address clusterpb.PeerAddress) {
 }
 
 func newTestPool(t testing.TB, config Config) *Pool {
+	config.Address = clusterpb.NewPeerAddress(1, 1, "caller:1")
 	pool := NewPool(config)
 	t.Cleanup(pool.Close)
 	return pool
