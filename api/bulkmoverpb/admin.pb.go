@@ -1800,11 +1800,8 @@ func (x *StartMoveRequest) GetExpectedSourceGroup() uint64 {
 }
 
 type MoveRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Only for CancelMove. If the source group was rebuilt without the partition, this deletes the
-	// destination's complete copy, which may be the only one.
-	DiscardCopy   bool `protobuf:"varint,2,opt,name=discard_copy,json=discardCopy,proto3" json:"discard_copy,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1844,13 +1841,6 @@ func (x *MoveRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
-}
-
-func (x *MoveRequest) GetDiscardCopy() bool {
-	if x != nil {
-		return x.DiscardCopy
-	}
-	return false
 }
 
 type ListMovesRequest struct {
@@ -2735,10 +2725,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12(\n" +
 	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\x120\n" +
 	"\x14expected_creation_id\x18\a \x01(\x04R\x12expectedCreationId\x122\n" +
-	"\x15expected_source_group\x18\b \x01(\x04R\x13expectedSourceGroup\"@\n" +
+	"\x15expected_source_group\x18\b \x01(\x04R\x13expectedSourceGroup\"\x1d\n" +
 	"\vMoveRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
-	"\fdiscard_copy\x18\x02 \x01(\bR\vdiscardCopy\":\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\":\n" +
 	"\x10ListMovesRequest\x12&\n" +
 	"\x0fmax_ended_count\x18\x01 \x01(\rR\rmaxEndedCount\"=\n" +
 	"\x11ListMovesResponse\x12(\n" +

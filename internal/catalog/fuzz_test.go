@@ -26,6 +26,7 @@ func drawCommand(random *rand.Rand, c *testCatalog) *command {
 		newCommit(id, attempt), newAbort(name, id), newMarkDelivered(id), newRelease(id), newBegin(name, id, reversesID),
 		newIngest(name, id, random.Uint64N(2)), newActivate(name, id), newDiscard(name, id, []string{"", "failure"}[random.IntN(2)]),
 		newVersion2Begin(name, id, reversesID), newRestart(name, id, c.GetPartition(name).GetStoreId()),
+		newRevoke(name, id),
 		newExpectMember(nodeID, name, random.Uint64N(4)), newChangeMember(clusterpb.ChangeMember_Action(random.IntN(5)), nodeID, random.Uint64N(4)),
 	}
 	return commands[random.IntN(len(commands))]
@@ -64,8 +65,8 @@ func TestRandomCommandsKeepTheInvariants(t *testing.T) {
 			}
 		}
 	}
-	if len(acceptedKinds) != 16 {
-		t.Errorf("only %v were accepted, expected 16 kinds", acceptedKinds)
+	if len(acceptedKinds) != 17 {
+		t.Errorf("only %v were accepted, expected 17 kinds", acceptedKinds)
 	}
 }
 

@@ -104,7 +104,8 @@ func newGroupCommand() *cobra.Command {
 }
 
 func newGroupRemoveCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{
+	var force bool
+	cmd := newClientCommand(&cobra.Command{
 		Use:   "remove GROUP",
 		Short: "Unregister a drained group",
 		Long: `Unregister a group that owns no partition, takes part in no move and retains no source copy.
@@ -116,13 +117,15 @@ Its nodes can then be stopped and deleted. The group's ID cannot be used again.`
 		if err != nil {
 			return err
 		}
-		if _, err := in.client.Admin().RemoveGroup(in.ctx, &bulkmoverpb.RemoveGroupRequest{Id: id}); err != nil {
+		if _, err := in.client.Admin().RemoveGroup(in.ctx, &bulkmoverpb.RemoveGroupRequest{Id: id, Force: force}); err != nil {
 			return err
 		}
 		return in.printResult(map[string]any{"id": id, "removed": true}, func(table *textTable) {
 			table.addLine("Removed group %d. Stop its nodes, and delete their data directories.", id)
 		})
 	})
+	cmd.Flags().BoolVar(&force, "force", false, "if the group is unavailable, give up the source copies that it retains")
+	return cmd
 }
 
 func newLeaderCommand() *cobra.Command {

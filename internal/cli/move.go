@@ -118,9 +118,10 @@ func newMoveCutoverCommand() *cobra.Command {
 
 func newMoveCancelCommand() *cobra.Command {
 	return newMoveIDCommand(&cobra.Command{
-		Use:     "cancel ID",
-		Short:   "Abort a move; the partition stays at its source",
-		Long:    "Abort a move and wait until it has ended. The exit code is 1 if its cutover had already committed.",
+		Use:   "cancel ID",
+		Short: "Abort a move; the partition stays at its source",
+		Long: `Abort a move and wait until it has ended. The exit code is 1 if its cutover had already committed.
+If the source group is unavailable, the destination stops the move and keeps its copy until that group returns.`,
 		Example: "  bulkmover move cancel 7",
 	}, func(in *invocation, id uint64) error {
 		return in.printMove(in.client.Admin().CancelMove(in.ctx, &bulkmoverpb.MoveRequest{Id: id}))

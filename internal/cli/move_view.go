@@ -171,12 +171,14 @@ func (v moveView) writeActivity(table *textTable) {
 
 func (v moveView) describeLimit() string {
 	switch {
+	case v.LimitedBy != "":
+		return v.LimitedBy
 	case v.Paused:
 		return fmt.Sprintf("the pause; run 'bulkmover move resume %d'", v.ID)
 	case v.state == bulkmoverpb.MoveState_MOVE_STATE_QUEUED:
 		return "the limit on running moves"
 	}
-	return cmp.Or(v.LimitedBy, "no pacing signal")
+	return "no pacing signal"
 }
 
 func (v moveView) getDuration() time.Duration {

@@ -39,9 +39,9 @@ acknowledged without this node, and can hold writes that were never acknowledged
 			}
 			partitions := directory.ListPartitions()
 			return in.printResult(map[string]any{"last_term": directory.LastTerm, "last_index": directory.LastIndex, "partitions": partitions}, func(table *textTable) {
-				table.addRow("PARTITION", "IN CUTOVER")
+				table.addRow("PARTITION", "IN CUTOVER", "CANCELLED MOVE")
 				for _, listed := range partitions {
-					table.addRow(listed.Name, listed.InCutover)
+					table.addRow(listed.Name, listed.InCutover, listed.IsRevoked)
 				}
 			})
 		},
@@ -59,6 +59,9 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name 
 	}
 	if partitions[index].InCutover {
 		fmt.Fprintf(in.stderr, "Partition %q was in a cutover. If the move's other group serves it, that copy is newer.\n", name)
+	}
+	if partitions[index].IsRevoked {
+		fmt.Fprintf(in.stderr, "Partition %q is the copy of a cancelled move. Each key may lack the source's latest writes.\n", name)
 	}
 	return directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
 		err := exportRecords(in.ctx, func(yield func(*bulkmoverpb.Record, error) bool) {

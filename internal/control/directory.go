@@ -124,6 +124,9 @@ func (s *Service) DropPartition(ctx context.Context, request *bulkmoverpb.Partit
 		if id, isMoving := current.openMoveIDByPartition[entry.Name]; isMoving {
 			return bulkmoverpb.NewInvalid("partition %q cannot be dropped during move %d; cancel the move or wait for it", entry.Name, id)
 		}
+		if err := current.checkNoPendingAbort(entry); err != nil {
+			return err
+		}
 		if entry.State == clusterpb.DirectoryEntry_STATE_DROPPING {
 			intent = current.intents[entry.OperationId]
 			return nil

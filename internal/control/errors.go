@@ -20,6 +20,12 @@ func newOutcomeUnknown(format string, arguments ...any) error {
 	return status.Errorf(codes.Unavailable, format, arguments...)
 }
 
+// newDeferredByOutage is newOutcomeUnknown for a recorded request that waits for an unavailable group. Its code
+// keeps a client from repeating the request, which would not hasten it.
+func newDeferredByOutage(format string, arguments ...any) error {
+	return status.Errorf(codes.FailedPrecondition, format, arguments...)
+}
+
 func getReason(err error) bulkmoverpb.Refusal_Reason {
 	return bulkmoverpb.GetRefusal(err).GetReason()
 }

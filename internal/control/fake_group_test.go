@@ -213,6 +213,12 @@ func (n *fakeNode) GetOutgoingMove(_ context.Context, request *clusterpb.GetOutg
 	return &clusterpb.GetOutgoingMoveResponse{Move: move, Progress: progress}, nil
 }
 
+func (n *fakeNode) WatchStore(_ context.Context, request *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return &clusterpb.StoreReport{Partition: n.catalog.GetPartition(request.Partition)}, nil
+}
+
 func (n *fakeNode) VerifyStore(_ context.Context, request *clusterpb.VerifyStoreRequest) (*clusterpb.VerifyStoreResponse, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

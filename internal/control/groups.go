@@ -2,8 +2,6 @@ package control
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -81,93 +79,6 @@ func (s *session) checkNewGroup(id uint64, nodes []*bulkmoverpb.NodeAddress) (is
 		}
 	}
 	return false, nil
-}
-
-// RemoveGroup unregisters a data group that no partition or move refers to. The group's nodes may be
-// down. It succeeds without a change if the group is already removed.
-func (s *Service) RemoveGroup(ctx context.Context, request *bulkmoverpb.RemoveGroupRequest) (*bulkmoverpb.Empty, error) {
-	current, err := s.beginAction(ctx, "RemoveGroup", request)
-	if err != nil {
-		return nil, err
-	}
-	id := request.Id
-	// The source of a move that has just completed releases its copy without any request.
-	current.waitUntil(ctx, callTimeout, func() bool {
-		record := current.findMoveOfGroup(id)
-		return !isSourceRetained(record) || record.Move.Options.KeepSourceMs > 0
-	})
-	if err := current.checkAbortsDelivered(ctx, id); err != nil {
-		return nil, err
-	}
-	return &bulkmoverpb.Empty{}, current.runTransaction(func(changes *changeSet) error {
-		if current.removedGroupIDs[id] {
-			return nil
-		}
-		if err := current.checkGroupUnused(id); err != nil {
-			return err
-		}
-		changes.editGroup(current.groups[id].record).Removed = true
-		return nil
-	})
-}
-
-// checkAbortsDelivered refuses the removal of a group that has yet to tell a destination to discard an
-// aborted move. A group that does not answer passes, since it delivers nothing either way.
-func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
-	s.mutex.RLock()
-	source, records := s.groups[id], slices.Collect(maps.Values(s.moves))
-	s.mutex.RUnlock()
-	ctx, cancel := s.newCallContext(ctx, pollTimeout)
-	defer cancel()
-	for _, record := range records {
-		if source == nil || record.Move.SourceGroup != id || getState(record) != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
-			continue
-		}
-		if _, err := s.getGroup(record.Move.DestinationGroup); err != nil {
-			continue
-		}
-		response, _ := source.leader.GetOutgoingMove(ctx, &clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true})
-		if outgoing := response.GetMove(); outgoing != nil && !outgoing.Delivered {
-			return bulkmoverpb.NewInvalid("group %d has not delivered the abort of move %d; repeat the command once group %d is available",
-				id, record.Move.Id, record.Move.DestinationGroup)
-		}
-	}
-	return nil
-}
-
-// checkGroupUnused requires mutex.
-func (s *session) checkGroupUnused(id uint64) error {
-	if err := s.checkDataGroup(id); err != nil {
-		return err
-	}
-	for name, entry := range s.entries {
-		if entry.Group == id {
-			return bulkmoverpb.NewInvalid("group %d still owns partition %q; run 'bulkmover group drain %d'", id, name, id)
-		}
-	}
-	switch record := s.findMoveOfGroup(id); {
-	case record == nil:
-		return nil
-	case !hasEnded(record):
-		return bulkmoverpb.NewInvalid("group %d takes part in move %d; cancel the move or wait for it", id, record.Move.Id)
-	case record.Move.Options.KeepSourceMs > 0:
-		return bulkmoverpb.NewInvalid("group %d retains the source copy of move %d; run 'bulkmover move finalize %[2]d'", record.Move.SourceGroup, record.Move.Id)
-	default:
-		return bulkmoverpb.NewInvalid("group %d has not released the source copy of move %d; that needs its leader, and every node of group %d to be current",
-			record.Move.SourceGroup, record.Move.Id, record.Move.DestinationGroup)
-	}
-}
-
-// findMoveOfGroup returns the oldest move from or to the group that is open or retains its source; nil
-// if there is none. It requires mutex.
-func (s *session) findMoveOfGroup(id uint64) (oldest *clusterpb.MoveRecord) {
-	for moveID, record := range s.moves {
-		isInvolved := record.Move.SourceGroup == id || record.Move.DestinationGroup == id
-		if isInvolved && (!hasEnded(record) || isSourceRetained(record)) && (oldest == nil || moveID < oldest.Move.Id) {
-			oldest = record
-		}
-	}
-	return oldest
 }
 
 func (s *session) getGroup(id uint64) (*group, error) {

@@ -174,21 +174,37 @@ func (c *testCluster) waitForSource(move *bulkmoverpb.Move) *clusterpb.OutgoingM
 	return source.getMove(move.Id)
 }
 
-// commitMove applies the mover's commands through the activation, but not MarkDelivered.
-func (c *testCluster) commitMove(move *bulkmoverpb.Move) {
+// beginMove applies the mover's first command at the destination.
+func (c *testCluster) beginMove(move *bulkmoverpb.Move) {
 	c.t.Helper()
 	outgoing, id, name := c.waitForSource(move), move.Id, move.Partition
 	c.applyCommand(move.DestinationGroup, &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{
 		MoveId: id, Partition: name, Epoch: outgoing.Epoch, ReversesMoveId: outgoing.Spec.ReversesMoveId,
 	}}})
+}
+
+// prepareMove applies the mover's commands through the last change batch, and returns the cutover attempt.
+func (c *testCluster) prepareMove(move *bulkmoverpb.Move) uint64 {
+	c.t.Helper()
+	id, name := move.Id, move.Partition
+	c.beginMove(move)
 	attempt := c.applyCommand(move.SourceGroup, &clusterpb.Command{Kind: &clusterpb.Command_Freeze{Freeze: &clusterpb.Freeze{MoveId: id}}}).Index
 	c.applyCommand(move.DestinationGroup, &clusterpb.Command{Kind: &clusterpb.Command_Ingest{
 		Ingest: &clusterpb.Ingest{MoveId: id, Partition: name, PrepareAttempt: attempt},
 	}})
+	return attempt
+}
+
+// commitMove applies the mover's commands through the activation, but not MarkDelivered.
+func (c *testCluster) commitMove(move *bulkmoverpb.Move) {
+	c.t.Helper()
+	id, name, attempt := move.Id, move.Partition, c.prepareMove(move)
 	c.applyCommand(move.SourceGroup, &clusterpb.Command{Kind: &clusterpb.Command_CommitMove{
 		CommitMove: &clusterpb.CommitMove{MoveId: id, Attempt: attempt, Summary: newFakeSummary()},
 	}})
-	c.applyCommand(move.DestinationGroup, &clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: &clusterpb.Activate{MoveId: id, Partition: name}}})
+	c.applyCommand(move.DestinationGroup, &clusterpb.Command{Kind: &clusterpb.Command_Activate{
+		Activate: &clusterpb.Activate{MoveId: id, Partition: name, Summary: newFakeSummary()},
+	}})
 }
 
 func (c *testCluster) markDelivered(move *bulkmoverpb.Move) {

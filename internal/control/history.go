@@ -22,7 +22,7 @@ func (s *session) sampleGroups(now time.Time) {
 	defer s.mutex.RUnlock()
 	incomingRates, outgoingRates := map[uint64]float64{}, map[uint64]float64{}
 	for id, tracker := range s.trackers {
-		if record := s.moves[id]; isRunning(record) {
+		if record := s.moves[id]; isRunning(record) && !s.outages.blocks(record.Move) {
 			incomingRates[record.Move.DestinationGroup] += tracker.progress.GetRate()
 			outgoingRates[record.Move.SourceGroup] += tracker.progress.GetRate()
 		}

@@ -131,6 +131,9 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 		}
 		return nil, bulkmoverpb.NewInvalid("partition %q is already %s to group %d in move %d", entry.Name, activity, open.Move.DestinationGroup, open.Move.Id)
 	}
+	if err := s.checkNoPendingAbort(entry); err != nil {
+		return nil, err
+	}
 	if entry.State == clusterpb.DirectoryEntry_STATE_DROPPING {
 		return nil, bulkmoverpb.NewInvalid("partition %q is being dropped", entry.Name)
 	}
@@ -166,7 +169,7 @@ func (s *session) fillConflicts(move *bulkmoverpb.Move) {
 		}
 	}
 	planned := &clusterpb.MoveRecord{Move: move}
-	move.WouldQueue = !slices.Contains(selectAdmissibleMoves(append(records, planned), s.Config), planned)
+	move.WouldQueue = !slices.Contains(selectAdmissibleMoves(append(records, planned), s.Config, s.outages), planned)
 }
 
 // countQueuedMoves requires mutex.

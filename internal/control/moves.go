@@ -91,7 +91,7 @@ func (s *session) findMove(id uint64) (*clusterpb.MoveRecord, error) {
 // buildMove returns an immutable view of record with its polled progress. It requires mutex.
 func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 	tracker := s.trackers[record.Move.Id]
-	if hasEnded(record) && (tracker == nil || len(tracker.replicas) == 0) {
+	if hasEnded(record) && (tracker == nil || len(tracker.replicas) == 0 || record.IsAbortPending || s.outages.includes(tracker.source.id)) {
 		return record.Move
 	}
 	move := proto.CloneOf(record.Move)
@@ -101,6 +101,16 @@ func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 		move.Progress = tracker.progress
 	} else if move.Options.Paused {
 		move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
+	}
+	if outage := s.describeOutage(record); outage != "" && !hasEnded(record) {
+		// The last report says how far the move got, but not what is happening now.
+		last := move.Progress
+		move.Progress = &bulkmoverpb.MoveProgress{
+			State: last.State, CopiedBytes: last.CopiedBytes, TotalBytes: last.TotalBytes, LimitedBy: outage,
+		}
+		if tracker != nil && !s.outages.includes(move.SourceGroup) {
+			move.Progress.LagWrites, move.Progress.PauseAllowanceMs, move.Progress.Replicas = last.LagWrites, last.PauseAllowanceMs, last.Replicas
+		}
 	}
 	return move
 }
@@ -181,10 +191,19 @@ func mergeOptions(options *bulkmoverpb.MoveOptions, request *bulkmoverpb.UpdateM
 
 func (s *session) waitForUpdate(ctx context.Context, request *bulkmoverpb.UpdateMoveRequest, revision uint64) (*bulkmoverpb.Move, error) {
 	id := request.Id
-	isDelivered := s.waitUntil(ctx, callTimeout, func() bool {
+	var isDelivered bool
+	var outage string
+	s.waitUntil(ctx, callTimeout, func() bool {
 		tracker := s.trackers[id]
-		return tracker == nil || tracker.sourceRevision >= revision || hasEnded(s.moves[id]) && request.KeepSourceMs == nil
+		isDelivered = tracker == nil || tracker.sourceRevision >= revision || hasEnded(s.moves[id]) && request.KeepSourceMs == nil
+		if !isDelivered {
+			outage = s.outages.describeGroup(tracker.source.id)
+		}
+		return isDelivered || outage != ""
 	})
+	if !isDelivered && outage != "" {
+		return nil, newDeferredByOutage("the update of move %d is recorded, and applies when its source returns; source %s", id, outage)
+	}
 	if !isDelivered {
 		return nil, newOutcomeUnknown("the update of move %d is recorded but not confirmed; it applies when the source group and the control group are available", id)
 	}
@@ -212,9 +231,10 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 	id := request.Id
 	err = current.runTransaction(func(changes *changeSet) error {
 		record, err := current.findMove(id)
-		if isQueued(record) {
+		switch {
+		case isQueued(record):
 			markAborted(changes.editMove(record), CancelReason)
-		} else if isRunning(record) && record.AbortReason == "" {
+		case isRunning(record) && record.AbortReason == "":
 			changes.editMove(record).AbortReason = CancelReason
 		}
 		return err
@@ -222,8 +242,8 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 	if err != nil {
 		return nil, err
 	}
-	if !current.waitUntil(ctx, callTimeout, func() bool { return hasEnded(current.moves[id]) || current.trackers[id].isCommitted }) {
-		return nil, newOutcomeUnknown("the cancellation of move %d is recorded but not confirmed; the source group will abort the move unless it has committed the cutover", id)
+	if err := current.waitForCancellation(ctx, id); err != nil {
+		return nil, err
 	}
 	move, err := current.getMove(ctx, id)
 	if err == nil && move.Progress.State != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
@@ -235,6 +255,28 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 			id, move.Partition, move.SourceGroup, remedy)
 	}
 	return move, err
+}
+
+// waitForCancellation returns nil once the move has ended or committed.
+func (s *session) waitForCancellation(ctx context.Context, id uint64) error {
+	var isDecided bool
+	var outage string
+	s.waitUntil(ctx, callTimeout, func() bool {
+		record := s.moves[id]
+		if isDecided = hasEnded(record) || s.trackers[id].isCommitted; isDecided {
+			return true
+		}
+		outage = s.describeOutage(record)
+		return s.isAbortUndecidable(record)
+	})
+	if isDecided {
+		return nil
+	}
+	if outage != "" {
+		return newDeferredByOutage("the cancellation of move %d is recorded but not confirmed; %s", id, outage)
+	}
+	return newOutcomeUnknown("the cancellation of move %d is recorded but not confirmed; "+
+		"the source group will abort the move unless it has committed the cutover", id)
 }
 
 func markAborted(record *clusterpb.MoveRecord, reason string) {

@@ -10,8 +10,9 @@ import (
 // selectAdmissibleMoves returns the queued moves that may start now. moves is in order of ID.
 //
 // A move takes its outgoing, incoming and cluster slots together and holds none while it waits, so
-// moves cannot deadlock, and a move that must wait delays no other.
-func selectAdmissibleMoves(moves []*clusterpb.MoveRecord, limits Config) []*clusterpb.MoveRecord {
+// moves cannot deadlock, and a move that must wait delays no other. A move with an unavailable group
+// does no work, so it takes no slot. If it was running, it exceeds the limits once the group is back.
+func selectAdmissibleMoves(moves []*clusterpb.MoveRecord, limits Config, unavailable outages) []*clusterpb.MoveRecord {
 	runningCount, outgoingCounts, incomingCounts := 0, map[uint64]int{}, map[uint64]int{}
 	takeSlots := func(move *bulkmoverpb.Move) {
 		runningCount++
@@ -19,14 +20,14 @@ func selectAdmissibleMoves(moves []*clusterpb.MoveRecord, limits Config) []*clus
 		incomingCounts[move.DestinationGroup]++
 	}
 	for _, record := range moves {
-		if isRunning(record) {
+		if isRunning(record) && !unavailable.blocks(record.Move) {
 			takeSlots(record.Move)
 		}
 	}
 	var admitted []*clusterpb.MoveRecord
 	for _, record := range moves {
 		move := record.Move
-		if isQueued(record) && !move.Options.Paused && runningCount < limits.MaxRunningMoves &&
+		if isQueued(record) && !move.Options.Paused && !unavailable.blocks(move) && runningCount < limits.MaxRunningMoves &&
 			outgoingCounts[move.SourceGroup] < limits.MaxOutgoingMoves &&
 			incomingCounts[move.DestinationGroup] < limits.MaxIncomingMoves {
 			takeSlots(move)
@@ -51,7 +52,7 @@ func (s *session) admitMoves(changes *changeSet) {
 			moves = append(moves, added)
 		}
 	}
-	for _, record := range selectAdmissibleMoves(moves, s.Config) {
+	for _, record := range selectAdmissibleMoves(moves, s.Config, s.outages) {
 		move := changes.editMove(record).Move
 		move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_COPYING
 		move.StartedUnixMs = time.Now().UnixMilli()
@@ -70,7 +71,7 @@ func (s *session) evictEndedMoves(changes *changeSet) {
 		if excessCount <= 0 {
 			return
 		}
-		if changes.moves[id] == nil && !isSourceRetained(s.moves[id]) {
+		if changes.moves[id] == nil && !needsTracker(s.moves[id]) {
 			changes.moves[id] = nil
 			excessCount--
 		}

@@ -28,7 +28,7 @@ func hasFreeSlots(move *bulkmoverpb.Move, running []*clusterpb.MoveRecord, limit
 // not paused and fits next to the running moves and the older selected ones. That implies the limits,
 // FIFO order, and that no move waits beside a free slot.
 func admitAndCheck(t *testing.T, moves []*clusterpb.MoveRecord, limits Config) {
-	admitted := selectAdmissibleMoves(moves, limits)
+	admitted := selectAdmissibleMoves(moves, limits, nil)
 	running := slices.DeleteFunc(slices.Clone(moves), isQueued)
 	for _, record := range moves {
 		isExpected := isQueued(record) && !record.Move.Options.Paused && hasFreeSlots(record.Move, running, limits)

@@ -177,7 +177,7 @@ func isSourceRetained(record *clusterpb.MoveRecord) bool {
 	return isCompleted(record) && record.Move.Progress.SourceRetained
 }
 
-// needsTracker reports whether the source group may still change the move's record.
+// needsTracker reports whether the source group may still change the move's record, or has yet to learn its end.
 func needsTracker(record *clusterpb.MoveRecord) bool {
-	return isRunning(record) || isSourceRetained(record)
+	return isRunning(record) || isSourceRetained(record) || record.GetIsAbortPending()
 }

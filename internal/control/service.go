@@ -123,6 +123,7 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 	}
 	s.session.Store(current)
 	current.workers.Go(current.recordHistory)
+	current.workers.Go(current.watchOutages)
 	<-current.ctx.Done()
 }
 

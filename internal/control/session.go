@@ -50,6 +50,8 @@ type session struct {
 	intents map[uint64]*partitionIntent
 	// joiningNodes maps the new node of each ReplaceNode call in progress to its group.
 	joiningNodes map[*bulkmoverpb.NodeAddress]uint64
+	// outages is immutable; watchOutages replaces it.
+	outages outages
 	// changed announces each change to a record or a tracker.
 	changed notify.Signal
 }

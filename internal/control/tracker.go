@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -24,10 +25,10 @@ const (
 )
 
 // moveTracker is the worker that reconciles one move's record with its source group. Only it ends a
-// running move, and only on the source's decision or fence.
+// running move, and only on the source's decision or fence, or on the destination's proof (lost_source.go).
 type moveTracker struct {
-	id     uint64
-	source *group
+	id                  uint64
+	source, destination *group
 	// wakeup signals a change to the record.
 	wakeup chan struct{}
 	// copyRate is used only by the tracker's goroutine.
@@ -40,6 +41,10 @@ type moveTracker struct {
 	replicas       []*bulkmoverpb.MoveProgress_Replica
 	sourceRevision uint64
 	isCommitted    bool
+	// isRevocationRejected means that the destination is prepared. Only the tracker's goroutine writes it.
+	isRevocationRejected bool
+	// isSourceRebuilt means that the source of a move with a pending abort answers without the partition.
+	isSourceRebuilt bool
 	// reservationTime is when a poll first showed that the destination holds the move; zero before.
 	reservationTime time.Time
 }
@@ -59,7 +64,10 @@ func (s *session) updateTracker(id uint64, record *clusterpb.MoveRecord) {
 	if !needsTracker(record) {
 		delete(s.trackers, id)
 	} else if tracker == nil {
-		tracker = &moveTracker{id: id, source: s.groups[record.Move.SourceGroup], wakeup: make(chan struct{}, 1)}
+		tracker = &moveTracker{
+			id: id, source: s.groups[record.Move.SourceGroup], destination: s.groups[record.Move.DestinationGroup],
+			wakeup: make(chan struct{}, 1),
+		}
 		s.trackers[id] = tracker
 		s.workers.Go(func() { s.runTracker(tracker) })
 	}
@@ -69,7 +77,7 @@ func (s *session) runTracker(tracker *moveTracker) {
 	var previousError error
 	for {
 		record, spec := s.getMoveSpec(tracker.id)
-		if !needsTracker(record) {
+		if record == nil {
 			return
 		}
 		err := s.reconcileMove(tracker, record, spec)
@@ -103,12 +111,12 @@ func isEndDistant(progress *bulkmoverpb.MoveProgress) bool {
 	return progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COPYING && remainingBytes > max(progress.Rate*imminentEndSeconds, imminentEndBytes)
 }
 
-// getMoveSpec returns the move's record and the request that its source must hold; nil if evicted.
+// getMoveSpec returns the move's record and the request that its source must hold; nil once the move needs no tracker.
 func (s *session) getMoveSpec(id uint64) (*clusterpb.MoveRecord, *clusterpb.MoveSpec) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	record := s.moves[id]
-	if record == nil {
+	if !needsTracker(record) {
 		return nil, nil
 	}
 	move := record.Move
@@ -124,8 +132,13 @@ func (s *session) getMoveSpec(id uint64) (*clusterpb.MoveRecord, *clusterpb.Move
 
 // reconcileMove polls the source and proposes the command, if any, that record requires of it.
 func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec) error {
+	if record.IsAbortPending {
+		return s.deliverPendingAbort(tracker, record, spec)
+	}
 	outgoing, err := s.pollMove(tracker, record)
 	switch {
+	case err != nil && isRunning(record) && s.getOutages().includes(tracker.source.id):
+		return errors.Join(err, s.endAtDestination(tracker, record, false))
 	case err != nil:
 		return err
 	case outgoing.GetFinished() || outgoing.GetDecision() == clusterpb.OutgoingMove_DECISION_ABORTED:
@@ -133,6 +146,15 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 	case hasEnded(record) && outgoing == nil:
 		return nil
 	case isRunning(record) && record.AbortReason != "" && outgoing.GetDecision() == clusterpb.OutgoingMove_DECISION_NONE:
+		if outgoing == nil {
+			isLost, err := s.hasSourceLostPartition(tracker, spec.Partition)
+			if err != nil {
+				return err
+			}
+			if isLost {
+				return s.endAtDestination(tracker, record, true)
+			}
+		}
 		return s.abortAtSource(tracker, record, spec)
 	case outgoing.GetSpec().GetRevision() >= spec.Revision:
 		return nil
@@ -156,9 +178,7 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 // abortAtSource proposes AbortMove. It ends the move itself only if the source has no record of it and
 // cannot have committed it.
 func (s *session) abortAtSource(tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec) error {
-	rejection := tracker.source.proposeCommand(s.ctx, &clusterpb.Command{Kind: &clusterpb.Command_AbortMove{
-		AbortMove: &clusterpb.AbortMove{Spec: spec, Reason: record.AbortReason},
-	}})
+	rejection := tracker.source.proposeCommand(s.ctx, newAbortCommand(spec, record.AbortReason))
 	if rejection != nil && !isRejected(rejection) {
 		return rejection
 	}
@@ -180,6 +200,10 @@ func (s *session) abortAtSource(tracker *moveTracker, record *clusterpb.MoveReco
 	return s.endMove(tracker, func(_ *changeSet, record *clusterpb.MoveRecord) { markAborted(record, record.AbortReason) })
 }
 
+func newAbortCommand(spec *clusterpb.MoveSpec, reason string) *clusterpb.Command {
+	return &clusterpb.Command{Kind: &clusterpb.Command_AbortMove{AbortMove: &clusterpb.AbortMove{Spec: spec, Reason: reason}}}
+}
+
 // pollMove reads the move from the source's leader, and persists or caches what it learns. It returns
 // nil if the source has no record of the move.
 func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (*clusterpb.OutgoingMove, error) {
@@ -198,8 +222,7 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 		err = s.endMove(tracker, func(changes *changeSet, record *clusterpb.MoveRecord) {
 			markCompleted(record, outgoing, progress)
 			record.Move.UnlimitedCopyRate = tracker.copyRate.getRate()
-			entry := changes.editEntry(s.entries[record.Move.Partition])
-			entry.Group, entry.Epoch, entry.CompletedMoveId = record.Move.DestinationGroup, outgoing.Epoch, tracker.id
+			s.assignToDestination(changes, record.Move, outgoing.Epoch)
 		})
 	case progress.State == bulkmoverpb.MoveState_MOVE_STATE_ABORTED:
 		err = s.endMove(tracker, func(_ *changeSet, record *clusterpb.MoveRecord) {
@@ -252,6 +275,12 @@ func (s *session) endMove(tracker *moveTracker, edit func(changes *changeSet, re
 			"cutover_ms", ended.Progress.CutoverMs, "abort_reason", ended.Progress.AbortReason)
 	}
 	return err
+}
+
+// assignToDestination adds the directory change of a completed move to changes. It requires mutex.
+func (s *session) assignToDestination(changes *changeSet, move *bulkmoverpb.Move, epoch uint64) {
+	entry := changes.editEntry(s.entries[move.Partition])
+	entry.Group, entry.Epoch, entry.CompletedMoveId = move.DestinationGroup, epoch, move.Id
 }
 
 func markCompleted(record *clusterpb.MoveRecord, outgoing *clusterpb.OutgoingMove, progress *bulkmoverpb.MoveProgress) {

@@ -16,8 +16,13 @@ const (
 
 // Resolver ends an incoming move with the source's decision, which it learns by asking every source
 // replica. A decision never changes, so any one replica's answer is final. By itself it ends only a
-// move that is not prepared and that the source's leader has no record of, as after a rebuild of that group.
+// move that is not prepared, whose copy is incomplete, and that the source's leader has no record of, as after a
+// rebuild of that group.
 type Resolver struct {
+	// MayBeComplete is set before a Step unless the copy is known to lack a key range. After a rebuild of the
+	// source, a complete copy is the partition's only one.
+	MayBeComplete bool
+
 	calls     *transfer.Calls
 	address   clusterpb.PeerAddress
 	partition string
@@ -59,7 +64,7 @@ func (r *Resolver) Step(record *clusterpb.PartitionRecord) (isDone bool) {
 		r.callIDs[address] = transfer.StartCall(r.calls, address, request, resolveTimeout, func(response *clusterpb.GetOutgoingMoveResponse, err error) {
 			if response.GetMove().GetDecision() != catalog.Undecided {
 				r.outcome = newDecisionCommand(response.Move)
-			} else if err == nil && request.RequireLeader && response.Move == nil && r.outcome == nil {
+			} else if err == nil && request.RequireLeader && response.Move == nil && r.outcome == nil && !r.MayBeComplete {
 				// The catalog rejects this command if the move has been prepared since.
 				discard := &clusterpb.DiscardIncoming{MoveId: r.moveID, Partition: r.partition, Failure: "the source has no record of the move"}
 				r.outcome = &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}}

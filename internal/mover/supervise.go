@@ -107,6 +107,11 @@ func (s *Supervisor) runResolver(ctx context.Context, name string, id uint64) {
 	_ = transfer.Run(ctx, calls, s.execute, func() bool {
 		var record *clusterpb.PartitionRecord
 		s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { record = current.GetPartition(name) })
+		report := &clusterpb.StoreReport{}
+		if local := s.replica.GetCopies().Get(record.GetStoreId()); local != nil {
+			local.FillReport(report)
+		}
+		resolver.MayBeComplete = report.State == nil || report.HasFullCoverage
 		return resolver.Step(record)
 	})
 }

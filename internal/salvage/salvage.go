@@ -21,6 +21,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/raftlog"
 	"github.com/porchester-graph/bulkmover/internal/replica"
@@ -120,13 +121,19 @@ type Partition struct {
 	Name string `json:"name"`
 	// InCutover means that the other group of a move may own the partition, and have later writes.
 	InCutover bool `json:"in_cutover"`
+	// IsRevoked marks the copy of a move that was cancelled while its source was unavailable. It lacks the
+	// source's latest writes.
+	IsRevoked bool `json:"revoked"`
 }
 
-// ListPartitions returns the partitions in order of name. It omits one that a move has not finished copying here.
+// ListPartitions returns the partitions in order of name. It omits one that a running move is copying here.
 func (d *Directory) ListPartitions() []Partition {
 	partitions := []Partition{}
 	for _, name := range d.catalog.ListPartitions(catalog.Serving, catalog.Frozen, catalog.Incoming) {
-		if record := d.catalog.GetPartition(name); record.State != catalog.Incoming || record.Incoming.PreparedAttempt != 0 {
+		switch record := d.catalog.GetPartition(name); {
+		case record.Incoming.GetIsRevoked():
+			partitions = append(partitions, Partition{Name: name, IsRevoked: true})
+		case record.State != catalog.Incoming || record.Incoming.PreparedAttempt != 0:
 			partitions = append(partitions, Partition{Name: name, InCutover: record.State != catalog.Serving})
 		}
 	}
@@ -150,6 +157,9 @@ func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read 
 	defer store.Close()
 	if err := d.replayStore(ctx, storeID, store); err != nil {
 		return fmt.Errorf("cannot bring this node's copy of partition %q to log index %d: %w", selected.Name, d.LastIndex, err)
+	}
+	if selected.IsRevoked && !keyrange.IsFull(store.GetState().Coverage) {
+		return fmt.Errorf("the move of partition %q was cancelled before it had copied every key range", selected.Name)
 	}
 	view, err := store.NewView()
 	if err != nil {

@@ -1,0 +1,173 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// RemoveGroup unregisters a data group that no partition or move refers to. The group's nodes may be
+// down. It succeeds without a change if the group is already removed.
+func (s *Service) RemoveGroup(ctx context.Context, request *bulkmoverpb.RemoveGroupRequest) (*bulkmoverpb.Empty, error) {
+	current, err := s.beginAction(ctx, "RemoveGroup", request)
+	if err != nil {
+		return nil, err
+	}
+	id := request.Id
+	// The source of a move that has just completed releases its copy without any request.
+	current.waitUntil(ctx, callTimeout, func() bool {
+		moves := current.listMovesOfGroup(id)
+		return len(moves) == 0 || !isSourceRetained(moves[0]) || moves[0].Move.Options.KeepSourceMs > 0 || current.outages.includes(id)
+	})
+	if err := current.checkAbortsDelivered(ctx, id); err != nil {
+		return nil, err
+	}
+	var abandonedIDs []uint64
+	if request.Force {
+		if abandonedIDs, err = current.abandonRetainedCopies(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+	return &bulkmoverpb.Empty{}, current.runTransaction(func(changes *changeSet) error {
+		if current.removedGroupIDs[id] {
+			return nil
+		}
+		if err := current.checkOwnsNothing(id); err != nil {
+			return err
+		}
+		for _, record := range current.listMovesOfGroup(id) {
+			if !slices.Contains(abandonedIDs, record.Move.Id) {
+				return current.newGroupInUseError(id, record)
+			}
+			edited := changes.editMove(record)
+			edited.Move.Progress.SourceRetained, edited.IsAbortPending = false, false
+		}
+		changes.editGroup(current.groups[id].record).Removed = true
+		return nil
+	})
+}
+
+// abandonRetainedCopies returns the IDs of the ended moves, from or to the unavailable group with id, whose retained
+// copy the control group may forget. It fails unless each of their partitions is served elsewhere or dropped, since
+// the retained copy could otherwise be the only one. A source that returns redirects, and deletes its copy itself.
+func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs []uint64, err error) {
+	s.mutex.RLock()
+	records, isUnavailable, err := s.listMovesOfGroup(id), s.outages.includes(id), s.checkOwnsNothing(id)
+	s.mutex.RUnlock()
+	if err != nil || !isUnavailable {
+		return nil, nil
+	}
+	for _, record := range records {
+		move := record.Move
+		if !hasEnded(record) || record.IsAbortPending && !s.isDroppedSince(move) {
+			continue
+		}
+		if _, err := s.describePartition(ctx, move.Partition); err != nil && getReason(err) != bulkmoverpb.Refusal_REASON_NOT_FOUND {
+			return nil, bulkmoverpb.NewInvalid("move %[2]d may have left the only copy of partition %[1]q, whose owner does not answer: %[3]s",
+				move.Partition, move.Id, getMessage(err))
+		}
+		if move.DestinationGroup == id && isSourceRetained(record) {
+			// The partition has left the destination since, which can no longer tell the source that.
+			if err := s.releaseSource(ctx, move); err != nil {
+				return nil, err
+			}
+		}
+		moveIDs = append(moveIDs, move.Id)
+	}
+	return moveIDs, nil
+}
+
+func (s *session) releaseSource(ctx context.Context, move *bulkmoverpb.Move) error {
+	source, err := s.getGroup(move.SourceGroup)
+	if err != nil {
+		return err
+	}
+	release := &clusterpb.Command_ReleaseSource{ReleaseSource: &clusterpb.ReleaseSource{MoveId: move.Id}}
+	if err := source.proposeCommand(ctx, &clusterpb.Command{Kind: release}); err != nil && !isRejected(err) {
+		return convertWriteError(source.id, err)
+	}
+	return nil
+}
+
+// checkAbortsDelivered refuses the removal of a group that has yet to tell a destination to discard an
+// aborted move. A group that does not answer passes, since it delivers nothing either way.
+func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
+	s.mutex.RLock()
+	source, records := s.groups[id], slices.Collect(maps.Values(s.moves))
+	s.mutex.RUnlock()
+	if s.getOutages().includes(id) {
+		return nil
+	}
+	ctx, cancel := s.newCallContext(ctx, pollTimeout)
+	defer cancel()
+	for _, record := range records {
+		if source == nil || record.Move.SourceGroup != id || getState(record) != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
+			continue
+		}
+		if _, err := s.getGroup(record.Move.DestinationGroup); err != nil {
+			continue
+		}
+		response, _ := source.leader.GetOutgoingMove(ctx, &clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true})
+		if outgoing := response.GetMove(); outgoing != nil && !outgoing.Delivered {
+			return bulkmoverpb.NewInvalid("group %d has not delivered the abort of move %d; repeat the command once group %d is available",
+				id, record.Move.Id, record.Move.DestinationGroup)
+		}
+	}
+	return nil
+}
+
+// checkOwnsNothing requires mutex.
+func (s *session) checkOwnsNothing(id uint64) error {
+	if err := s.checkDataGroup(id); err != nil {
+		return err
+	}
+	for name, entry := range s.entries {
+		switch {
+		case entry.Group != id:
+		case s.outages.includes(id):
+			return bulkmoverpb.NewInvalid("%s. It still owns partition %q; start its nodes, or rebuild it as docs/lost-quorum.md describes",
+				s.outages.describeGroup(id), name)
+		default:
+			return bulkmoverpb.NewInvalid("group %d still owns partition %q; run 'bulkmover group drain %d'", id, name, id)
+		}
+	}
+	return nil
+}
+
+// newGroupInUseError explains why record, a move from or to the group with id, prevents the group's removal.
+// It requires mutex.
+func (s *session) newGroupInUseError(id uint64, record *clusterpb.MoveRecord) error {
+	move := record.Move
+	switch {
+	case !hasEnded(record):
+		return bulkmoverpb.NewInvalid("group %d takes part in move %d; cancel the move or wait for it", id, move.Id)
+	case record.IsAbortPending:
+		return bulkmoverpb.NewInvalid("group %d may hold the only copy of partition %q, from aborted move %d, until group %d is back or the partition is dropped",
+			id, move.Partition, move.Id, move.SourceGroup)
+	case s.outages.includes(id):
+		return bulkmoverpb.NewInvalid("%s. The source copy of move %d cannot be released without it; "+
+			"if the group is lost permanently, run 'bulkmover group remove %d --force'", s.outages.describeGroup(id), move.Id, id)
+	case move.Options.KeepSourceMs > 0:
+		return bulkmoverpb.NewInvalid("group %d retains the source copy of move %d; run 'bulkmover move finalize %[2]d'", move.SourceGroup, move.Id)
+	default:
+		return bulkmoverpb.NewInvalid("group %d has not released the source copy of move %d; that needs its leader, and every node of group %d to be current",
+			move.SourceGroup, move.Id, move.DestinationGroup)
+	}
+}
+
+// listMovesOfGroup returns, oldest first, the moves from or to the group that are open or need a tracker. It
+// requires mutex.
+func (s *session) listMovesOfGroup(id uint64) (records []*clusterpb.MoveRecord) {
+	for _, record := range s.moves {
+		isInvolved := record.Move.SourceGroup == id || record.Move.DestinationGroup == id
+		if isInvolved && (isQueued(record) || needsTracker(record)) {
+			records = append(records, record)
+		}
+	}
+	slices.SortFunc(records, func(a, b *clusterpb.MoveRecord) int { return cmp.Compare(a.Move.Id, b.Move.Id) })
+	return records
+}
