@@ -17,7 +17,7 @@ func startClusterNode(t *testing.T, clusterID string, groupID uint64, handler mo
 	listener := listenOnLoopback(t)
 	n := &mockNode{listener: listener, address: listener.Addr().String()}
 	n.setHandler(handler)
-	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall})
+	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall}, testBudget)
 	t.Cleanup(multiplexer.Close)
 	n.server = transport.NewServer(transport.Config{ClusterID: clusterID}, grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.serveCall))
 	bulkmoverpb.RegisterKVServer(n.server, mockKVServer{multiplexer: multiplexer})

@@ -18,6 +18,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/resources"
 )
 
 // mockHandler answers a unary call. A nil response stands for an empty message.
@@ -41,11 +42,13 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
+var testBudget = &resources.Budget{CallBytes: 128 << 20, ResultBytes: 128 << 20}
+
 func startMockNode(t testing.TB, handler mockHandler) *mockNode {
 	listener := listenOnLoopback(t)
 	n := &mockNode{listener: listener, address: listener.Addr().String()}
 	n.setHandler(handler)
-	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall})
+	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall}, testBudget)
 	t.Cleanup(multiplexer.Close)
 	n.server = grpc.NewServer(grpc.NumStreamWorkers(16), grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.serveCall))
 	bulkmoverpb.RegisterKVServer(n.server, mockKVServer{multiplexer: multiplexer})

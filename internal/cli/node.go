@@ -12,7 +12,7 @@ import (
 func init() { registerCommand(newNodeCommand) }
 
 func newNodeCommand() *cobra.Command {
-	config := node.Config{CacheBytes: node.DefaultCacheBytes, LogRetentionBytes: node.DefaultLogRetentionBytes}
+	config := node.Config{LogRetentionBytes: node.DefaultLogRetentionBytes}
 	var peers []string
 	var configFile string
 	var logLevel slog.Level
@@ -64,7 +64,10 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "the address for health probes, metrics, the status page and profiling (default: none)")
 	addCertificatesFlag(cmd, &config.CertificateDirectory)
 	flags.BoolVar(&config.Insecure, "insecure", false, "permit plaintext beyond loopback, which gives anyone who can connect full access")
-	flags.Var(newSizeValue(&config.CacheBytes), "cache-size", "the block cache that the node's partitions share")
+	flags.Var(newSizeValue(&config.MemoryLimitBytes), "memory-limit",
+		"the memory that sizes every cache and buffer (default: the cgroup's limit, or else half of the machine)")
+	flags.Var(newSizeValue(&config.CacheBytes), "cache-size",
+		"the block cache that the node's partitions share (default: up to two fifths of --memory-limit)")
 	flags.Var(newSizeValue(&config.LogRetentionBytes), "log-retention", "the Raft log kept for a lagging follower; past it the follower is repaired")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", node.DefaultElectionTimeout, "raise it for distant sites; the write gap rises with it")
 	flags.IntVar(&config.MaxMovesPerGroup, "max-moves-per-group", 2, "control nodes: the moves that run at once out of, and into, one group")

@@ -29,6 +29,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/resources"
 	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
@@ -78,8 +79,9 @@ type Node struct {
 // Cluster is a running cluster. It is safe for concurrent use.
 type Cluster struct {
 	// config has absolute paths.
-	config Config
-	lock   io.Closer
+	config      Config
+	lock        io.Closer
+	environment resources.Environment
 
 	mutex  sync.Mutex
 	layout layout
@@ -93,6 +95,10 @@ type Cluster struct {
 // leader and has heard from all of its members. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	environment, err := resources.ReadEnvironment()
+	if err != nil {
 		return nil, err
 	}
 	binary, err := exec.LookPath(config.Binary)
@@ -114,7 +120,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("directory %s is in use by another local cluster: %w", config.Directory, err)
 	}
-	c := &Cluster{config: config, lock: lock, processes: map[uint64]*process{}}
+	c := &Cluster{config: config, lock: lock, environment: environment, processes: map[uint64]*process{}}
 	if err = c.startNodes(); err == nil {
 		err = c.waitUntilReady(ctx)
 	}
@@ -238,6 +244,9 @@ func (c *Cluster) describeNodeLocked(entry layoutNode) Node {
 		// An empty value overrides the environment's certificate directory.
 		"--certs=" + c.GetCertificateDirectory(security.RoleNode),
 	}
+	// The nodes share one machine or cgroup, so each gets a part of what a single node would.
+	memoryBytes := max(c.environment.SelectMemoryLimit(len(c.layout.Nodes)), resources.MinMemoryBytes)
+	node.Command = append(node.Command, "--memory-limit", fmt.Sprintf("%dMiB", memoryBytes>>20))
 	if c.config.Profile != "" {
 		node.Command = append(node.Command, "--profile", c.config.Profile)
 	}

@@ -20,9 +20,9 @@ import (
 const (
 	// reopenInterval spaces the attempts to open a stream at a node that rejects it.
 	reopenInterval = time.Second
-	// MaxSentCalls unanswered calls stop further messages. It is a fraction of a node's limit, so that
+	// MaxSentCalls unanswered calls stop further messages. It is below the limit of the smallest node, so that
 	// a burst waits in the client, where it costs nothing, instead of being refused and repeated.
-	MaxSentCalls = maxRunningBytes / workerBytes / 4
+	MaxSentCalls = 4096
 	// With busySentCalls unanswered, messages are busyInterval apart. Each message wakes threads
 	// in three nodes, so this saves a sixth of the CPU time of a busy stream (journal/request-path.md).
 	busySentCalls = 32

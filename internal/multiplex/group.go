@@ -56,9 +56,9 @@ func (s *Server) startGroup(stream *serverStream, calls []*bulkmoverpb.CallBatch
 		switch byteCount := computeCallBytes(call); {
 		case len(call.Request) > MaxPayloadBytes:
 			group.finishCall(call, &bulkmoverpb.ResultBatch_Result{RequiresUnary: true})
-		case s.runningBytes.Add(byteCount) > maxRunningBytes:
+		case s.runningBytes.Add(byteCount) > s.maxRunningBytes:
 			s.runningBytes.Add(-byteCount)
-			group.finishCall(call, &bulkmoverpb.ResultBatch_Result{Status: tooManyCallsStatus})
+			group.finishCall(call, &bulkmoverpb.ResultBatch_Result{Status: s.tooManyCallsStatus})
 		case isRead(call):
 			reads = append(reads, call)
 		default:

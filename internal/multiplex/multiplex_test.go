@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -19,12 +18,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/resources"
 )
 
 const (
 	methodGet = bulkmoverpb.CallBatch_Call_METHOD_GET
 	methodPut = bulkmoverpb.CallBatch_Call_METHOD_PUT
+
+	maxRunningBytes, maxBacklogBytes = 128 << 20, 128 << 20
 )
+
+var testBudget = &resources.Budget{CallBytes: maxRunningBytes, ResultBytes: maxBacklogBytes}
 
 type serveFunction func(bulkmoverpb.KV_MultiplexServer) error
 
@@ -68,7 +72,7 @@ func connectToService(t *testing.T, serve serveFunction) *grpc.ClientConn {
 }
 
 func newTestServer(t *testing.T, handler callFunction) *Server {
-	server := NewServer(Handler{Serve: handler})
+	server := NewServer(Handler{Serve: handler}, testBudget)
 	t.Cleanup(server.Close)
 	return server
 }
@@ -267,7 +271,7 @@ func TestReadsOfOneMessageSharePreparationButNotDelay(t *testing.T) {
 			}
 			return &bulkmoverpb.WriteResponse{Version: uint64(ctx.Value(preparedKey{}).(int64))}, nil
 		},
-	})
+	}, testBudget)
 	t.Cleanup(server.Close)
 	stream, message := openStream(t, server), newBatch(maxGroupCalls, methodGet, nil)
 	message.Calls[0].Request = []byte("block")
@@ -329,33 +333,6 @@ func TestServerChecksMessageLimits(t *testing.T) {
 	if _, err := stream.Recv(); status.Code(err) != codes.InvalidArgument || putCount.Load() != 0 {
 		t.Fatalf("too many calls gave %v and %d handler calls; expected InvalidArgument and none", err, putCount.Load())
 	}
-}
-
-func TestServerRefusesStreamsOverItsLimit(t *testing.T) {
-	server := newTestServer(t, echoGetAndBlockPut(new(atomic.Int64)))
-	service := bulkmoverpb.NewKVClient(connectToService(t, server.Serve))
-	callOnNewStream := func() (bulkmoverpb.KV_MultiplexClient, error) {
-		stream, err := service.Multiplex(t.Context())
-		requireNoError(t, err)
-		_ = stream.Send(newBatch(1, methodGet, nil)) // Recv returns the status.
-		_, err = stream.Recv()
-		return stream, err
-	}
-	var stream bulkmoverpb.KV_MultiplexClient
-	var err error
-	for range maxStreamCount {
-		stream, err = callOnNewStream()
-		requireNoError(t, err)
-	}
-	if _, err := callOnNewStream(); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
-		t.Fatalf("stream %d has error %v, expected REASON_OVERLOADED", maxStreamCount+1, err)
-	}
-	requireNoError(t, stream.CloseSend())
-	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
-		t.Fatalf("the closed stream has error %v, expected EOF", err)
-	}
-	_, err = callOnNewStream()
-	requireNoError(t, err)
 }
 
 func TestUnreceivedResultsOfAllStreamsAreBounded(t *testing.T) {

@@ -14,28 +14,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/resources"
 	"github.com/porchester-graph/bulkmover/internal/workerpool"
 )
 
-const (
-	// maxRunningBytes bounds the calls in progress on all streams, each counted with workerBytes for its stack.
-	maxRunningBytes = 128 << 20
-	workerBytes     = 8 << 10
-	// maxStreamCount bounds the open streams. A client that is refused one makes unary calls.
-	maxStreamCount = 1024
-	// maxBacklogBytes bounds the unsent results of all streams, not counting one message of each.
-	maxBacklogBytes = 128 << 20
-)
-
-// The statuses of an overloaded node are encoded once, so that a refusal costs less than a call.
-var (
-	tooManyCallsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-		"the node has %d bytes of calls in progress", maxRunningBytes))
-	tooManyResultsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-		"results that clients have not received are at the limit of %d bytes per stream or %d per node", maxQueuedResultBytes, maxBacklogBytes))
-	errTooManyStreams = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-		"the node is at its limit of %d Multiplex streams; use unary calls", maxStreamCount)
-)
+// workerBytes is charged to each call in progress for its stack.
+const workerBytes = 8 << 10
 
 // Handler serves the calls.
 type Handler struct {
@@ -47,17 +31,27 @@ type Handler struct {
 
 // Server runs the calls of its streams concurrently: none waits for another for more than sharedWorkerTimeout.
 type Server struct {
-	handler      Handler
-	workers      *workerpool.Pool[task]
+	handler Handler
+	workers *workerpool.Pool[task]
+	// runningBytes counts the calls in progress on all streams, up to maxRunningBytes.
 	runningBytes atomic.Int64
-	streamCount  atomic.Int64
-	// backlogBytes is the sum of the streams' backlogBytes.
+	// backlogBytes is the sum of the streams' backlogBytes. Reads are refused from maxBacklogBytes.
 	backlogBytes atomic.Int64
+
+	maxRunningBytes, maxBacklogBytes int64
+	// The statuses of an overloaded node are encoded once, so that a refusal costs less than a call.
+	tooManyCallsStatus, tooManyResultsStatus []byte
 }
 
-// NewServer returns a server that passes each call to handler.
-func NewServer(handler Handler) *Server {
-	s := &Server{handler: handler}
+// NewServer returns a server that passes each call to handler, within the CallBytes and ResultBytes of budget.
+// The caller bounds the number of streams.
+func NewServer(handler Handler, budget *resources.Budget) *Server {
+	s := &Server{handler: handler, maxRunningBytes: budget.CallBytes, maxBacklogBytes: budget.ResultBytes}
+	s.tooManyCallsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+		"the node is at its limit of %d bytes of calls in progress (%v)", budget.CallBytes, budget))
+	s.tooManyResultsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+		"results that clients have not received are at the limit of %d bytes per stream or %d per node (%v)",
+		maxQueuedResultBytes, budget.ResultBytes, budget))
 	s.workers = workerpool.New(s.runTask)
 	return s
 }
@@ -67,10 +61,6 @@ func (s *Server) Close() { s.workers.Close() }
 
 // Serve implements KV.Multiplex. It returns after the handlers of the stream's calls have.
 func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
-	defer s.streamCount.Add(-1)
-	if s.streamCount.Add(1) > maxStreamCount {
-		return errTooManyStreams
-	}
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}
@@ -137,7 +127,7 @@ type serverStream struct {
 
 // isFullLocked is false for a stream without a backlog, so stalled clients do not stop the others.
 func (s *serverStream) isFullLocked() bool {
-	return s.unsent.byteCount >= maxQueuedResultBytes || s.backlogBytes > 0 && s.server.backlogBytes.Load() >= maxBacklogBytes
+	return s.unsent.byteCount >= maxQueuedResultBytes || s.backlogBytes > 0 && s.server.backlogBytes.Load() >= s.server.maxBacklogBytes
 }
 
 func (s *serverStream) updateBacklogLocked() {
@@ -159,7 +149,7 @@ func (s *serverStream) waitForSpace() {
 func (s *serverStream) enqueueResult(result *bulkmoverpb.ResultBatch_Result, isRead bool) {
 	s.mutex.Lock()
 	if isRead && s.isFullLocked() {
-		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, Status: tooManyResultsStatus}
+		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, Status: s.server.tooManyResultsStatus}
 	}
 	s.unsent.push(result, len(result.Response)+len(result.Status))
 	s.updateBacklogLocked()

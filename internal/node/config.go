@@ -13,22 +13,23 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/resources"
 	"github.com/porchester-graph/bulkmover/internal/security"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
 // Defaults of Config.
 const (
-	DefaultCacheBytes        = 256 << 20
 	DefaultLogRetentionBytes = 256 << 20
 	DefaultElectionTimeout   = 300 * time.Millisecond
 )
 
 const (
-	minCacheBytes        = 1 << 20
-	minLogRetentionBytes = 256 << 10
-	minChunkBytes        = 16 << 10
-	minElectionTimeout   = 50 * time.Millisecond
+	maxMemoryBytes       uint64 = 1 << 50
+	minCacheBytes               = 1 << 20
+	minLogRetentionBytes        = 256 << 10
+	minChunkBytes               = 16 << 10
+	minElectionTimeout          = 50 * time.Millisecond
 )
 
 // Config describes a node. Its errors name the flags of "bulkmover node".
@@ -48,8 +49,10 @@ type Config struct {
 	CertificateDirectory string
 	Insecure             bool
 
-	CacheBytes, LogRetentionBytes uint64
-	ElectionTimeout               time.Duration
+	// MemoryLimitBytes and CacheBytes are 0 to derive them from the environment.
+	MemoryLimitBytes, CacheBytes uint64
+	LogRetentionBytes            uint64
+	ElectionTimeout              time.Duration
 	// MaxChunkBytes lowers the size of a transfer's files; 0 leaves it.
 	MaxChunkBytes uint64
 	// LogChunkCount is mover.Config.LogChunkCount.
@@ -79,7 +82,11 @@ func (c *Config) Validate() error {
 		return errors.New("--control is required")
 	case c.Insecure && c.CertificateDirectory != "":
 		return fmt.Errorf("--insecure conflicts with --certs, which is %q", c.CertificateDirectory)
-	case c.CacheBytes < minCacheBytes:
+	case c.MemoryLimitBytes != 0 && c.MemoryLimitBytes < resources.MinMemoryBytes:
+		return fmt.Errorf("--memory-limit is %d bytes; the minimum is %d", c.MemoryLimitBytes, resources.MinMemoryBytes)
+	case max(c.MemoryLimitBytes, c.CacheBytes) > maxMemoryBytes:
+		return fmt.Errorf("--memory-limit and --cache-size must not exceed %d bytes", maxMemoryBytes)
+	case c.CacheBytes != 0 && c.CacheBytes < minCacheBytes:
 		return fmt.Errorf("--cache-size is %d bytes; the minimum is %d", c.CacheBytes, minCacheBytes)
 	case c.LogRetentionBytes < minLogRetentionBytes:
 		return fmt.Errorf("--log-retention is %d bytes; the minimum is %d", c.LogRetentionBytes, minLogRetentionBytes)

@@ -8,20 +8,29 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/resources"
 )
 
 const (
 	heapTuningInterval = time.Second
-	// The heap may grow between collections by gcPeriod's worth of allocation, within these limits.
+	// The heap may grow between collections by gcPeriod's worth of allocation, from minHeadroomBytes to
+	// Budget.GarbageBytes.
 	gcPeriod         = 10 * time.Second
 	minHeadroomBytes = 8 << 20
-	maxHeadroomBytes = 192 << 20
 )
 
-// tuneHeap sizes the garbage collector's headroom by the allocation rate, unless $GOGC is set. The
-// default, a multiple of the live heap, fits neither state of a node: caches are outside the heap, so
-// a busy node would collect many times a second, and a move's buffers would count twice.
-func tuneHeap(ctx context.Context) {
+// limitHeap makes the Go runtime collect and return memory before the node reaches its limit, unless
+// $GOMEMLIMIT is set.
+func limitHeap(budget *resources.Budget) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(budget.GetHeapLimit(isPebbleInHeap))
+	}
+}
+
+// tuneHeap sizes the garbage collector's headroom by the allocation rate, unless $GOGC is set. The default,
+// a multiple of the live heap, fits no state of a node: a busy one with a small heap would collect many times a
+// second, and a move's buffers, or the block cache of a build without cgo, would count twice.
+func tuneHeap(ctx context.Context, budget *resources.Budget) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -30,10 +39,16 @@ func tuneHeap(ctx context.Context) {
 	_ = notify.RunPeriodically(ctx, heapTuningInterval, func() error {
 		metrics.Read(samples)
 		liveBytes, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		headroomBytes := min(max((allocatedBytes-previousAllocatedBytes)*uint64(gcPeriod/heapTuningInterval), minHeadroomBytes), maxHeadroomBytes)
+		debug.SetGCPercent(selectGCPercent(liveBytes, allocatedBytes-previousAllocatedBytes, uint64(budget.GarbageBytes)))
 		previousAllocatedBytes = allocatedBytes
-		// The live heap can grow before the next call, which the upper limit allows for.
-		debug.SetGCPercent(int(min(max(100*headroomBytes/max(liveBytes, 1), 25), 600)))
 		return nil
 	})
+}
+
+// selectGCPercent takes the bytes that were allocated in the last heapTuningInterval.
+func selectGCPercent(liveBytes, allocatedBytes, maxHeadroomBytes uint64) int {
+	// A quarter of the heap keeps a burst after a quiet second from causing many collections.
+	headroomBytes := max(allocatedBytes*uint64(gcPeriod/heapTuningInterval), liveBytes/4, minHeadroomBytes)
+	// The live heap can grow before the next call, which the upper limit allows for.
+	return int(min(max(100*min(headroomBytes, maxHeadroomBytes)/max(liveBytes, 1), 1), 600))
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/multiplex"
@@ -54,6 +56,11 @@ func (s kvServer) readStore(ctx context.Context, name string, read func(*partiti
 
 func (s kvServer) readView(ctx context.Context, name string, read func(*partition.View) (int, error)) error {
 	return s.readStore(ctx, name, func(store *partition.Store) (int, error) {
+		// A view holds a block of each level, whose size is not known in advance.
+		if err := s.viewSlots.Acquire(ctx, 1); err != nil {
+			return 0, status.FromContextError(err).Err()
+		}
+		defer s.viewSlots.Release(1)
 		view, err := store.NewView()
 		if err != nil {
 			return 0, err
@@ -70,14 +77,16 @@ func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bu
 // getValue returns multiplex.ErrRequiresUnary if the value is over maxValueBytes.
 func (s kvServer) getValue(ctx context.Context, request *bulkmoverpb.GetRequest, maxValueBytes int) (*bulkmoverpb.GetResponse, error) {
 	response := &bulkmoverpb.GetResponse{}
-	return response, s.readStore(ctx, request.Partition, func(store *partition.Store) (_ int, err error) {
-		response.Value, response.Found, err = store.Get(request.Key)
-		if err == nil && len(response.Value) > maxValueBytes {
-			err = multiplex.ErrRequiresUnary
-		} else if err == nil {
-			err = transport.ReserveResponse(ctx, len(response.Value))
-		}
-		return len(request.Key) + len(response.Value), err
+	return response, s.readStore(ctx, request.Partition, func(store *partition.Store) (int, error) {
+		var refusal error
+		err := store.VisitValue(request.Key, func(value []byte) {
+			if len(value) > maxValueBytes {
+				refusal = multiplex.ErrRequiresUnary
+			} else if refusal = transport.ReserveResponse(ctx, len(value)); refusal == nil {
+				response.Value, response.Found = bytes.Clone(value), true
+			}
+		})
+		return len(request.Key) + len(response.Value), cmp.Or(err, refusal)
 	})
 }
 
@@ -85,7 +94,7 @@ func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetReq
 	response := &bulkmoverpb.MultiGetResponse{}
 	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
 		for _, key := range request.Keys {
-			value, found, err := view.Get(key)
+			value, found, err := view.PeekValue(key)
 			if err != nil {
 				return 0, err
 			}
@@ -96,7 +105,7 @@ func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetReq
 			if err := transport.ReserveResponse(ctx, byteCount+len(response.Results)*recordOverheadBytes); err != nil {
 				return 0, err
 			}
-			response.Results = append(response.Results, &bulkmoverpb.GetResponse{Found: found, Value: value})
+			response.Results = append(response.Results, &bulkmoverpb.GetResponse{Found: found, Value: bytes.Clone(value)})
 		}
 		return byteCount, nil
 	})

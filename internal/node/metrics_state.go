@@ -87,6 +87,10 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	requestBytes, responseBytes := c.dataLimiter.GetUsedBytes()
 	w.add("unary_message_bytes", unaryHelp, float64(requestBytes), "kind", "request")
 	w.add("unary_message_bytes", unaryHelp, float64(responseBytes), "kind", "response")
+	w.add("memory_limit_bytes", "The memory limit that sizes the node's caches and buffers.", float64(c.resources.MemoryBytes))
+	w.add("client_connections", "The connections that serve clients.", float64(c.connections.GetClientCount()))
+	w.add("client_connection_limit", "The most connections that may serve clients.", float64(c.resources.ClientConnectionCount))
+	w.add("partition_limit", "The most partitions that the node may hold.", float64(c.resources.StoreCount))
 	var expiry int64
 	if c.credentials != nil {
 		expiry = c.credentials.GetExpiry().Unix()

@@ -16,7 +16,7 @@ func (s kvServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
 }
 
 func (s kvServer) newMultiplexer() *multiplex.Server {
-	return multiplex.NewServer(multiplex.Handler{Serve: s.serveMultiplexedCall, PrepareReads: s.prepareReads})
+	return multiplex.NewServer(multiplex.Handler{Serve: s.serveMultiplexedCall, PrepareReads: s.prepareReads}, s.resources)
 }
 
 type startTimeKey struct{}

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/control"
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
@@ -18,6 +20,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/replica"
+	"github.com/porchester-graph/bulkmover/internal/resources"
 	"github.com/porchester-graph/bulkmover/internal/security"
 	"github.com/porchester-graph/bulkmover/internal/staging"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
@@ -42,7 +45,12 @@ type node struct {
 	credentials *security.Credentials
 	requests    *requestMetrics
 	multiplexer *multiplex.Server
-	dataLimiter *transport.UnaryLimiter
+	engine      *partition.Engine
+	resources   *resources.Budget
+	connections *transport.ConnectionLimiter
+	dataLimiter *transport.CallLimiter
+	// viewSlots has one unit for each Scan or MultiGet that may read a store.
+	viewSlots *semaphore.Weighted
 	// beginShutdown starts the shutdownTimeout.
 	beginShutdown context.CancelCauseFunc
 	// control is nil outside the control group.
@@ -101,13 +109,22 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		return err
 	}
 	defer lock.Close()
+	resourceBudget, err := newResourceBudget(config)
+	if err != nil {
+		return err
+	}
+	limitHeap(resourceBudget)
 
 	address := clusterpb.NewPeerAddress(config.Group, config.ID, config.getAddress())
-	transportConfig := transport.Config{ClusterID: config.ClusterID, Address: address, Credentials: credentials, Dial: injector.Dial}
+	transportConfig := transport.Config{
+		ClusterID: config.ClusterID, Address: address, Credentials: credentials,
+		Dial: transport.AddPeerMarker(injector.Dial),
+	}
 	n := &node{
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), exports: transfer.NewExports(), load: newLoadTracker(),
 		requests: newRequestMetrics(), budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: config.FixedBulkRate, Logger: config.Logger}),
-		beginShutdown: beginShutdown,
+		beginShutdown: beginShutdown, resources: resourceBudget, viewSlots: semaphore.NewWeighted(int64(resourceBudget.ReadCount)),
+		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
 	}
 	n.multiplexer = kvServer{node: n}.newMultiplexer()
 	defer n.multiplexer.Close()
@@ -120,14 +137,15 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	if n.staging, err = staging.Open(fs, fs.PathJoin(config.DataDirectory, "staging")); err != nil {
 		return err
 	}
-	engine := partition.NewEngine(partition.EngineConfig{
-		FS: fs, CacheBytes: int64(config.CacheBytes), Logger: n.logger,
+	n.engine = partition.NewEngine(partition.EngineConfig{
+		FS: fs, Logger: n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
+		OpenTableCount: resourceBudget.OpenTableCount, ReadCount: resourceBudget.ReadCount, StoreCount: resourceBudget.StoreCount,
 		CompactionPacer: n.budget.NewCompactionPacer(),
 	})
-	defer engine.Close()
+	defer n.engine.Close()
 	n.replica, err = replica.Open(replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
-		FS: fs, Directory: config.DataDirectory, Engine: engine, Staging: n.staging, Pool: n.pool, Budget: n.budget, Logger: n.logger,
+		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Pool: n.pool, Budget: n.budget, Logger: n.logger,
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes, MaxChunkBytes: config.MaxChunkBytes,
 	})
 	if err != nil {

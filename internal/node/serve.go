@@ -21,18 +21,28 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
-const (
-	healthInterval = 200 * time.Millisecond
-	// These bound the unary calls of the KV service, and of the other services that clients call. Peer
-	// calls count against neither, so no client can cause their refusal.
-	maxUnaryDataBytes    = 192 << 20
-	maxUnaryControlBytes = 128 << 20
-)
+const healthInterval = 200 * time.Millisecond
 
-func (n *node) newServer(config transport.Config, healthServer *health.Server) *grpc.Server {
-	server := transport.NewServer(config, grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.router.intercept, n.requests.intercept))
-	n.dataLimiter = transport.NewUnaryLimiter(server, maxUnaryDataBytes)
-	controlLimiter := transport.NewUnaryLimiter(server, maxUnaryControlBytes)
+// newPeerServer returns the server of other nodes' calls. They count against no limit of the clients, so no
+// client can cause their refusal.
+func (n *node) newPeerServer(config transport.Config) *grpc.Server {
+	server := transport.NewServer(config, grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.requests.intercept))
+	n.registerPeerServices(server)
+	return server
+}
+
+func (n *node) registerPeerServices(server *grpc.Server) {
+	clusterpb.RegisterPeerServer(server, peerServer{node: n})
+	transport.RegisterRaftReceiver(server, n.replica.Deliver)
+	transport.RegisterFileSource(server, n.sendFile)
+}
+
+func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {
+	server := transport.NewClientServer(config,
+		grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.router.intercept, n.requests.intercept))
+	// Reads and writes have a limiter of their own, so that an overloaded node still answers its operator.
+	n.dataLimiter = transport.NewCallLimiter(server, n.resources)
+	controlLimiter := transport.NewCallLimiter(server, n.resources)
 	bulkmoverpb.RegisterKVServer(n.dataLimiter, kvServer{node: n})
 	if n.control != nil {
 		bulkmoverpb.RegisterAdminServer(controlLimiter, n.control)
@@ -42,26 +52,27 @@ func (n *node) newServer(config transport.Config, healthServer *health.Server) *
 		bulkmoverpb.RegisterAdminServer(controlLimiter, bulkmoverpb.UnimplementedAdminServer{})
 		bulkmoverpb.RegisterDirectoryServer(controlLimiter, bulkmoverpb.UnimplementedDirectoryServer{})
 	}
-	clusterpb.RegisterPeerServer(server, peerServer{node: n})
-	transport.RegisterRaftReceiver(server, n.replica.Deliver)
-	transport.RegisterFileSource(server, n.sendFile)
 	grpc_health_v1.RegisterHealthServer(controlLimiter, healthServer)
-	reflection.Register(server)
+	reflection.Register(controlLimiter)
+	// The peer marker selects only the receive window, so a caller with the node role need not send it.
+	n.registerPeerServices(server)
 	return server
 }
 
 // serve runs the node until shutdown ends or a part of it fails.
 func (n *node) serve(shutdown context.Context, transportConfig transport.Config, listener, httpListener net.Listener) error {
 	healthServer := health.NewServer()
-	server := n.newServer(transportConfig, healthServer)
+	serverForClients, serverForPeers := n.newClientServer(transportConfig, healthServer), n.newPeerServer(transportConfig)
+	clientListener, peerListener := transport.SplitListener(n.connections.WrapListener(listener))
 	httpServer := &http.Server{Handler: n.newHTTPHandler(), ReadHeaderTimeout: 10 * time.Second}
 	running, stop := context.WithCancel(context.WithoutCancel(shutdown))
 	defer stop()
 	workers, ctx := errgroup.WithContext(running)
 	workers.Go(func() error { return n.replica.Run(ctx) })
-	workers.Go(func() error { return server.Serve(listener) })
+	workers.Go(func() error { return serverForClients.Serve(clientListener) })
+	workers.Go(func() error { return serverForPeers.Serve(peerListener) })
 	if httpListener != nil {
-		httpListener, httpServer.Handler = n.credentials.SecureHTTP(httpListener, httpServer.Handler)
+		httpListener, httpServer.Handler = n.credentials.SecureHTTP(n.connections.WrapListener(httpListener), httpServer.Handler)
 		workers.Go(func() error { return httpServer.Serve(httpListener) })
 	}
 	var background sync.WaitGroup
@@ -69,7 +80,8 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	background.Go(func() { n.budget.Run(ctx) })
 	background.Go(func() { n.movers.Run(ctx) })
 	background.Go(func() { n.load.run(ctx) })
-	background.Go(func() { tuneHeap(ctx) })
+	background.Go(func() { tuneHeap(ctx, n.resources) })
+	background.Go(func() { n.tuneCache(ctx) })
 	background.Go(func() { tuneCores(ctx) })
 	background.Go(func() { n.publishHealth(ctx, healthServer) })
 	if n.control != nil {
@@ -95,7 +107,8 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	}
 	stop()
 	_ = httpServer.Close()
-	server.Stop()
+	serverForClients.Stop()
+	serverForPeers.Stop()
 	if err := workers.Wait(); !isShutdown {
 		return err
 	}

@@ -176,14 +176,19 @@ func (s *Store) GetStoredBytes() uint64 {
 
 // Get returns a copy of the current value of key.
 func (s *Store) Get(key []byte) (value []byte, found bool, err error) {
+	err = s.VisitValue(key, func(stored []byte) { value, found = bytes.Clone(stored), true })
+	return value, found, err
+}
+
+// VisitValue calls visit if key exists. The value is valid only during the call.
+func (s *Store) VisitValue(key []byte, visit func(value []byte)) error {
 	if err := s.acquire(); err != nil {
-		return nil, false, err
+		return err
 	}
 	defer s.release()
 	s.replacementMutex.RLock()
 	defer s.replacementMutex.RUnlock()
-	err = visitValue(s.database, encodeDataKey(key), func(stored []byte) { value, found = bytes.Clone(stored), true })
-	return value, found, s.classifyError(err)
+	return s.classifyError(visitValue(s.database, encodeDataKey(key), visit))
 }
 
 // visitValue calls visit if storedKey exists. The value is valid only during the call.

@@ -90,6 +90,9 @@ func (v *View) Get(key []byte) (value []byte, found bool, err error) {
 	return bytes.Clone(value), found, err
 }
 
+// PeekValue is Get without the copy. The value is valid until the next call of the view.
+func (v *View) PeekValue(key []byte) (value []byte, found bool, err error) { return v.seekRecord(key) }
+
 // seekRecord returns the value of key and sets v.dataKey. Both are valid until the next call.
 func (v *View) seekRecord(key []byte) (value []byte, found bool, err error) {
 	if v.iterator == nil {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
 const (
@@ -16,6 +18,7 @@ const (
 	// MinDescriptorCount is the lowest RLIMIT_NOFILE with which a node starts.
 	MinDescriptorCount = 256
 
+	minCacheBytes = 96 << 20
 	// descriptorsPerStore is what an open Pebble database holds apart from its tables.
 	descriptorsPerStore = 10
 	// fixedDescriptorCount covers the listeners, the Raft log, the group's connections and compaction outputs.
@@ -41,9 +44,8 @@ type Budget struct {
 	CacheBytes, MemtableBytes int64
 	// BulkBytes bounds what bulk transfer holds: exported files in memory and receive blocks.
 	BulkBytes int64
-	// LogCacheBytes bounds the cached Raft log entries. LogQueueBytes bounds the entries that wait to be
-	// applied, and separately those that wait to be sent to each follower.
-	LogCacheBytes, LogQueueBytes int64
+	// LogCacheBytes bounds the cached Raft log entries. ApplyQueueBytes bounds the entries that wait for a store.
+	LogCacheBytes, ApplyQueueBytes int64
 	// RequestBytes bounds the unary requests in progress, and ResponseBytes the unary responses that
 	// clients have not received.
 	RequestBytes, ResponseBytes int64
@@ -87,15 +89,15 @@ func (b *Budget) divideMemory() {
 	scaleShare := func(mebibytesAtMinimum, maxMebibytes int64) int64 {
 		return min(mebibytesAtMinimum*(b.MemoryBytes+MinMemoryBytes)/(2*MinMemoryBytes), maxMebibytes) << 20
 	}
-	b.CacheBytes = 96<<20 + (b.MemoryBytes-MinMemoryBytes)*2/5
+	b.CacheBytes = minCacheBytes + (b.MemoryBytes-MinMemoryBytes)*2/5
 	b.MemtableBytes = scaleShare(96, 1024)
 	b.BulkBytes = scaleShare(128, 1024)
-	b.LogCacheBytes, b.LogQueueBytes = scaleShare(8, 32), scaleShare(32, 128)
-	b.RequestBytes, b.ResponseBytes = scaleShare(50, 192), scaleShare(50, 512)
+	b.LogCacheBytes, b.ApplyQueueBytes = scaleShare(8, 32), scaleShare(32, 128)
+	b.RequestBytes, b.ResponseBytes = scaleShare(56, 192), scaleShare(56, 512)
 	b.CallBytes, b.ResultBytes = scaleShare(48, 128), scaleShare(16, 128)
-	b.GarbageBytes = scaleShare(192, 192)
+	b.GarbageBytes = max(192<<20, b.MemoryBytes/32)
 	b.ReadCount = int(b.MemoryBytes / (256 << 20))
-	b.StreamCount = int(b.MemoryBytes / (16 << 20))
+	b.StreamCount = int(b.MemoryBytes / (32 << 20))
 }
 
 // divideDescriptors also limits each count by the memory that its items take.
@@ -113,6 +115,22 @@ func (b *Budget) divideDescriptors(existingStoreCount int) {
 	b.OpenTableCount = limitByMemory(max(remaining/2, 16), 128<<10)
 	b.ClientConnectionCount = limitByMemory(max(remaining/4, 8), 2<<20)
 	b.PendingConnectionCount = limitByMemory(max(remaining/8, 6), 8<<20)
+}
+
+// GetHeapLimit returns the soft limit of the Go runtime. A seventh of the memory beside the block cache is
+// left for the executable, the kernel's buffers and the allocation that happens during a collection.
+func (b *Budget) GetHeapLimit(isPebbleInHeap bool) int64 {
+	limitBytes := b.MemoryBytes - (b.MemoryBytes-b.CacheBytes)/7
+	if isPebbleInHeap {
+		return limitBytes
+	}
+	return limitBytes - b.CacheBytes - b.MemtableBytes - int64(b.ReadCount)*bulkmoverpb.MaxValueBytes
+}
+
+// SelectCacheSize returns the capacity, at most CacheBytes, of a block cache that holds usedBytes. It keeps a
+// quarter of the machine available. It covers only an eighth of the distance, because other nodes do the same.
+func (b *Budget) SelectCacheSize(usedBytes, machineBytes, availableBytes int64) int64 {
+	return min(max(usedBytes+(availableBytes-machineBytes/4)/8, minCacheBytes), b.CacheBytes)
 }
 
 // String names the limits, for logs and refusals.

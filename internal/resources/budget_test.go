@@ -9,9 +9,9 @@ import (
 func TestMemorySharesFitTheLimit(t *testing.T) {
 	for limitBytes := int64(MinMemoryBytes); limitBytes < 2<<40; limitBytes += limitBytes / 7 {
 		b := NewBudget(Limits{MemoryBytes: limitBytes})
-		totalBytes := b.CacheBytes + b.MemtableBytes + b.BulkBytes + b.LogCacheBytes + 3*b.LogQueueBytes +
+		totalBytes := b.CacheBytes + b.MemtableBytes + b.BulkBytes + b.LogCacheBytes + b.ApplyQueueBytes +
 			b.RequestBytes + b.ResponseBytes + b.CallBytes + b.ResultBytes +
-			int64(b.ReadCount)*2*bulkmoverpb.MaxValueBytes + int64(b.StreamCount)<<20
+			int64(b.ReadCount)*2*bulkmoverpb.MaxValueBytes + int64(b.StreamCount)<<21
 		if totalBytes > limitBytes*7/8 {
 			t.Errorf("the shares of a limit of %d bytes sum to %d", limitBytes, totalBytes)
 		}
@@ -46,5 +46,23 @@ func TestExplicitCacheSizeTakesNothingFromOtherShares(t *testing.T) {
 	b := NewBudget(Limits{MemoryBytes: 2 << 30, CacheBytes: 3 << 30})
 	if b.CacheBytes != 3<<30 || b.MemoryBytes-b.CacheBytes != standard.MemoryBytes-standard.CacheBytes {
 		t.Errorf("the cache has %d of %d bytes", b.CacheBytes, b.MemoryBytes)
+	}
+}
+
+func TestCachesOfManyNodesLeaveTheMachineMemory(t *testing.T) {
+	const machineBytes = 64 << 30
+	b := NewBudget(Limits{MemoryBytes: Environment{MachineBytes: machineBytes}.SelectMemoryLimit(1)})
+	for _, nodeCount := range []int64{1, 3, 9} {
+		// Every node fills its cache as soon as it may.
+		var cacheBytes int64
+		for range 100 {
+			cacheBytes = b.SelectCacheSize(cacheBytes, machineBytes, machineBytes-nodeCount*cacheBytes)
+			if nodeCount*cacheBytes > machineBytes*7/8 {
+				t.Fatalf("%d nodes have %d bytes of cache each", nodeCount, cacheBytes)
+			}
+		}
+		if expectedBytes := min(b.CacheBytes, machineBytes*3/4/nodeCount); cacheBytes < expectedBytes*9/10 {
+			t.Errorf("%d nodes have %d bytes of cache each; expected about %d", nodeCount, cacheBytes, expectedBytes)
+		}
 	}
 }

@@ -32,6 +32,9 @@ const (
 	// Windows are fixed: gRPC's dynamic sizing starts at 64 KiB and adds a ping per burst of data.
 	streamWindowBytes     = 16 << 20
 	connectionWindowBytes = 32 << 20
+	// clientWindowBytes is what a client can send on a stream that the node does not read. gRPC extends it to fit
+	// a larger message once the node has reserved memory for that.
+	clientWindowBytes = 512 << 10
 	// writeBufferBytes is the largest socket write. Connections borrow the buffer only while writing.
 	writeBufferBytes = 256 << 10
 
@@ -68,14 +71,21 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.WriteBufferSize(writeBufferBytes),
-		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		// Unlike an interceptor, this runs before any of the request is buffered.
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-			return ctx, config.checkCaller(ctx, info.FullMethodName)
+			if err := config.checkCaller(ctx, info.FullMethodName); err != nil {
+				return ctx, err
+			}
+			return ctx, getConnection(ctx).admitCall(info.FullMethodName)
 		}),
 	}, options...)...)
+}
+
+// NewClientServer is NewServer with the small receive window of clients. Register its services through a CallLimiter.
+func NewClientServer(config Config, options ...grpc.ServerOption) *grpc.Server {
+	return NewServer(config, append(options, grpc.StaticStreamWindowSize(clientWindowBytes), grpc.NumStreamWorkers(streamWorkerCount))...)
 }
 
 // getRequiredRole returns the node role for any service that it does not list.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/resources"
 )
 
 // Exactly admittedCallCount large messages fit in three quarters of testLimitBytes.
@@ -40,10 +41,10 @@ func (*blockingKVServer) Get(ctx context.Context, _ *bulkmoverpb.GetRequest) (*b
 	return &bulkmoverpb.GetResponse{Value: make([]byte, largeValueBytes)}, ReserveResponse(ctx, largeValueBytes)
 }
 
-func startLimitedServer(t *testing.T) (service *blockingKVServer, limiter *UnaryLimiter, connection *grpc.ClientConn) {
+func startLimitedServer(t *testing.T) (service *blockingKVServer, limiter *CallLimiter, connection *grpc.ClientConn) {
 	service = &blockingKVServer{resume: make(chan struct{})}
 	address := startServer(t, func(server *grpc.Server) {
-		limiter = NewUnaryLimiter(server, testLimitBytes)
+		limiter = NewCallLimiter(server, &resources.Budget{RequestBytes: testLimitBytes, ResponseBytes: testLimitBytes})
 		bulkmoverpb.RegisterKVServer(limiter, service)
 	})
 	connection, err := grpc.NewClient(address.GetHostPort(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
@@ -55,7 +56,7 @@ func startLimitedServer(t *testing.T) (service *blockingKVServer, limiter *Unary
 }
 
 // waitUntilReleased calls beforeCheck until limiter has no reservation.
-func waitUntilReleased(t *testing.T, limiter *UnaryLimiter, beforeCheck func()) {
+func waitUntilReleased(t *testing.T, limiter *CallLimiter, beforeCheck func()) {
 	t.Helper()
 	for startedAt := time.Now(); ; time.Sleep(time.Millisecond) {
 		beforeCheck()

@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+)
+
+const (
+	// peerMarker is the first byte that a peer sends. No TLS record or HTTP/2 preface begins with it.
+	peerMarker = 0xB1
+	// firstByteTimeout closes a connection that sends nothing, as gRPC's handshake timeout would.
+	firstByteTimeout = 2 * time.Minute
+)
+
+// DialFunc opens a connection to a HOST:PORT.
+type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
+
+// AddPeerMarker returns a dial function whose connections SplitListener passes to its peer listener.
+func AddPeerMarker(dial DialFunc) DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := connection.Write([]byte{peerMarker}); err != nil {
+			return nil, errors.Join(err, connection.Close())
+		}
+		return connection, nil
+	}
+}
+
+// SplitListener lets two servers share one port, because gRPC has one receive window for all streams of a server:
+// Raft needs a large one, and clients must not have it. The marker grants no permission. Closing either
+// listener closes base.
+func SplitListener(base net.Listener) (clients, peers net.Listener) {
+	ctx, cancel := context.WithCancel(context.Background())
+	newBranch := func() *branchListener {
+		return &branchListener{Listener: base, ctx: ctx, cancel: cancel, results: make(chan acceptResult)}
+	}
+	clientBranch, peerBranch := newBranch(), newBranch()
+	go func() {
+		for ctx.Err() == nil {
+			connection, err := base.Accept()
+			if err != nil {
+				// The server decides whether to pause or to stop.
+				clientBranch.deliverResult(acceptResult{err: err})
+				continue
+			}
+			go routeConnection(ctx, connection, clientBranch, peerBranch)
+		}
+	}()
+	return clientBranch, peerBranch
+}
+
+func routeConnection(ctx context.Context, connection net.Conn, clients, peers *branchListener) {
+	ctx, cancel := context.WithTimeout(ctx, firstByteTimeout)
+	defer cancel()
+	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	firstByte := make([]byte, 1)
+	_, err := io.ReadFull(connection, firstByte)
+	switch {
+	case !stopClosing() || err != nil:
+		_ = connection.Close()
+	case firstByte[0] == peerMarker:
+		if limited, isLimited := connection.(*limitedConnection); isLimited {
+			limited.hasPeerMarker.Store(true)
+		}
+		peers.deliverResult(acceptResult{connection: connection})
+	default:
+		clients.deliverResult(acceptResult{connection: &prefixedConnection{Conn: connection, prefix: firstByte}})
+	}
+}
+
+type acceptResult struct {
+	connection net.Conn
+	err        error
+}
+
+type branchListener struct {
+	net.Listener
+	// ctx ends when either branch is closed.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	results chan acceptResult
+}
+
+func (l *branchListener) deliverResult(result acceptResult) {
+	select {
+	case l.results <- result:
+	case <-l.ctx.Done():
+		if result.connection != nil {
+			_ = result.connection.Close()
+		}
+	}
+}
+
+func (l *branchListener) Accept() (net.Conn, error) {
+	select {
+	case result := <-l.results:
+		return result.connection, result.err
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *branchListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
+
+// prefixedConnection returns the bytes that were already read before it reads more.
+type prefixedConnection struct {
+	net.Conn
+	prefix []byte
+}
+
+func (c *prefixedConnection) Read(data []byte) (int, error) {
+	if len(c.prefix) == 0 {
+		return c.Conn.Read(data)
+	}
+	byteCount := copy(data, c.prefix)
+	c.prefix = c.prefix[byteCount:]
+	return byteCount, nil
+}
