@@ -94,3 +94,18 @@ func TestRedirectLastsUntilOwnershipReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyStoresOfAnotherOwnerCanBeAbandoned(t *testing.T) {
+	c := newReversingCatalog(t)
+	c.requireEffect(c.NewAbandonCommand(1, "failure"), Effect{})
+	c.requireEffect(c.NewAbandonCommand(1, "failure"), Effect{RemovedStoreID: 1})
+
+	c = newReversingCatalog(t)
+	c.requireAccepted(newIngest("p", 6, 1), newCreate("owned", 7), newCreate("kept", 8))
+	c.completeMove("kept", 9)
+	for _, id := range []uint64{1, 7, 8, 10} {
+		if abandon := c.NewAbandonCommand(id, "failure"); abandon != nil {
+			t.Errorf("store %d can be abandoned by {%v}", id, abandon)
+		}
+	}
+}

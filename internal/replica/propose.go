@@ -150,7 +150,7 @@ func (r *Replica) reserveWrite(ctx context.Context, partitionName string, sizeBy
 			"node %d receives writes faster than group %d completes them", r.config.NodeID, r.config.Group)
 	}
 	earlierBytes := uint64(reservation.EarlierBytes)
-	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > LogCapFactor*r.config.LogRetentionBytes {
+	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > r.getLogCapBytes() {
 		reservation.Release(false)
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority has flushed every partition",

@@ -58,7 +58,7 @@ type Config struct {
 	// An election starts after a time drawn from [ElectionTimeout, 2*ElectionTimeout).
 	ElectionTimeout time.Duration
 	// LogRetentionBytes is how much log is kept for a lagging follower. Writes are refused at
-	// LogCapFactor times as much.
+	// LogCapFactor times as much, unless enforceLogCap raises that cap.
 	LogRetentionBytes uint64
 	MaxChunkBytes     uint64
 }
@@ -90,6 +90,8 @@ type Replica struct {
 	truncatedIndex atomic.Uint64
 	// peerLogBytes is the least getPeerLogBytes at truncatedIndex so far. It counts towards the log's cap.
 	peerLogBytes atomic.Uint64
+	// raisedLogCapBytes is 0 unless enforceLogCap has raised the log's cap.
+	raisedLogCapBytes atomic.Uint64
 	// changed announces each change of leadership and each catalog command other than a write.
 	changed notify.Signal
 

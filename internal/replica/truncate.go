@@ -9,8 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
@@ -23,12 +21,6 @@ const (
 	// replica's cannot truncate until this one has flushed through it.
 	overRetentionCheckpointInterval = time.Second
 	maxCheckpoints                  = 8
-	// At AbandonFactor times the log retention, incoming moves that prevent truncation are aborted.
-	// At LogCapFactor times, writes are refused.
-	AbandonFactor = 3
-	LogCapFactor  = 4
-	// abandonDelay exceeds the ordinary wait of a replica for a file that it is still downloading.
-	abandonDelay = time.Second
 )
 
 // checkpoint is an index at which the log can be truncated, once the stores are durable through it.
@@ -58,7 +50,7 @@ type truncator struct {
 	latest      checkpoint
 	// flushDone is closed when the latest flush has ended, and nil once flushStores has seen that.
 	flushDone chan struct{}
-	// blockingSince holds the stores that keep the log near its cap, and since when.
+	// blockingSince holds the stores that no majority holds, and since when.
 	blockingSince map[uint64]time.Time
 }
 
@@ -87,6 +79,7 @@ func (t *truncator) step(ctx context.Context) error {
 	if err := t.captureIfDue(); err != nil {
 		return err
 	}
+	t.enforceLogCap(ctx, time.Now())
 	firstIndex, err := r.log.FirstIndex()
 	t.checkpoints = slices.DeleteFunc(t.checkpoints, func(old checkpoint) bool { return old.index < firstIndex })
 	if err != nil || len(t.checkpoints) == 0 {
@@ -102,14 +95,6 @@ func (t *truncator) step(ctx context.Context) error {
 			return err
 		}
 	}
-	var blockingIDs []uint64
-	if logBytes, retention := r.log.GetSizeBytes(), r.config.LogRetentionBytes; logBytes > AbandonFactor*retention ||
-		logBytes+r.peerLogBytes.Load() > LogCapFactor*retention {
-		// Index 0 excludes the stores whose majority has merely not flushed yet.
-		own = r.GetStatus()
-		blockingIDs = ListUnderReplicatedStores(own.Members, r.newStatusGetter(own), 0)
-	}
-	r.abortIncomingMoves(ctx, t.selectPersistent(blockingIDs, time.Now()))
 	return nil
 }
 
@@ -164,21 +149,4 @@ func (t *truncator) captureIfDue() error {
 		t.checkpoints = append(t.checkpoints[:min(len(t.checkpoints), maxCheckpoints-1)], captured)
 	}
 	return err
-}
-
-// abortIncomingMoves aborts the unprepared incoming moves among these stores. Only the leader's
-// proposals succeed.
-func (r *Replica) abortIncomingMoves(ctx context.Context, storeIDs []uint64) {
-	for _, id := range storeIDs {
-		r.catalogMutex.RLock()
-		name := r.catalog.GetStore(id).GetPartition()
-		record := r.catalog.GetPartition(name)
-		r.catalogMutex.RUnlock()
-		if record.GetState() == catalog.Incoming && record.StoreId == id && record.Incoming.PreparedAttempt == 0 {
-			failure := fmt.Sprintf("the log of group %d is near its limit and no majority has applied the move", r.config.Group)
-			_, _ = r.Propose(ctx, &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{
-				DiscardIncoming: &clusterpb.DiscardIncoming{MoveId: record.Incoming.Id, Partition: name, Failure: failure},
-			}})
-		}
-	}
 }

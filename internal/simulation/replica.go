@@ -201,10 +201,8 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 
 func (n *node) abortIncomingMoves(storeIDs []uint64) {
 	for _, id := range storeIDs {
-		name := n.catalog.GetStore(id).GetPartition()
-		if record := n.catalog.GetPartition(name); record.GetState() == catalog.Incoming && record.StoreId == id && record.Incoming.PreparedAttempt == 0 {
-			discard := &clusterpb.DiscardIncoming{MoveId: record.Incoming.Id, Partition: name, Failure: abandonedFailure}
-			n.proposeCommand(&clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}}, func(proto.Message, error) {})
+		if command := n.catalog.NewAbandonCommand(id, abandonedFailure); command != nil {
+			n.proposeCommand(command, func(proto.Message, error) {})
 		}
 	}
 }
