@@ -1730,8 +1730,15 @@ type StageFileRequest struct {
 	Priority Priority            `protobuf:"varint,4,opt,name=priority,proto3,enum=bulkmover.cluster.v1.Priority" json:"priority,omitempty"`
 	// As in ExportRequest.
 	MinBytesPerSecond uint64 `protobuf:"varint,5,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The operator's limit on all downloads for the store; 0 is no limit. The file counts as logical_bytes.
+	MaxBytesPerSecond uint64 `protobuf:"varint,7,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
+	LogicalBytes      uint64 `protobuf:"varint,8,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	// Another receiver of the file, which forwards it while it arrives there. The holder is the fallback.
+	Forwarder *EncodedPeerAddress `protobuf:"bytes,9,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
+	// Whether another receiver has this node as its forwarder.
+	IsForwarded   bool `protobuf:"varint,10,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageFileRequest) Reset() {
@@ -1799,6 +1806,149 @@ func (x *StageFileRequest) GetMinBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *StageFileRequest) GetMaxBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBytesPerSecond
+	}
+	return 0
+}
+
+func (x *StageFileRequest) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
+}
+
+func (x *StageFileRequest) GetForwarder() *EncodedPeerAddress {
+	if x != nil {
+		return x.Forwarder
+	}
+	return nil
+}
+
+func (x *StageFileRequest) GetIsForwarded() bool {
+	if x != nil {
+		return x.IsForwarded
+	}
+	return false
+}
+
+type LimitStagingRateRequest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	StoreId           uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	MaxBytesPerSecond uint64                 `protobuf:"varint,2,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *LimitStagingRateRequest) Reset() {
+	*x = LimitStagingRateRequest{}
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitStagingRateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitStagingRateRequest) ProtoMessage() {}
+
+func (x *LimitStagingRateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitStagingRateRequest.ProtoReflect.Descriptor instead.
+func (*LimitStagingRateRequest) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LimitStagingRateRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *LimitStagingRateRequest) GetMaxBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBytesPerSecond
+	}
+	return 0
+}
+
+// CallProgress is sent a few times a second during a call that has no bound on its duration.
+type CallProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The logical bytes that an export has read, or the bytes of a file that have arrived.
+	CompletedBytes uint64 `protobuf:"varint,1,opt,name=completed_bytes,json=completedBytes,proto3" json:"completed_bytes,omitempty"`
+	// Set in the last message of a call that has succeeded.
+	IsFinished    bool            `protobuf:"varint,2,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	Export        *ExportResponse `protobuf:"bytes,3,opt,name=export,proto3" json:"export,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallProgress) Reset() {
+	*x = CallProgress{}
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallProgress) ProtoMessage() {}
+
+func (x *CallProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallProgress.ProtoReflect.Descriptor instead.
+func (*CallProgress) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CallProgress) GetCompletedBytes() uint64 {
+	if x != nil {
+		return x.CompletedBytes
+	}
+	return 0
+}
+
+func (x *CallProgress) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
+func (x *CallProgress) GetExport() *ExportResponse {
+	if x != nil {
+		return x.Export
+	}
+	return nil
+}
+
 // ApplyRepairRequest is a repair's step on its own replica. It is never sent to another node.
 type ApplyRepairRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1814,7 +1964,7 @@ type ApplyRepairRequest struct {
 
 func (x *ApplyRepairRequest) Reset() {
 	*x = ApplyRepairRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1976,7 @@ func (x *ApplyRepairRequest) String() string {
 func (*ApplyRepairRequest) ProtoMessage() {}
 
 func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1989,7 @@ func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRepairRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRepairRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ApplyRepairRequest) GetKind() isApplyRepairRequest_Kind {
@@ -1913,7 +2063,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[27]
+	mi := &file_clusterpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2075,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[27]
+	mi := &file_clusterpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,13 +2252,26 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x12EncodedPeerAddress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1b\n" +
-	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\x92\x02\n" +
+	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\xd3\x03\n" +
 	"\x10StageFileRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12.\n" +
 	"\x04file\x18\x02 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12@\n" +
 	"\x06holder\x18\x06 \x01(\v2(.bulkmover.cluster.v1.EncodedPeerAddressR\x06holder\x12:\n" +
 	"\bpriority\x18\x04 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12/\n" +
-	"\x14min_bytes_per_second\x18\x05 \x01(\x04R\x11minBytesPerSecondJ\x04\b\x03\x10\x04\"\xbd\x01\n" +
+	"\x14min_bytes_per_second\x18\x05 \x01(\x04R\x11minBytesPerSecond\x12/\n" +
+	"\x14max_bytes_per_second\x18\a \x01(\x04R\x11maxBytesPerSecond\x12#\n" +
+	"\rlogical_bytes\x18\b \x01(\x04R\flogicalBytes\x12F\n" +
+	"\tforwarder\x18\t \x01(\v2(.bulkmover.cluster.v1.EncodedPeerAddressR\tforwarder\x12!\n" +
+	"\fis_forwarded\x18\n" +
+	" \x01(\bR\visForwardedJ\x04\b\x03\x10\x04\"e\n" +
+	"\x17LimitStagingRateRequest\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12/\n" +
+	"\x14max_bytes_per_second\x18\x02 \x01(\x04R\x11maxBytesPerSecond\"\x96\x01\n" +
+	"\fCallProgress\x12'\n" +
+	"\x0fcompleted_bytes\x18\x01 \x01(\x04R\x0ecompletedBytes\x12\x1f\n" +
+	"\vis_finished\x18\x02 \x01(\bR\n" +
+	"isFinished\x12<\n" +
+	"\x06export\x18\x03 \x01(\v2$.bulkmover.cluster.v1.ExportResponseR\x06export\"\xbd\x01\n" +
 	"\x12ApplyRepairRequest\x12%\n" +
 	"\rrestart_index\x18\x01 \x01(\x04H\x00R\frestartIndex\x12<\n" +
 	"\btransfer\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.TransferH\x00R\btransfer\x12:\n" +
@@ -2122,8 +2285,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rRaftTransport\x12>\n" +
 	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x13.bulkmover.v1.Empty(\x012\\\n" +
 	"\x04Bulk\x12T\n" +
-	"\bReadFile\x12%.bulkmover.cluster.v1.ReadFileRequest\x1a\x1f.bulkmover.cluster.v1.FileFrame0\x012\x9a\n" +
-	"\n" +
+	"\bReadFile\x12%.bulkmover.cluster.v1.ReadFileRequest\x1a\x1f.bulkmover.cluster.v1.FileFrame0\x012\x83\v\n" +
 	"\x04Peer\x12Z\n" +
 	"\x0eExchangeStatus\x12#.bulkmover.cluster.v1.ReplicaStatus\x1a#.bulkmover.cluster.v1.ReplicaStatus\x12>\n" +
 	"\x04Join\x12!.bulkmover.cluster.v1.JoinRequest\x1a\x13.bulkmover.v1.Empty\x12D\n" +
@@ -2139,9 +2301,10 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"WatchStore\x12'.bulkmover.cluster.v1.WatchStoreRequest\x1a!.bulkmover.cluster.v1.StoreReport\x12_\n" +
 	"\n" +
 	"SplitRange\x12'.bulkmover.cluster.v1.SplitRangeRequest\x1a(.bulkmover.cluster.v1.SplitRangeResponse\x12S\n" +
-	"\x06Export\x12#.bulkmover.cluster.v1.ExportRequest\x1a$.bulkmover.cluster.v1.ExportResponse\x12P\n" +
-	"\rReleaseExport\x12*.bulkmover.cluster.v1.ReleaseExportRequest\x1a\x13.bulkmover.v1.Empty\x12H\n" +
-	"\tStageFile\x12&.bulkmover.cluster.v1.StageFileRequest\x1a\x13.bulkmover.v1.EmptyB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x06Export\x12#.bulkmover.cluster.v1.ExportRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12P\n" +
+	"\rReleaseExport\x12*.bulkmover.cluster.v1.ReleaseExportRequest\x1a\x13.bulkmover.v1.Empty\x12Y\n" +
+	"\tStageFile\x12&.bulkmover.cluster.v1.StageFileRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12V\n" +
+	"\x10LimitStagingRate\x12-.bulkmover.cluster.v1.LimitStagingRateRequest\x1a\x13.bulkmover.v1.EmptyB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_peer_proto_rawDescOnce sync.Once
@@ -2156,7 +2319,7 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                              // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                          // 1: bulkmover.cluster.v1.RaftBatch
@@ -2183,110 +2346,116 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*ReleaseExportRequest)(nil),               // 22: bulkmover.cluster.v1.ReleaseExportRequest
 	(*EncodedPeerAddress)(nil),                 // 23: bulkmover.cluster.v1.EncodedPeerAddress
 	(*StageFileRequest)(nil),                   // 24: bulkmover.cluster.v1.StageFileRequest
-	(*ApplyRepairRequest)(nil),                 // 25: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                                        // 26: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	nil,                                        // 27: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	(*ExportRequest_Changes)(nil),              // 28: bulkmover.cluster.v1.ExportRequest.Changes
-	(*File)(nil),                               // 29: bulkmover.cluster.v1.File
-	(*Member)(nil),                             // 30: bulkmover.cluster.v1.Member
-	(*bulkmoverpb.NodeStatus)(nil),             // 31: bulkmover.v1.NodeStatus
-	(*LogState)(nil),                           // 32: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),                       // 33: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),                       // 34: bulkmover.cluster.v1.OutgoingMove
-	(*bulkmoverpb.MoveProgress)(nil),           // 35: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                            // 36: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),                    // 37: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),                        // 38: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                         // 39: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                           // 40: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                           // 41: bulkmover.cluster.v1.Transfer
-	(*AcknowledgedState)(nil),                  // 42: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),                      // 43: bulkmover.cluster.v1.SnapshotBound
-	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 44: bulkmover.v1.RemoveNodeRequest
-	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 45: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                            // 46: bulkmover.cluster.v1.Command
-	(*bulkmoverpb.Empty)(nil),                  // 47: bulkmover.v1.Empty
-	(*bulkmoverpb.GroupStatus)(nil),            // 48: bulkmover.v1.GroupStatus
-	(*bulkmoverpb.ListPartitionsResponse)(nil), // 49: bulkmover.v1.ListPartitionsResponse
-	(*DigestSamples)(nil),                      // 50: bulkmover.cluster.v1.DigestSamples
+	(*LimitStagingRateRequest)(nil),            // 25: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*CallProgress)(nil),                       // 26: bulkmover.cluster.v1.CallProgress
+	(*ApplyRepairRequest)(nil),                 // 27: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                                        // 28: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	nil,                                        // 29: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	(*ExportRequest_Changes)(nil),              // 30: bulkmover.cluster.v1.ExportRequest.Changes
+	(*File)(nil),                               // 31: bulkmover.cluster.v1.File
+	(*Member)(nil),                             // 32: bulkmover.cluster.v1.Member
+	(*bulkmoverpb.NodeStatus)(nil),             // 33: bulkmover.v1.NodeStatus
+	(*LogState)(nil),                           // 34: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),                       // 35: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),                       // 36: bulkmover.cluster.v1.OutgoingMove
+	(*bulkmoverpb.MoveProgress)(nil),           // 37: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                            // 38: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),                    // 39: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),                        // 40: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                         // 41: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                           // 42: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                           // 43: bulkmover.cluster.v1.Transfer
+	(*AcknowledgedState)(nil),                  // 44: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),                      // 45: bulkmover.cluster.v1.SnapshotBound
+	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 46: bulkmover.v1.RemoveNodeRequest
+	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 47: bulkmover.v1.TransferLeaderRequest
+	(*Command)(nil),                            // 48: bulkmover.cluster.v1.Command
+	(*bulkmoverpb.Empty)(nil),                  // 49: bulkmover.v1.Empty
+	(*bulkmoverpb.GroupStatus)(nil),            // 50: bulkmover.v1.GroupStatus
+	(*bulkmoverpb.ListPartitionsResponse)(nil), // 51: bulkmover.v1.ListPartitionsResponse
+	(*DigestSamples)(nil),                      // 52: bulkmover.cluster.v1.DigestSamples
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	29, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	31, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
 	0,  // 1: bulkmover.cluster.v1.ReadFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	30, // 2: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
-	30, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	26, // 4: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	31, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	32, // 2: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
+	32, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	28, // 4: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	33, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
 	5,  // 6: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	30, // 7: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
-	27, // 8: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	30, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	32, // 10: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
-	33, // 11: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	34, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	35, // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	36, // 14: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	36, // 15: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	30, // 16: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	37, // 17: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	38, // 18: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	39, // 19: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	32, // 7: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	29, // 8: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	32, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	34, // 10: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	35, // 11: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	36, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	37, // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	38, // 14: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	38, // 15: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	32, // 16: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	39, // 17: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	40, // 18: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	41, // 19: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
 	17, // 20: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	40, // 21: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	40, // 22: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	40, // 23: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	28, // 24: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	42, // 21: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	42, // 22: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	42, // 23: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	30, // 24: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
 	0,  // 25: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	41, // 26: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	39, // 27: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	29, // 28: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	29, // 29: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	43, // 26: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	41, // 27: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	31, // 28: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	31, // 29: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
 	23, // 30: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
 	0,  // 31: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	41, // 32: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	39, // 33: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	42, // 34: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	42, // 35: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	43, // 36: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	1,  // 37: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 38: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	4,  // 39: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	7,  // 40: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	44, // 41: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	45, // 42: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	46, // 43: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	9,  // 44: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	10, // 45: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	11, // 46: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	13, // 47: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	47, // 48: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.v1.Empty
-	15, // 49: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	18, // 50: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	20, // 51: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	22, // 52: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	24, // 53: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	47, // 54: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 55: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	4,  // 56: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	47, // 57: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	47, // 58: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	47, // 59: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	8,  // 60: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	48, // 61: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	49, // 62: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	12, // 63: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	14, // 64: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	50, // 65: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
-	16, // 66: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	19, // 67: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	21, // 68: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.ExportResponse
-	47, // 69: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	47, // 70: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.v1.Empty
-	54, // [54:71] is the sub-list for method output_type
-	37, // [37:54] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 32: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	21, // 33: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	43, // 34: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	41, // 35: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	44, // 36: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	44, // 37: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	45, // 38: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	1,  // 39: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
+	2,  // 40: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	4,  // 41: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
+	7,  // 42: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
+	46, // 43: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	47, // 44: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	48, // 45: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	9,  // 46: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	10, // 47: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	11, // 48: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	13, // 49: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	49, // 50: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.v1.Empty
+	15, // 51: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 52: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	20, // 53: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	22, // 54: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	24, // 55: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	25, // 56: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
+	49, // 57: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 58: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	4,  // 59: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	49, // 60: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	49, // 61: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	49, // 62: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	8,  // 63: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	50, // 64: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	51, // 65: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	12, // 66: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	14, // 67: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	52, // 68: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
+	16, // 69: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	19, // 70: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	26, // 71: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	49, // 72: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	26, // 73: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	49, // 74: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	57, // [57:75] is the sub-list for method output_type
+	39, // [39:57] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -2302,7 +2471,7 @@ func file_clusterpb_peer_proto_init() {
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
 	}
-	file_clusterpb_peer_proto_msgTypes[24].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[26].OneofWrappers = []any{
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
@@ -2313,7 +2482,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

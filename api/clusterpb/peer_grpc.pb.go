@@ -245,6 +245,7 @@ const (
 	Peer_Export_FullMethodName             = "/bulkmover.cluster.v1.Peer/Export"
 	Peer_ReleaseExport_FullMethodName      = "/bulkmover.cluster.v1.Peer/ReleaseExport"
 	Peer_StageFile_FullMethodName          = "/bulkmover.cluster.v1.Peer/StageFile"
+	Peer_LimitStagingRate_FullMethodName   = "/bulkmover.cluster.v1.Peer/LimitStagingRate"
 )
 
 // PeerClient is the client API for Peer service.
@@ -280,10 +281,12 @@ type PeerClient interface {
 	// SplitRange divides the start of a key range into ranges of about one chunk each.
 	SplitRange(ctx context.Context, in *SplitRangeRequest, opts ...grpc.CallOption) (*SplitRangeResponse, error)
 	// Export builds a chunk or change batch, and holds its file in memory for ReadFile.
-	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (*ExportResponse, error)
+	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CallProgress], error)
 	ReleaseExport(ctx context.Context, in *ReleaseExportRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// StageFile returns once this replica has fetched the file and made it durable.
-	StageFile(ctx context.Context, in *StageFileRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	StageFile(ctx context.Context, in *StageFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CallProgress], error)
+	// LimitStagingRate changes the max_bytes_per_second of a store's StageFile calls in progress.
+	LimitStagingRate(ctx context.Context, in *LimitStagingRateRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 }
 
 type peerClient struct {
@@ -414,15 +417,24 @@ func (c *peerClient) SplitRange(ctx context.Context, in *SplitRangeRequest, opts
 	return out, nil
 }
 
-func (c *peerClient) Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (*ExportResponse, error) {
+func (c *peerClient) Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CallProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ExportResponse)
-	err := c.cc.Invoke(ctx, Peer_Export_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[0], Peer_Export_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[ExportRequest, CallProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_ExportClient = grpc.ServerStreamingClient[CallProgress]
 
 func (c *peerClient) ReleaseExport(ctx context.Context, in *ReleaseExportRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -434,10 +446,29 @@ func (c *peerClient) ReleaseExport(ctx context.Context, in *ReleaseExportRequest
 	return out, nil
 }
 
-func (c *peerClient) StageFile(ctx context.Context, in *StageFileRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+func (c *peerClient) StageFile(ctx context.Context, in *StageFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CallProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[1], Peer_StageFile_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StageFileRequest, CallProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_StageFileClient = grpc.ServerStreamingClient[CallProgress]
+
+func (c *peerClient) LimitStagingRate(ctx context.Context, in *LimitStagingRateRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.Empty)
-	err := c.cc.Invoke(ctx, Peer_StageFile_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Peer_LimitStagingRate_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -477,10 +508,12 @@ type PeerServer interface {
 	// SplitRange divides the start of a key range into ranges of about one chunk each.
 	SplitRange(context.Context, *SplitRangeRequest) (*SplitRangeResponse, error)
 	// Export builds a chunk or change batch, and holds its file in memory for ReadFile.
-	Export(context.Context, *ExportRequest) (*ExportResponse, error)
+	Export(*ExportRequest, grpc.ServerStreamingServer[CallProgress]) error
 	ReleaseExport(context.Context, *ReleaseExportRequest) (*bulkmoverpb.Empty, error)
 	// StageFile returns once this replica has fetched the file and made it durable.
-	StageFile(context.Context, *StageFileRequest) (*bulkmoverpb.Empty, error)
+	StageFile(*StageFileRequest, grpc.ServerStreamingServer[CallProgress]) error
+	// LimitStagingRate changes the max_bytes_per_second of a store's StageFile calls in progress.
+	LimitStagingRate(context.Context, *LimitStagingRateRequest) (*bulkmoverpb.Empty, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -527,14 +560,17 @@ func (UnimplementedPeerServer) WatchStore(context.Context, *WatchStoreRequest) (
 func (UnimplementedPeerServer) SplitRange(context.Context, *SplitRangeRequest) (*SplitRangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitRange not implemented")
 }
-func (UnimplementedPeerServer) Export(context.Context, *ExportRequest) (*ExportResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Export not implemented")
+func (UnimplementedPeerServer) Export(*ExportRequest, grpc.ServerStreamingServer[CallProgress]) error {
+	return status.Error(codes.Unimplemented, "method Export not implemented")
 }
 func (UnimplementedPeerServer) ReleaseExport(context.Context, *ReleaseExportRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseExport not implemented")
 }
-func (UnimplementedPeerServer) StageFile(context.Context, *StageFileRequest) (*bulkmoverpb.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method StageFile not implemented")
+func (UnimplementedPeerServer) StageFile(*StageFileRequest, grpc.ServerStreamingServer[CallProgress]) error {
+	return status.Error(codes.Unimplemented, "method StageFile not implemented")
+}
+func (UnimplementedPeerServer) LimitStagingRate(context.Context, *LimitStagingRateRequest) (*bulkmoverpb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method LimitStagingRate not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -773,23 +809,16 @@ func _Peer_SplitRange_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Peer_Export_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ExportRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _Peer_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ExportRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(PeerServer).Export(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Peer_Export_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).Export(ctx, req.(*ExportRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(PeerServer).Export(m, &grpc.GenericServerStream[ExportRequest, CallProgress]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_ExportServer = grpc.ServerStreamingServer[CallProgress]
 
 func _Peer_ReleaseExport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReleaseExportRequest)
@@ -809,20 +838,31 @@ func _Peer_ReleaseExport_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Peer_StageFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(StageFileRequest)
+func _Peer_StageFile_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(StageFileRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(PeerServer).StageFile(m, &grpc.GenericServerStream[StageFileRequest, CallProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_StageFileServer = grpc.ServerStreamingServer[CallProgress]
+
+func _Peer_LimitStagingRate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LimitStagingRateRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(PeerServer).StageFile(ctx, in)
+		return srv.(PeerServer).LimitStagingRate(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Peer_StageFile_FullMethodName,
+		FullMethod: Peer_LimitStagingRate_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).StageFile(ctx, req.(*StageFileRequest))
+		return srv.(PeerServer).LimitStagingRate(ctx, req.(*LimitStagingRateRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -883,18 +923,25 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Peer_SplitRange_Handler,
 		},
 		{
-			MethodName: "Export",
-			Handler:    _Peer_Export_Handler,
-		},
-		{
 			MethodName: "ReleaseExport",
 			Handler:    _Peer_ReleaseExport_Handler,
 		},
 		{
-			MethodName: "StageFile",
-			Handler:    _Peer_StageFile_Handler,
+			MethodName: "LimitStagingRate",
+			Handler:    _Peer_LimitStagingRate_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Export",
+			Handler:       _Peer_Export_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "StageFile",
+			Handler:       _Peer_StageFile_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "clusterpb/peer.proto",
 }

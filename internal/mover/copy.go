@@ -47,9 +47,8 @@ type copyState struct {
 	proposedAt map[*transfer.Item]time.Time
 
 	lastChangesAt, leaderSparedUntil time.Time
-	// rateLimitedUntil is when the bytes exported so far are within the operator's rate limit.
-	rateLimitedUntil   time.Time
-	repairPauseStartAt time.Time
+	rateLimit                        rateLimit
+	repairPauseStartAt               time.Time
 	// allBlockedSince is zero unless a majority is live and no replica can apply.
 	allBlockedSince time.Time
 	// changesLostAt is zero unless every exporter lacks the changes after the checkpoint.
@@ -127,6 +126,7 @@ func (m *Mover) stepWindow() bool {
 	if !hasChunksLeft || m.isBacklogOverThreshold() {
 		position.WrittenBytesPerSecond = m.sources.GetNewestReport().GetWrittenBytesPerSecond()
 	}
+	m.stepRateLimit()
 	m.session.Step(position, m.listExporters(hasChunksLeft), m.listReceivers())
 	m.proposeStagedItems()
 	return true
@@ -283,6 +283,9 @@ func (m *Mover) pauseForRepair() string {
 // one. Inline batches do not overlap: they have no staging to hide, and the final batch would queue
 // behind their proposals.
 func (m *Mover) startChanges(interval time.Duration) {
+	if m.hasInlineDebt() {
+		return
+	}
 	if batches := m.session.ListChanges(); !m.session.HasChangeBacklog() {
 		if len(batches) > 0 {
 			interval = max(interval, overlapChangesInterval)

@@ -164,8 +164,6 @@ const manualCutoverReason = "manual cutover"
 // findCutoverWaitReason returns why a move that has caught up must not freeze yet, or "".
 func (m *Mover) findCutoverWaitReason() string {
 	switch options := m.move.Spec.Options; {
-	case options.GetMaxRate() > 0 && m.calls.Now.Before(m.copy.rateLimitedUntil):
-		return rateLimitReason
 	case options.GetHoldCutover():
 		m.cutover.batchLimitIncrease, m.cutover.majorityCurrentAt = 0, time.Time{}
 		return manualCutoverReason

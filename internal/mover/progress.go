@@ -3,6 +3,7 @@ package mover
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,7 +31,7 @@ type sample struct {
 type meter struct {
 	// samples has at most sampleCount elements, oldest first.
 	samples []sample
-	// appliedIndex is the checkpoint's index, which last changed at advancedAt.
+	// appliedIndex is the checkpoint's index. advancedAt is when it, an export or a download last advanced.
 	appliedIndex uint64
 	advancedAt   time.Time
 	// writesPerEntry is the partition's share of the source's log in the latest samples that have a write.
@@ -45,9 +46,12 @@ func (t *meter) recordSample(m *Mover) {
 	if state.AppliedIndex != t.appliedIndex || m.waitReason != "" || m.move.Spec.Options.GetPaused() {
 		t.appliedIndex, t.advancedAt = state.AppliedIndex, now
 	}
+	if callAdvancedAt := m.calls.GetLatestProgressTime(); callAdvancedAt.After(t.advancedAt) {
+		t.advancedAt = callAdvancedAt
+	}
 	source := m.sources.Find(m.config.Address.GetNodeID()).GetState()
 	if source != nil && (len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval) {
-		t.appendSample(sample{now, state.Summary.GetLogicalBytes(), source.ChangeIndexAddedBytes, source.AppliedIndex, source.Summary.GetVersion()})
+		t.appendSample(sample{now, m.getCopiedBytes(), source.ChangeIndexAddedBytes, source.AppliedIndex, source.Summary.GetVersion()})
 	}
 }
 
@@ -80,13 +84,28 @@ func estimateLagWrites(source, destination *clusterpb.StoreState, writesPerEntry
 	return max(lagWrites, uint64(writesPerEntry*float64(getIncrease(destination.Move.GetChangesThrough(), source.GetAppliedIndex()))))
 }
 
+// getCopiedBytes returns the logical bytes that the destination has applied, and those of further chunks that
+// have arrived at a majority of it.
+func (m *Mover) getCopiedBytes() uint64 {
+	state, replicas := m.destination.state, m.destination.watcher.Replicas
+	if m.session == nil || len(replicas) == 0 {
+		return state.GetSummary().GetLogicalBytes()
+	}
+	var arrivedBytes []uint64
+	for _, replica := range replicas {
+		arrivedBytes = append(arrivedBytes, m.session.GetArrivedBytes(replica.Address, state.GetCoverage()))
+	}
+	slices.Sort(arrivedBytes)
+	return state.GetSummary().GetLogicalBytes() + arrivedBytes[(len(arrivedBytes)-1)/2]
+}
+
 // GetProgress reports the state of the copy. DescribeMove adds what the catalog has decided.
 func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 	source, state := m.sources.GetNewestReport().GetState().GetSummary(), m.destination.state
 	progress := &bulkmoverpb.MoveProgress{
 		State:       bulkmoverpb.MoveState_MOVE_STATE_COPYING,
-		CopiedBytes: state.GetSummary().GetLogicalBytes(),
-		TotalBytes:  max(source.GetLogicalBytes(), state.GetSummary().GetLogicalBytes()),
+		CopiedBytes: m.getCopiedBytes(),
+		TotalBytes:  max(source.GetLogicalBytes(), m.getCopiedBytes()),
 		LimitedBy:   m.findLimit(),
 	}
 	if state.GetSummary().GetVersion() > 0 {
@@ -132,6 +151,9 @@ func (m *Mover) findLimit() string {
 		}
 		return reason
 	}
+	if reason := m.describeRateLimit(); reason != "" {
+		return reason
+	}
 	if keyrange.IsFull(m.destination.state.GetCoverage()) && m.session.HasChangeBacklog() {
 		return "writes to the partition"
 	}
@@ -143,7 +165,7 @@ func (m *Mover) findLimit() string {
 	if duration := m.cutover.batchDuration; m.isCaughtUp() && duration > m.getMaxBatchLimit() {
 		return fmt.Sprintf("change batches take %s, and a cutover needs at most %s", duration.Round(time.Millisecond), m.getMaxBatchLimit())
 	}
-	return ""
+	return m.session.DescribeBottleneck()
 }
 
 // DescribeMove combines the catalog's record of a move with its mover's report, which may be nil.

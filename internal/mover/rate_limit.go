@@ -1,63 +1,81 @@
 package mover
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/textformat"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
 const (
-	// A rate-limited move sends this many chunks per second, or fewer if they reach the size limit.
-	rateLimitedChunksPerSecond = 4
-	minChunkBytes              = 16 << 10
-	rateLimitReason            = "max-rate"
+	rateLimitReason = "max-rate"
+	// A move that reaches limitedRateShare of its max-rate is reported as limited by it.
+	limitedRateShare = 0.8
+	// A limited move has minLimitedChunks in flight, and as many more as it sends in a second. Others would
+	// only occupy their exporter's memory.
+	minLimitedChunks = 2
 )
+
+// rateLimit holds a move to the operator's max-rate. The receivers pace staged files. Inline files bypass them,
+// so the mover starts no further one until the previous ones are within the rate.
+type rateLimit struct {
+	// inlineDebtBytes is the size of the inline files that were sent ahead of the rate, as of repaidAt.
+	inlineDebtBytes float64
+	repaidAt        time.Time
+}
+
+// stepRateLimit divides the rate between inline and staged files: each gets half while both need it.
+func (m *Mover) stepRateLimit() {
+	limit, maxRate := &m.copy.rateLimit, m.move.Spec.Options.GetMaxRate()
+	inlineRate := float64(maxRate)
+	if slices.ContainsFunc(m.session.Items, func(item *transfer.Item) bool { return len(m.session.ListDownloaders(item)) > 0 }) {
+		inlineRate /= 2
+	}
+	limit.inlineDebtBytes = max(limit.inlineDebtBytes-inlineRate*m.calls.Now.Sub(limit.repaidAt).Seconds(), 0)
+	if limit.repaidAt = m.calls.Now; maxRate == 0 {
+		limit.inlineDebtBytes = 0
+	}
+	if m.session.MaxBytesPerSecond = maxRate; m.hasInlineDebt() {
+		m.session.MaxBytesPerSecond = (maxRate + 1) / 2
+	}
+}
+
+func (m *Mover) hasInlineDebt() bool { return m.copy.rateLimit.inlineDebtBytes > 0 }
+
+func (m *Mover) chargeRateLimit(item *transfer.Item) {
+	if m.move.Spec.Options.GetMaxRate() > 0 && len(item.Transfer.ListStagedFiles()) == 0 {
+		m.copy.rateLimit.inlineDebtBytes += float64(item.GetLogicalBytes())
+	}
+}
 
 // startChunks starts as many chunks as the window and the operator's rate limit allow.
 func (m *Mover) startChunks() {
-	maxRate, maxBytes := m.move.Spec.Options.GetMaxRate(), m.config.MaxChunkBytes
-	if maxRate == 0 {
-		for m.session.StartChunk(keyrange.NewFull(), maxBytes) != nil {
+	maxChunkCount := uint64(transfer.WindowChunks)
+	if maxRate := m.move.Spec.Options.GetMaxRate(); maxRate > 0 {
+		if m.config.LogChunkCount > 0 && m.hasInlineDebt() {
+			return
 		}
-		return
+		maxChunkCount = minLimitedChunks + maxRate/cmp.Or(m.config.MaxChunkBytes, transfer.ChunkBytes)
 	}
-	if rateBytes := max(maxRate/rateLimitedChunksPerSecond, minChunkBytes); maxBytes == 0 || rateBytes < maxBytes {
-		maxBytes = rateBytes
-	}
-	// A chunk's logical size is known only after its export, so each export in progress counts as
-	// one file of the largest size.
-	nextStartAt := m.copy.rateLimitedUntil
-	chunkDuration := getDuration(min(maxBytes, transfer.ChunkBytes), maxRate)
-	for _, item := range m.session.Items {
-		if item.IsChunk() && item.Phase == transfer.Exporting {
-			nextStartAt = getLaterTime(nextStartAt, item.StartedAt).Add(chunkDuration)
-		}
-	}
-	// A move that starts each chunk on time is limited by its rate in the step that starts one too.
-	if m.calls.Now.Before(nextStartAt.Add(chunkDuration)) {
-		m.waitReason = rateLimitReason
-	}
-	if !m.calls.Now.Before(nextStartAt) {
-		m.session.StartChunk(keyrange.NewFull(), maxBytes)
+	for uint64(m.session.CountChunks()) < maxChunkCount && m.session.StartChunk(keyrange.NewFull(), m.config.MaxChunkBytes) != nil {
 	}
 }
 
-func (m *Mover) chargeRateLimit(item *transfer.Item) {
-	if maxRate := m.move.Spec.Options.GetMaxRate(); maxRate > 0 && item.IsChunk() {
-		// The limit may be exceeded by one step's worth, so that step delays do not lower the rate.
-		from := getLaterTime(m.copy.rateLimitedUntil, item.StartedAt.Add(-transfer.StepInterval))
-		m.copy.rateLimitedUntil = from.Add(getDuration(item.Transfer.Chunks[0].Summary.GetLogicalBytes(), maxRate))
+// describeRateLimit returns "" unless the operator's limit is what sets the move's rate.
+func (m *Mover) describeRateLimit() string {
+	maxRate, writeRate := m.move.Spec.Options.GetMaxRate(), m.sources.GetNewestReport().GetWrittenBytesPerSecond()
+	copyRate, _ := m.meter.getRates()
+	switch {
+	case maxRate == 0:
+		return ""
+	case maxRate < writeRate:
+		return fmt.Sprintf("%s, which is below the partition's write rate of %s", rateLimitReason, textformat.FormatByteRate(float64(writeRate)))
+	case m.hasInlineDebt() || copyRate+float64(writeRate) >= limitedRateShare*float64(maxRate):
+		return rateLimitReason
 	}
-}
-
-func getDuration(byteCount, bytesPerSecond uint64) time.Duration {
-	return time.Duration(float64(byteCount) / float64(bytesPerSecond) * float64(time.Second))
-}
-
-func getLaterTime(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+	return ""
 }

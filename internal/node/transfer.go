@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/storecopy"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
@@ -96,17 +100,20 @@ func (s peerServer) SplitRange(ctx context.Context, request *clusterpb.SplitRang
 	})
 }
 
-func (s peerServer) Export(ctx context.Context, request *clusterpb.ExportRequest) (*clusterpb.ExportResponse, error) {
+func (s peerServer) Export(request *clusterpb.ExportRequest, stream grpc.ServerStreamingServer[clusterpb.CallProgress]) error {
+	ctx := stream.Context()
 	local, err := s.getCopy(ctx, request.StoreId)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	openView := func() (*partition.View, error) {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		return local.OpenView(ctx, request.MinIndex)
 	}
-	return s.exports.Export(ctx, request, openView, s.budget.NewReadPacer(request))
+	return runWithProgress(stream, func(readBytes *atomic.Uint64) (*clusterpb.ExportResponse, error) {
+		return s.exports.Export(ctx, request, openView, pacing.Counting{Pacer: s.budget.NewReadPacer(request), AdmittedBytes: readBytes})
+	})
 }
 
 func (s peerServer) ReleaseExport(_ context.Context, request *clusterpb.ReleaseExportRequest) (*bulkmoverpb.Empty, error) {
@@ -114,14 +121,21 @@ func (s peerServer) ReleaseExport(_ context.Context, request *clusterpb.ReleaseE
 	return &bulkmoverpb.Empty{}, nil
 }
 
-func (s peerServer) StageFile(ctx context.Context, request *clusterpb.StageFileRequest) (*bulkmoverpb.Empty, error) {
-	if _, err := s.getCopy(ctx, request.StoreId); err != nil {
-		return nil, err
+func (s peerServer) StageFile(request *clusterpb.StageFileRequest, stream grpc.ServerStreamingServer[clusterpb.CallProgress]) error {
+	if _, err := s.getCopy(stream.Context(), request.StoreId); err != nil {
+		return err
 	}
 	if err := s.replica.CheckSpaceForStaging(request.Priority); err != nil {
-		return nil, err
+		return err
 	}
-	return &bulkmoverpb.Empty{}, s.replica.GetCopies().StageFile(ctx, request)
+	return runWithProgress(stream, func(arrivedBytes *atomic.Uint64) (*clusterpb.ExportResponse, error) {
+		return nil, s.replica.GetCopies().StageFile(stream.Context(), request, arrivedBytes)
+	})
+}
+
+func (s peerServer) LimitStagingRate(_ context.Context, request *clusterpb.LimitStagingRateRequest) (*bulkmoverpb.Empty, error) {
+	s.replica.GetCopies().LimitStagingRate(request)
+	return &bulkmoverpb.Empty{}, nil
 }
 
 // sendFile streams a file that this node holds as an export or in staging.

@@ -114,6 +114,11 @@ func (m *machine) startCall(requested transfer.Call) {
 		}
 	}
 	m.openCalls[requested.ID] = n.startCall(n, to, requested.Request, requested.Timeout, deliver)
+	m.openCalls[requested.ID].reportProgress = func(completedBytes uint64) {
+		if to.canReach(n) {
+			m.calls.DeliverProgress(requested.ID, completedBytes)
+		}
+	}
 }
 
 // superviseMachines models mover.Supervisor: a leader runs a mover for each unfinished move, and a

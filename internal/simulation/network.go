@@ -79,11 +79,13 @@ type call struct {
 	handle responder
 	// isCancelled is true once the cancellation has reached the server.
 	isCancelled bool
+	// reportProgress delivers the progress of an export or a download to the caller.
+	reportProgress func(completedBytes uint64)
 }
 
 // startCall sends request. handle runs at most once, in the caller's current process.
 func (s *simulation) startCall(from, to *node, request proto.Message, timeout time.Duration, handle responder) *call {
-	c := &call{from: from, to: to, request: request, handle: handle}
+	c := &call{from: from, to: to, request: request, handle: handle, reportProgress: func(uint64) {}}
 	if from != nil {
 		caller := from.process
 		c.handle = func(response proto.Message, err error) { from.runInProcess(caller, func() { handle(response, err) }) }

@@ -74,6 +74,9 @@ type process struct {
 	// exportCount and downloadCount count the operations that share the node's rates.
 	exportCount, downloadCount int
 	downloads                  map[stagedFileID]*download
+	progressReporters          map[stagedFileID]func(completedBytes uint64)
+	// downloadLimits is keyed by store ID.
+	downloadLimits map[uint64]downloadLimit
 }
 
 // waiter runs once isReady holds. Its fields are nil afterwards.
@@ -153,6 +156,7 @@ func (n *node) startProcess() {
 		catalog: catalog.New(nil), openCalls: map[uint64]*call{}, copies: map[uint64]*storeCopy{},
 		movers: map[uint64]*machine{}, resolvers: map[uint64]*machine{},
 		exports: map[fileID]*exportedFile{}, downloads: map[stagedFileID]*download{},
+		progressReporters: map[stagedFileID]func(uint64){}, downloadLimits: map[uint64]downloadLimit{},
 	}
 	n.proposals, n.latestCheckpointAt = map[*entry]responder{}, n.now
 	for _, file := range n.staging {

@@ -61,9 +61,12 @@ func (n *node) handleRequest(c *call, respond responder) {
 			respond(&clusterpb.SplitRangeResponse{Ranges: local.splitRange(request.Range)}, nil)
 		})
 	case *clusterpb.ExportRequest:
-		n.readCopy(request.StoreId, request.MinIndex, respond, func(local *store) { n.exportFile(local, request, respond) })
+		n.readCopy(request.StoreId, request.MinIndex, respond, func(local *store) { n.exportFile(local, request, c.reportProgress, respond) })
 	case *clusterpb.ReleaseExportRequest:
 		n.releaseExport(request.File)
+		respond(&bulkmoverpb.Empty{}, nil)
+	case *clusterpb.LimitStagingRateRequest:
+		n.limitDownloads(request.StoreId, request.MaxBytesPerSecond)
 		respond(&bulkmoverpb.Empty{}, nil)
 	case *clusterpb.StageFileRequest:
 		n.waitForCopy(request.StoreId, respond, func(*storeCopy) {
@@ -71,6 +74,8 @@ func (n *node) handleRequest(c *call, respond responder) {
 				respond(nil, errDiskLow)
 				return
 			}
+			n.limitDownloads(request.StoreId, request.MaxBytesPerSecond)
+			n.progressReporters[stagedFileID{request.StoreId, getFileID(request.File)}] = c.reportProgress
 			n.stageFile(request, func() bool { return c.isCancelled }, func(err error) { respond(&bulkmoverpb.Empty{}, err) })
 		})
 	default:
@@ -117,7 +122,7 @@ func (n *node) readCopy(storeID, index uint64, respond responder, read func(*sto
 	})
 }
 
-func (n *node) exportFile(local *store, request *clusterpb.ExportRequest, respond responder) {
+func (n *node) exportFile(local *store, request *clusterpb.ExportRequest, report func(uint64), respond responder) {
 	response, err := local.exportTransfer(request)
 	files := response.GetTransfer().ListStagedFiles()
 	if len(files) == 0 {
@@ -125,7 +130,11 @@ func (n *node) exportFile(local *store, request *clusterpb.ExportRequest, respon
 		return
 	}
 	n.exportCount++
-	n.runAfter(min(getDuration(files[0].Size, n.getRate(n.exportCount)), maxExportDuration), func() {
+	duration := min(getDuration(files[0].Size, n.getRate(n.exportCount)), maxExportDuration)
+	for elapsed := downloadStepDuration; elapsed < duration; elapsed += downloadStepDuration {
+		n.runAfter(elapsed, func() { report(uint64(float64(files[0].Size) * elapsed.Seconds() / duration.Seconds())) })
+	}
+	n.runAfter(duration, func() {
 		n.exportCount--
 		n.holdExport(files[0])
 		respond(response, nil)

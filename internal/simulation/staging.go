@@ -50,6 +50,30 @@ type download struct {
 	followers []func()
 }
 
+// downloadLimit is the operator's limit on one store's downloads, which are within it until nextAt.
+type downloadLimit struct {
+	bytesPerSecond uint64
+	nextAt         time.Duration
+}
+
+func (n *node) limitDownloads(storeID, bytesPerSecond uint64) {
+	n.downloadLimits[storeID] = downloadLimit{bytesPerSecond, n.downloadLimits[storeID].nextAt}
+}
+
+// admitDownloadStep returns how many of remainingBytes the next step of a download carries, and how long it takes.
+func (n *node) admitDownloadStep(request *clusterpb.StageFileRequest, remainingBytes uint64) (uint64, time.Duration) {
+	rate, limit := n.getRate(n.downloadCount), n.downloadLimits[request.StoreId]
+	byteCount := min(remainingBytes, uint64(rate*downloadStepDuration.Seconds())+1)
+	if limit.bytesPerSecond == 0 || request.Priority == clusterpb.Priority_PRIORITY_CUTOVER || request.Priority == clusterpb.Priority_PRIORITY_REPAIR {
+		return byteCount, getDuration(byteCount, rate)
+	}
+	limitedRate := float64(limit.bytesPerSecond) * float64(request.File.Size) / float64(request.LogicalBytes)
+	byteCount = min(byteCount, uint64(limitedRate*downloadStepDuration.Seconds())+1)
+	limit.nextAt = max(limit.nextAt, n.now) + getDuration(byteCount, limitedRate)
+	n.downloadLimits[request.StoreId] = limit
+	return byteCount, max(getDuration(byteCount, rate), limit.nextAt-n.now)
+}
+
 func (n *node) getRate(operationCount int) float64 {
 	return n.bytesPerSecond / n.rateDivisor / float64(operationCount)
 }
@@ -111,6 +135,7 @@ func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func()
 	n.downloads[id] = started
 	n.downloadFile(request, isCancelled, func(err error) {
 		delete(n.downloads, id)
+		delete(n.progressReporters, id)
 		if err == nil {
 			n.staging[id], n.everStaged[id] = &stagedFile{sizeBytes: request.File.Size, retainedSince: n.now}, true
 		}
@@ -151,13 +176,15 @@ func (n *node) downloadFile(request *clusterpb.StageFileRequest, isCancelled fun
 		case !isReachable:
 			n.runAfter(downloadStepDuration, step)
 		default:
-			rate := n.getRate(n.downloadCount)
-			byteCount := min(remainingBytes, uint64(rate*downloadStepDuration.Seconds())+1)
+			if report := n.progressReporters[stagedFileID{request.StoreId, id}]; report != nil {
+				report(request.File.Size - remainingBytes)
+			}
+			byteCount, duration := n.admitDownloadStep(request, remainingBytes)
 			remainingBytes, progressAt, n.receivedBytes = remainingBytes-byteCount, n.now, n.receivedBytes+byteCount
 			if held := peer.exports[id]; held != nil {
 				held.expiresAt = n.now + transfer.UnreadExportTimeout
 			}
-			n.runAfter(getDuration(byteCount, rate), step)
+			n.runAfter(duration, step)
 		}
 	}
 	n.runAfter(n.drawDuration(2*minLatency, 2*maxLatency), step)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/bulk"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
@@ -21,8 +22,10 @@ const (
 	fetchRateFactor = 2
 )
 
-// StageFile downloads a file into staging, unless it is there already.
-func (s *Set) StageFile(ctx context.Context, request *clusterpb.StageFileRequest) error {
+// StageFile downloads a file into staging, unless it is there already. It counts the download in arrivedBytes.
+func (s *Set) StageFile(ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64) error {
+	limit, endLimit := s.rateLimits.BeginDownload(request)
+	defer endLimit()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	counter := &s.receivedMoveBytes
@@ -30,7 +33,7 @@ func (s *Set) StageFile(ctx context.Context, request *clusterpb.StageFileRequest
 		counter = &s.receivedRepairBytes
 	}
 	open := func() (io.ReadCloser, error) {
-		reader := &download{idleTimer: time.AfterFunc(downloadIdleTimeout, cancel), receivedBytes: counter}
+		reader := &download{idleTimer: time.AfterFunc(downloadIdleTimeout, cancel), receivedBytes: counter, arrivedBytes: arrivedBytes, ctx: ctx, limit: limit}
 		defer reader.idleTimer.Stop()
 		var err error
 		reader.ReadCloser, err = s.config.Pool.OpenFile(ctx, request.Holder.Decode(), &clusterpb.ReadFileRequest{
@@ -41,18 +44,33 @@ func (s *Set) StageFile(ctx context.Context, request *clusterpb.StageFileRequest
 	return s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request))
 }
 
+// LimitStagingRate changes the limit of a store's downloads in progress.
+func (s *Set) LimitStagingRate(request *clusterpb.LimitStagingRateRequest) {
+	s.rateLimits.SetRate(request.StoreId, request.MaxBytesPerSecond)
+}
+
 // download counts the bytes read, and runs idleTimer during each Read.
 type download struct {
 	io.ReadCloser
-	idleTimer     *time.Timer
-	receivedBytes *atomic.Uint64
+	idleTimer                   *time.Timer
+	receivedBytes, arrivedBytes *atomic.Uint64
+	ctx                         context.Context
+	limit                       bulk.DownloadLimit
 }
 
 func (d *download) Read(buffer []byte) (int, error) {
 	d.idleTimer.Reset(downloadIdleTimeout)
-	defer d.idleTimer.Stop()
 	byteCount, err := d.ReadCloser.Read(buffer)
+	d.idleTimer.Stop()
 	d.receivedBytes.Add(uint64(byteCount))
+	for remainingBytes := byteCount; remainingBytes > 0; {
+		admittedBytes, err := d.limit.AdmitBytes(d.ctx, remainingBytes)
+		if err != nil {
+			return 0, err
+		}
+		remainingBytes -= admittedBytes
+		d.arrivedBytes.Add(uint64(admittedBytes))
+	}
 	return byteCount, err
 }
 
@@ -69,7 +87,7 @@ func (c *Copy) fetchMissingFile(index uint64, file *clusterpb.File, stagedBytesP
 		request := &clusterpb.StageFileRequest{
 			StoreId: c.id, File: file, Holder: address.Encode(), Priority: clusterpb.Priority_PRIORITY_REPAIR, MinBytesPerSecond: fetchRateFactor * stagedBytesPerSecond,
 		}
-		if c.set.StageFile(c.ctx, request) == nil {
+		if c.set.StageFile(c.ctx, request, new(atomic.Uint64)) == nil {
 			return nil
 		}
 	}

@@ -39,12 +39,19 @@ func (c *Copy) runRepair() error {
 	defer cancel()
 	stallTimer := time.AfterFunc(repairStallTimeout, cancel)
 	defer stallTimer.Stop()
-	var receivedBytes uint64
-	getLocal := func() repair.Local {
-		if total := c.set.receivedRepairBytes.Load(); total != receivedBytes {
-			receivedBytes = total
-			stallTimer.Reset(repairStallTimeout)
+	execute := func(ctx context.Context, call transfer.Call) (proto.Message, error) {
+		var latestBytes uint64
+		report := call.ReportProgress
+		call.ReportProgress = func(completedBytes uint64) {
+			if completedBytes > latestBytes {
+				stallTimer.Reset(repairStallTimeout)
+			}
+			latestBytes = completedBytes
+			report(completedBytes)
 		}
+		return c.executeRepairCall(ctx, call)
+	}
+	getLocal := func() repair.Local {
 		local := repair.Local{Peers: c.set.group.GetPeers(), RequiredIndex: c.getRequiredIndex()}
 		if store := c.store.Load(); store != nil && !c.isDamaged.Load() && !store.IsDamaged() {
 			local.State = store.GetState()
@@ -54,8 +61,8 @@ func (c *Copy) runRepair() error {
 	startedAt := time.Now()
 	c.logger.Info("repair started", "applied_index", getLocal().State.GetAppliedIndex(), "required_index", c.getRequiredIndex())
 	config := repair.Config{Address: c.set.config.Address, StoreID: c.id, MaxChunkBytes: c.set.config.MaxChunkBytes}
-	if err := repair.Run(ctx, config, c.executeRepairCall, getLocal); err != nil {
-		return fmt.Errorf("the repair received nothing for %s: %w", repairStallTimeout, err)
+	if err := repair.Run(ctx, config, execute, getLocal); err != nil {
+		return fmt.Errorf("the repair made no progress for %s: %w", repairStallTimeout, err)
 	}
 	c.logger.Info("repair finished", "applied_index", getLocal().State.GetAppliedIndex(), "duration", time.Since(startedAt))
 	return nil

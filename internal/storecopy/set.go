@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/bulk"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
@@ -71,6 +72,7 @@ type Set struct {
 	queuedBytes atomic.Int64
 	// receivedBytes counts the bytes downloaded, by whether they were for a repair.
 	receivedMoveBytes, receivedRepairBytes atomic.Uint64
+	rateLimits                             bulk.RateLimits
 
 	mutex  sync.RWMutex
 	copies map[uint64]*Copy

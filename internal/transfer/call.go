@@ -7,6 +7,7 @@
 package transfer
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,16 @@ type Call struct {
 	Request proto.Message
 	// Timeout is 0 for a call that ends only with its result or its cancellation.
 	Timeout time.Duration
+	// ReportProgress is set by the environment. The executor of an export or a download passes it the bytes done so far.
+	ReportProgress func(completedBytes uint64)
+}
+
+// outstandingCall is a call that has neither a result nor been cancelled.
+type outstandingCall struct {
+	handle         func(proto.Message, error)
+	completedBytes uint64
+	// advancedAt is when the call started, or completedBytes last rose.
+	advancedAt time.Time
 }
 
 // Calls connects a pure state machine to its environment. It is not safe for concurrent use.
@@ -29,25 +40,25 @@ type Calls struct {
 	// Now is the time of the event that is being handled. The environment sets it.
 	Now time.Time
 
-	lastID uint64
-	// handlers has an entry for each call that has neither a result nor been cancelled.
-	handlers  map[uint64]func(proto.Message, error)
-	started   []Call
-	cancelled []uint64
+	lastID      uint64
+	outstanding map[uint64]*outstandingCall
+	progressAt  time.Time
+	started     []Call
+	cancelled   []uint64
 }
 
 // NewCalls returns an empty Calls at time now.
 func NewCalls(now time.Time) *Calls {
-	return &Calls{Now: now, handlers: map[uint64]func(proto.Message, error){}}
+	return &Calls{Now: now, outstanding: map[uint64]*outstandingCall{}}
 }
 
 // StartCall requests a call and returns its ID. handle runs once, unless the call is cancelled.
 func StartCall[Response proto.Message](calls *Calls, address clusterpb.PeerAddress, request proto.Message, timeout time.Duration, handle func(Response, error)) uint64 {
 	calls.lastID++
-	calls.handlers[calls.lastID] = func(response proto.Message, err error) {
+	calls.outstanding[calls.lastID] = &outstandingCall{advancedAt: calls.Now, handle: func(response proto.Message, err error) {
 		typed, _ := response.(Response)
 		handle(typed, err)
-	}
+	}}
 	calls.started = append(calls.started, Call{ID: calls.lastID, Address: address, Request: request, Timeout: timeout})
 	return calls.lastID
 }
@@ -55,21 +66,47 @@ func StartCall[Response proto.Message](calls *Calls, address clusterpb.PeerAddre
 // Cancel abandons call id if it is outstanding. The call may still take effect.
 func (c *Calls) Cancel(id uint64) {
 	if c.IsOutstanding(id) {
-		delete(c.handlers, id)
+		delete(c.outstanding, id)
 		c.cancelled = append(c.cancelled, id)
 	}
 }
 
 // IsOutstanding reports whether call id is waiting for its result. ID 0 never is.
 func (c *Calls) IsOutstanding(id uint64) bool {
-	return c.handlers[id] != nil
+	return c.outstanding[id] != nil
 }
 
 // Deliver passes the result of call id to its handler. It ignores a duplicate or late result.
 func (c *Calls) Deliver(id uint64, response proto.Message, err error) {
-	if handle := c.handlers[id]; handle != nil {
-		delete(c.handlers, id)
-		handle(response, err)
+	if call := c.outstanding[id]; call != nil {
+		delete(c.outstanding, id)
+		call.handle(response, err)
+	}
+}
+
+// DeliverProgress records the bytes that call id has completed so far.
+func (c *Calls) DeliverProgress(id, completedBytes uint64) {
+	if call := c.outstanding[id]; call != nil && completedBytes > call.completedBytes {
+		call.completedBytes, call.advancedAt, c.progressAt = completedBytes, c.Now, c.Now
+	}
+}
+
+// GetLatestProgressTime returns when any call last reported more completed bytes.
+func (c *Calls) GetLatestProgressTime() time.Time { return c.progressAt }
+
+// GetProgress returns the bytes that call id has completed, or 0 unless it is outstanding.
+func (c *Calls) GetProgress(id uint64) uint64 {
+	if call := c.outstanding[id]; call != nil {
+		return call.completedBytes
+	}
+	return 0
+}
+
+// FailIfStalled ends call id with an error if it has completed no byte for timeout.
+func (c *Calls) FailIfStalled(id uint64, timeout time.Duration) {
+	if call := c.outstanding[id]; call != nil && c.Now.Sub(call.advancedAt) >= timeout {
+		c.Cancel(id)
+		call.handle(nil, fmt.Errorf("the call made no progress for %s after %d bytes", timeout, call.completedBytes))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -31,7 +32,8 @@ func Run(ctx context.Context, calls *Calls, execute Executor, step func() (isDon
 	defer running.Wait()
 	ctx, cancelAll := context.WithCancel(ctx)
 	defer cancelAll()
-	results := make(chan result)
+	type progress struct{ id, completedBytes uint64 }
+	results, progressReports := make(chan result), make(chan progress)
 	cancels := map[uint64]context.CancelFunc{}
 	ticker := time.NewTicker(StepInterval)
 	defer ticker.Stop()
@@ -40,6 +42,12 @@ func Run(ctx context.Context, calls *Calls, execute Executor, step func() (isDon
 		for _, call := range started {
 			callContext, cancel := newCallContext(ctx, call.Timeout)
 			cancels[call.ID] = cancel
+			call.ReportProgress = func(completedBytes uint64) {
+				select {
+				case progressReports <- progress{call.ID, completedBytes}:
+				case <-ctx.Done():
+				}
+			}
 			running.Go(func() {
 				defer cancel()
 				response, err := execute(callContext, call)
@@ -59,6 +67,9 @@ func Run(ctx context.Context, calls *Calls, execute Executor, step func() (isDon
 			return ctx.Err()
 		case <-ticker.C:
 			calls.Now = time.Now()
+		case received := <-progressReports:
+			calls.Now = time.Now()
+			calls.DeliverProgress(received.id, received.completedBytes)
 		case received := <-results:
 			calls.Now = time.Now()
 			delete(cancels, received.id)
@@ -91,17 +102,40 @@ func NewPeerExecutor(pool *transport.Pool) Executor {
 		case *clusterpb.SplitRangeRequest:
 			return peer.SplitRange(ctx, request)
 		case *clusterpb.ExportRequest:
-			return peer.Export(ctx, request)
+			stream, err := peer.Export(ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			return receiveProgress(stream, call.ReportProgress)
 		case *clusterpb.ReleaseExportRequest:
 			return peer.ReleaseExport(ctx, request)
 		case *clusterpb.StageFileRequest:
-			return peer.StageFile(ctx, request)
+			stream, err := peer.StageFile(ctx, request)
+			if err == nil {
+				_, err = receiveProgress(stream, call.ReportProgress)
+			}
+			return &bulkmoverpb.Empty{}, err
+		case *clusterpb.LimitStagingRateRequest:
+			return peer.LimitStagingRate(ctx, request)
 		case *clusterpb.GetOutgoingMoveRequest:
 			return peer.GetOutgoingMove(ctx, request)
 		case *bulkmoverpb.TransferLeaderRequest:
 			return peer.TransferLeader(ctx, request)
 		default:
 			return nil, fmt.Errorf("no peer method takes a %T", request)
+		}
+	}
+}
+
+// receiveProgress passes a call's progress to report until the call ends, and returns an export's result.
+func receiveProgress(stream grpc.ServerStreamingClient[clusterpb.CallProgress], report func(uint64)) (*clusterpb.ExportResponse, error) {
+	for {
+		progress, err := stream.Recv()
+		if err != nil {
+			return nil, err
+		}
+		if report(progress.CompletedBytes); progress.IsFinished {
+			return progress.Export, nil
 		}
 	}
 }

@@ -18,8 +18,9 @@ const (
 	inlineChunkBytes = 1 << 20
 	exporterBackoff  = 250 * time.Millisecond
 	shortTimeout     = 5 * time.Second
-	// exportTimeout only recovers from a lost call; a failed exporter is detected by its Watcher.
-	exportTimeout = 5 * time.Minute
+	// stalledCallTimeout only recovers from a lost call: a Watcher detects a failed node, and a call that
+	// advances at any rate has no timeout.
+	stalledCallTimeout = 5 * time.Minute
 )
 
 // Phase is an item's position between export and apply.
@@ -58,26 +59,16 @@ type Item struct {
 	changes      *clusterpb.ExportRequest_Changes
 	exporter     clusterpb.PeerAddress
 	exportCallID uint64
+	// exportedBytes is the progress of the export that its exporter's speed includes.
+	exportedBytes   uint64
+	hasHadRateLimit bool
 	// heldFile is the file that the exporter holds for this item, until it is released.
 	heldFile *clusterpb.File
 	stages   []*stage
 }
 
-// stage is one receiver's download of an item's file.
-type stage struct {
-	address  clusterpb.PeerAddress
-	callID   uint64
-	isStaged bool
-}
-
 // IsChunk reports whether the item is a chunk.
 func (i *Item) IsChunk() bool { return i.keyRange != nil }
-
-// IsHeldBy reports whether the receiver at address has all that it needs to apply the item.
-func (i *Item) IsHeldBy(address clusterpb.PeerAddress) bool {
-	return i.Transfer != nil && (len(i.Transfer.ListStagedFiles()) == 0 ||
-		slices.ContainsFunc(i.stages, func(s *stage) bool { return s.address == address && s.isStaged }))
-}
 
 // SessionConfig names the two ends of a transfer.
 type SessionConfig struct {
@@ -108,6 +99,8 @@ type Session struct {
 	Items []*Item
 	// OnExport, if set, is called when an item's export returns.
 	OnExport func(*Item)
+	// MaxBytesPerSecond limits the logical bytes that each receiver downloads; 0 is no limit.
+	MaxBytesPerSecond uint64
 	// LastError is the most recent failure of an export or a download.
 	LastError error
 	// SparedExporter, if set, exports one chunk at a time while two other exporters are usable. It exports no
@@ -118,6 +111,10 @@ type Session struct {
 	// exporters and receivers are the addresses that the owner considers usable now.
 	exporters, receivers []clusterpb.PeerAddress
 	exporterRetryAt      map[clusterpb.PeerAddress]time.Time
+	speeds               map[clusterpb.PeerAddress]exportSpeed
+	rateUpdates          map[clusterpb.PeerAddress]rateUpdate
+	// steppedAt is the time of the latest Step.
+	steppedAt time.Time
 	// demotions holds the exporters whose latest change batch was slow.
 	demotions map[clusterpb.PeerAddress]demotion
 	// belowFloor holds the exporters whose change index did not reach back to the checkpoint, since
@@ -133,7 +130,8 @@ type Session struct {
 // NewSession returns an idle session.
 func NewSession(calls *Calls, config SessionConfig) *Session {
 	return &Session{
-		calls: calls, config: config,
+		calls: calls, config: config, steppedAt: calls.Now,
+		speeds: map[clusterpb.PeerAddress]exportSpeed{}, rateUpdates: map[clusterpb.PeerAddress]rateUpdate{},
 		exporterRetryAt: map[clusterpb.PeerAddress]time.Time{}, demotions: map[clusterpb.PeerAddress]demotion{}, belowFloor: map[clusterpb.PeerAddress]bool{},
 	}
 }
@@ -144,32 +142,27 @@ func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerA
 	s.position, s.exporters, s.receivers = position, exporters, receivers
 	s.latestIndex = max(s.latestIndex, position.MinIndex, position.ChangesThrough)
 	s.abandonUnreachableChanges()
+	s.measureExporters(s.calls.Now.Sub(s.steppedAt))
+	s.steppedAt = s.calls.Now
 	for _, item := range s.Items {
+		s.recordExportedBytes(item, s.calls.GetProgress(item.exportCallID))
+		s.calls.FailIfStalled(item.exportCallID, stalledCallTimeout)
 		hasExporter := slices.Contains(exporters, item.exporter)
-		if item.Phase == Exporting && !hasExporter {
+		if item.Phase == Exporting && (!hasExporter || item.IsChunk() && s.isSlowExporter(item.exporter)) {
 			s.Abandon(item)
 		}
 		for _, stage := range item.stages {
 			if !hasExporter || !slices.Contains(receivers, stage.address) {
 				s.calls.Cancel(stage.callID)
 			}
+			s.calls.FailIfStalled(stage.callID, stalledCallTimeout)
 		}
+		s.updateStagingRate(item)
 		if len(s.ListDownloaders(item)) == 0 {
 			s.releaseFile(item)
 		}
 	}
 	s.Items = slices.DeleteFunc(s.Items, func(item *Item) bool { return item.Phase == Done && item.heldFile == nil })
-}
-
-// ListDownloaders returns the receivers that are still staging item.
-func (s *Session) ListDownloaders(item *Item) []clusterpb.PeerAddress {
-	var addresses []clusterpb.PeerAddress
-	for _, stage := range item.stages {
-		if s.calls.IsOutstanding(stage.callID) {
-			addresses = append(addresses, stage.address)
-		}
-	}
-	return addresses
 }
 
 // Abandon ends item. Whatever of it the receiver does not apply is exported again.
@@ -201,21 +194,17 @@ func (s *Session) releaseFile(item *Item) {
 // flight, with a file of at most maxBytes (0 for the default). It returns nil if it cannot now.
 func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 	gaps := keyrange.Subtract(available, s.position.Coverage...)
-	chunkCount := 0
 	for _, item := range s.Items {
 		// A chunk must not be older than the end of a batch, which is unknown for this one.
 		if !item.IsChunk() && item.Phase == Exporting && item.changes.MaxThrough == 0 {
 			return nil
 		}
-		if item.IsChunk() {
-			chunkCount++
-			if item.Phase != Done {
-				gaps = keyrange.Subtract(gaps, item.keyRange)
-			}
+		if item.IsChunk() && item.Phase != Done {
+			gaps = keyrange.Subtract(gaps, item.keyRange)
 		}
 	}
 	exporter := s.selectChunkExporter()
-	if len(gaps) == 0 || chunkCount >= cmp.Or(s.config.InlineChunkCount, WindowChunks) || exporter.IsZero() {
+	if len(gaps) == 0 || s.CountChunks() >= cmp.Or(s.config.InlineChunkCount, WindowChunks) || exporter.IsZero() {
 		return nil
 	}
 	keyRange := s.getPlannedRange(gaps[0], exporter)
@@ -229,52 +218,11 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 	return s.startExport(&Item{keyRange: keyRange, exporter: exporter, Priority: s.config.Priority}, request)
 }
 
-func (s *Session) selectChunkExporter() clusterpb.PeerAddress {
-	isSparedBusy := slices.ContainsFunc(s.Items, func(item *Item) bool { return item.exporter == s.SparedExporter })
-	others := slices.DeleteFunc(slices.Clone(s.exporters), func(address clusterpb.PeerAddress) bool {
-		return address == s.SparedExporter && isSparedBusy || s.isInBackoff(address)
-	})
-	if len(others) >= 2 {
-		return s.selectExporter(others)
-	}
-	return s.selectExporter(s.exporters)
-}
-
-// selectExporter returns the usable one of exporters with the fewest unfinished exports, the earliest
-// listed on a tie, or the zero address if there is none. A node that pacing slows therefore gets fewer items.
-func (s *Session) selectExporter(exporters []clusterpb.PeerAddress) clusterpb.PeerAddress {
-	selected, selectedCount := clusterpb.PeerAddress{}, 0
-	for _, address := range exporters {
-		if s.isInBackoff(address) {
-			continue
-		}
-		count := 0
-		for _, item := range s.Items {
-			if item.exporter == address && (item.Phase == Exporting || item.heldFile != nil) {
-				count++
-			}
-		}
-		if selected.IsZero() || count < selectedCount {
-			selected, selectedCount = address, count
-		}
-	}
-	return selected
-}
-
-func (s *Session) isInBackoff(exporter clusterpb.PeerAddress) bool {
-	return s.calls.Now.Before(s.exporterRetryAt[exporter])
-}
-
-func (s *Session) recordFailure(exporter clusterpb.PeerAddress, err error) {
-	s.LastError = err
-	s.exporterRetryAt[exporter] = s.calls.Now.Add(exporterBackoff)
-}
-
 func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Item {
 	item.minIndex, item.StartedAt = s.latestIndex, s.calls.Now
 	request.StoreId, request.MinIndex, request.Priority = s.config.ExporterStoreID, item.minIndex, item.Priority
 	request.MinBytesPerSecond = item.MinBytesPerSecond
-	item.exportCallID = StartCall(s.calls, item.exporter, request, exportTimeout, func(response *clusterpb.ExportResponse, err error) {
+	item.exportCallID = StartCall(s.calls, item.exporter, request, 0, func(response *clusterpb.ExportResponse, err error) {
 		if !item.IsChunk() {
 			s.updateDemotion(item)
 		}
@@ -300,34 +248,28 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 	s.latestIndex = max(s.latestIndex, item.minIndex)
 	if item.IsChunk() {
 		item.keyRange = item.Transfer.Chunks[0].Range
+		s.recordExportedBytes(item, item.GetLogicalBytes())
 	} else {
 		clear(s.belowFloor)
 		s.hasStagedChanges = len(item.Transfer.ListStagedFiles()) > 0
 		s.hasChangeBacklog = item.Transfer.Changes.Through < min(cmp.Or(item.changes.MaxThrough, item.minIndex), item.minIndex)
 	}
 	for _, file := range item.Transfer.ListStagedFiles() {
-		item.heldFile = file
-		request := &clusterpb.StageFileRequest{
-			StoreId: s.config.ReceiverStoreID, File: file, Holder: item.exporter.Encode(), Priority: item.Priority, MinBytesPerSecond: item.MinBytesPerSecond,
-		}
-		for _, address := range s.receivers {
-			stage := &stage{address: address}
-			item.stages = append(item.stages, stage)
-			stage.callID = StartCall(s.calls, address, request, exportTimeout, func(_ *bulkmoverpb.Empty, err error) {
-				stage.isStaged = err == nil
-				if !item.IsChunk() && item.exporter == s.SparedExporter {
-					s.updateDemotion(item) // A saturated link shows only in the download.
-				}
-				if err != nil {
-					// The exporter may be the cause, for example if this receiver cannot reach it.
-					s.recordFailure(item.exporter, err)
-				}
-			})
-		}
+		s.startStaging(item, file)
 	}
 	if s.OnExport != nil {
 		s.OnExport(item)
 	}
+}
+
+// CountChunks returns the number of chunks in the window.
+func (s *Session) CountChunks() (chunkCount int) {
+	for _, item := range s.Items {
+		if item.IsChunk() {
+			chunkCount++
+		}
+	}
+	return chunkCount
 }
 
 // GetConfig returns the configuration that the session was created with.

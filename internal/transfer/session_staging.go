@@ -1,0 +1,139 @@
+package transfer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+// rateUpdateInterval is how often the receivers of a limited transfer are told its current limit.
+const rateUpdateInterval = 100 * time.Millisecond
+
+// stage is one receiver's download of an item's file.
+type stage struct {
+	address  clusterpb.PeerAddress
+	callID   uint64
+	isStaged bool
+}
+
+// rateUpdate is the latest LimitStagingRate call to one receiver.
+type rateUpdate struct {
+	callID uint64
+	sentAt time.Time
+}
+
+// IsHeldBy reports whether the receiver at address has all that it needs to apply the item.
+func (i *Item) IsHeldBy(address clusterpb.PeerAddress) bool {
+	return i.Transfer != nil && (len(i.Transfer.ListStagedFiles()) == 0 ||
+		slices.ContainsFunc(i.stages, func(s *stage) bool { return s.address == address && s.isStaged }))
+}
+
+// GetLogicalBytes returns the size of an exported chunk's keys and values, or that of a change batch's file.
+func (i *Item) GetLogicalBytes() uint64 {
+	if i.IsChunk() {
+		return i.Transfer.Chunks[0].Summary.GetLogicalBytes()
+	}
+	return i.Transfer.Changes.GetFile().GetSize()
+}
+
+// ListDownloaders returns the receivers that are still staging item.
+func (s *Session) ListDownloaders(item *Item) []clusterpb.PeerAddress {
+	var addresses []clusterpb.PeerAddress
+	for _, stage := range item.stages {
+		if s.calls.IsOutstanding(stage.callID) {
+			addresses = append(addresses, stage.address)
+		}
+	}
+	return addresses
+}
+
+// startStaging makes every receiver download file, which the exporter holds for item.
+func (s *Session) startStaging(item *Item, file *clusterpb.File) {
+	item.heldFile = file
+	for _, address := range s.receivers {
+		request := &clusterpb.StageFileRequest{
+			StoreId: s.config.ReceiverStoreID, File: file, Holder: item.exporter.Encode(), Priority: item.Priority,
+			MinBytesPerSecond: item.MinBytesPerSecond, MaxBytesPerSecond: s.MaxBytesPerSecond, LogicalBytes: item.GetLogicalBytes(),
+		}
+		stage := &stage{address: address}
+		item.stages = append(item.stages, stage)
+		stage.callID = StartCall(s.calls, address, request, 0, func(_ *bulkmoverpb.Empty, err error) {
+			stage.isStaged = err == nil
+			if !item.IsChunk() && item.exporter == s.SparedExporter {
+				s.updateDemotion(item) // A saturated link shows only in the download.
+			}
+			if err != nil {
+				// The exporter may be the cause, for example if this receiver cannot reach it.
+				s.recordFailure(item.exporter, err)
+			}
+		})
+	}
+}
+
+// updateStagingRate repeats MaxBytesPerSecond to the receivers of each item that has had a limit, so that a
+// change applies to the downloads in progress.
+func (s *Session) updateStagingRate(item *Item) {
+	if item.hasHadRateLimit = item.hasHadRateLimit || s.MaxBytesPerSecond > 0; !item.hasHadRateLimit {
+		return
+	}
+	for _, address := range s.ListDownloaders(item) {
+		latest := s.rateUpdates[address]
+		if s.calls.IsOutstanding(latest.callID) || s.calls.Now.Sub(latest.sentAt) < rateUpdateInterval {
+			continue
+		}
+		request := &clusterpb.LimitStagingRateRequest{StoreId: s.config.ReceiverStoreID, MaxBytesPerSecond: s.MaxBytesPerSecond}
+		callID := StartCall(s.calls, address, request, shortTimeout, func(*bulkmoverpb.Empty, error) {})
+		s.rateUpdates[address] = rateUpdate{callID, s.calls.Now}
+	}
+}
+
+// GetArrivedBytes returns the logical bytes that have reached the receiver at address, of the chunks outside coverage.
+func (s *Session) GetArrivedBytes(address clusterpb.PeerAddress, coverage keyrange.Set) (logicalBytes uint64) {
+	for _, item := range s.Items {
+		if !item.IsChunk() || item.Phase == Done || keyrange.Contains(coverage, item.keyRange) {
+			continue
+		}
+		for _, stage := range item.stages {
+			if stage.address != address {
+				continue
+			}
+			share := 1.0
+			if !stage.isStaged {
+				share = float64(s.calls.GetProgress(stage.callID)) / float64(item.Transfer.Chunks[0].File.Size)
+			}
+			logicalBytes += uint64(share * float64(item.GetLogicalBytes()))
+		}
+	}
+	return logicalBytes
+}
+
+// DescribeBottleneck names the step for which most items of the window are waiting, or returns "" if it is empty.
+func (s *Session) DescribeBottleneck() string {
+	var steps []string
+	for _, item := range s.Items {
+		downloaders := s.ListDownloaders(item)
+		switch {
+		case item.Phase == Exporting:
+			steps = append(steps, fmt.Sprintf("node %d: export", item.exporter.GetNodeID()))
+		case len(downloaders) > 0:
+			for _, address := range downloaders {
+				steps = append(steps, fmt.Sprintf("node %d: download", address.GetNodeID()))
+			}
+		case item.Phase != Done:
+			steps = append(steps, "applying files")
+		}
+	}
+	if len(steps) == 0 {
+		return ""
+	}
+	counts := map[string]int{}
+	for _, step := range steps {
+		counts[step]++
+	}
+	return slices.MaxFunc(steps, func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
+}
