@@ -130,7 +130,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	defer n.multiplexer.Close()
 	defer n.pool.Close()
 	defer n.exports.Close()
-	if n.router, err = newRouter(config); err != nil {
+	if n.router, err = newRouter(config, n.pool); err != nil {
 		return err
 	}
 	defer n.router.close()

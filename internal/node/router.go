@@ -11,8 +11,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
@@ -38,11 +36,12 @@ type router struct {
 	proxy *client.Client
 }
 
-func newRouter(config Config) (*router, error) {
+func newRouter(config Config, pool *transport.Pool) (*router, error) {
 	// This node is an endpoint too, so that the proxy learns a new control membership from it.
 	proxy, err := client.New(append([]string{config.getAddress()}, config.ControlAddresses...),
 		client.WithClusterID(config.ClusterID), client.WithCertificates(config.CertificateDirectory),
-		client.WithConnections(1), client.WithRetryTimeout(proxyRetryTimeout))
+		client.WithDialOptions(grpc.WithContextDialer(pool.DialLocalOrTCP)), client.WithConnections(1),
+		client.WithRetryTimeout(proxyRetryTimeout))
 	if err != nil {
 		return nil, fmt.Errorf("--control: %w", err)
 	}
@@ -86,15 +85,10 @@ func (r *router) checkGroup(isKV bool) error {
 }
 
 func (r *router) forward(ctx context.Context, method string, request any) (proto.Message, error) {
-	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(method[1:], "/", ".")))
+	response, err := transport.NewResponse(method)
 	if err != nil {
 		return nil, err
 	}
-	responseType, err := protoregistry.GlobalTypes.FindMessageByName(descriptor.(protoreflect.MethodDescriptor).Output().FullName())
-	if err != nil {
-		return nil, err
-	}
-	response := responseType.New().Interface()
 	if err := r.proxy.Invoke(security.ForwardCaller(ctx), method, request, response); err != nil {
 		return nil, status.Convert(err).Err()
 	}
@@ -103,4 +97,9 @@ func (r *router) forward(ctx context.Context, method string, request any) (proto
 		return response, transport.ReserveResponse(ctx, proto.Size(response))
 	}
 	return response, nil
+}
+
+// waitForOtherLeader implements transport.LeaderWaiter.
+func (n *node) waitForOtherLeader(ctx context.Context, leaderID uint64) {
+	_ = n.replica.GetChangeSignal().WaitUntil(ctx, func() bool { return n.replica.GetLeadership().NodeID != leaderID })
 }

@@ -26,7 +26,8 @@ const healthInterval = 200 * time.Millisecond
 // newPeerServer returns the server of other nodes' calls. They count against no limit of the clients, so no
 // client can cause their refusal.
 func (n *node) newPeerServer(config transport.Config) *grpc.Server {
-	server := transport.NewServer(config, grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.requests.intercept))
+	server := transport.NewServer(config, grpc.WaitForHandlers(true),
+		grpc.ChainUnaryInterceptor(n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
 	n.registerPeerServices(server)
 	return server
 }
@@ -38,8 +39,8 @@ func (n *node) registerPeerServices(server *grpc.Server) {
 }
 
 func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {
-	server := transport.NewClientServer(config,
-		grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.router.intercept, n.requests.intercept))
+	server := transport.NewClientServer(config, grpc.WaitForHandlers(true),
+		grpc.ChainUnaryInterceptor(n.router.intercept, n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
 	// Reads and writes have a limiter of their own, so that an overloaded node still answers its operator.
 	n.dataLimiter = transport.NewCallLimiter(server, n.resources)
 	controlLimiter := transport.NewCallLimiter(server, n.resources)
@@ -71,6 +72,7 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	workers.Go(func() error { return n.replica.Run(ctx) })
 	workers.Go(func() error { return serverForClients.Serve(clientListener) })
 	workers.Go(func() error { return serverForPeers.Serve(peerListener) })
+	workers.Go(func() error { return serverForClients.Serve(n.pool.GetLocalListener()) })
 	if httpListener != nil {
 		httpListener, httpServer.Handler = n.credentials.SecureHTTP(n.connections.WrapListener(httpListener), httpServer.Handler)
 		workers.Go(func() error { return httpServer.Serve(httpListener) })
@@ -80,6 +82,7 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	background.Go(func() { n.budget.Run(ctx) })
 	background.Go(func() { n.movers.Run(ctx) })
 	background.Go(func() { n.load.run(ctx) })
+	background.Go(func() { n.warnOfChangedAddress(ctx) })
 	background.Go(func() { tuneHeap(ctx, n.resources) })
 	background.Go(func() { n.tuneCache(ctx) })
 	background.Go(func() { tuneCores(ctx) })

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
@@ -46,6 +47,8 @@ var ErrClosed = errors.New("the connection pool is closed")
 // Pool caches connections by address and class. It is safe for concurrent use.
 type Pool struct {
 	config Config
+	// local accepts the connections to config.Address.
+	local *bufconn.Listener
 
 	mutex sync.Mutex
 	// connections is nil after Close.
@@ -64,7 +67,10 @@ type connectionKey struct {
 
 // NewPool returns an empty pool.
 func NewPool(config Config) *Pool {
-	return &Pool{config: config, connections: map[connectionKey]*grpc.ClientConn{}, bulkLinks: map[clusterpb.PeerAddress]bulkLink{}}
+	return &Pool{
+		config: config, local: bufconn.Listen(localBufferBytes),
+		connections: map[connectionKey]*grpc.ClientConn{}, bulkLinks: map[clusterpb.PeerAddress]bulkLink{},
+	}
 }
 
 // Get returns a connection without dialing; the first call on it dials. While the peer is down,
@@ -109,8 +115,8 @@ func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 	} else {
 		options = append(options, grpc.WithStaticStreamWindowSize(streamWindowBytes))
 	}
-	if p.config.Dial != nil {
-		options = append(options, grpc.WithContextDialer(p.config.Dial))
+	if dial := p.selectDialer(key.address); dial != nil {
+		options = append(options, grpc.WithContextDialer(dial))
 	}
 	return options
 }

@@ -1,0 +1,24 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+func TestCallToOwnAddressUsesNoNetwork(t *testing.T) {
+	config := newTLSConfig(t)
+	config.Address = newTestAddress("127.0.0.1:1")
+	config.Dial = func(context.Context, string) (net.Conn, error) {
+		t.Error("the pool dialed its own address")
+		return nil, net.ErrClosed
+	}
+	pool, server := NewPool(config), NewServer(config)
+	defer pool.Close()
+	defer server.Stop()
+	clusterpb.RegisterPeerServer(server, &fakePeer{handle: func(context.Context, uint64) error { return nil }})
+	go func() { _ = server.Serve(pool.GetLocalListener()) }()
+	expectAnswer(t, pool.NewGroupCaller([]clusterpb.PeerAddress{config.Address}))
+}
