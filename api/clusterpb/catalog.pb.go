@@ -1328,9 +1328,11 @@ func (*Command_FenceStaleEpochs) isCommand_Kind() {}
 
 // CreatePartition is idempotent. id becomes the store's identity; the epoch starts at 1.
 type CreatePartition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Id        uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The command is rejected if the group already has this many stores; 0 is no limit. The leader sets it.
+	MaxStoreCount uint64 `protobuf:"varint,3,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1375,6 +1377,13 @@ func (x *CreatePartition) GetPartition() string {
 func (x *CreatePartition) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *CreatePartition) GetMaxStoreCount() uint64 {
+	if x != nil {
+		return x.MaxStoreCount
 	}
 	return 0
 }
@@ -1910,8 +1919,10 @@ type BeginIncoming struct {
 	// False in the log entries of protocol version 2 and earlier. Such an entry erases the partition's redirect
 	// and ends the reversed move, so that a replay has the same result as the first application.
 	PreservesPreviousMove bool `protobuf:"varint,10,opt,name=preserves_previous_move,json=preservesPreviousMove,proto3" json:"preserves_previous_move,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// As in CreatePartition. It applies only if the move needs an additional store.
+	MaxStoreCount uint64 `protobuf:"varint,20,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginIncoming) Reset() {
@@ -2012,6 +2023,13 @@ func (x *BeginIncoming) GetPreservesPreviousMove() bool {
 		return x.PreservesPreviousMove
 	}
 	return false
+}
+
+func (x *BeginIncoming) GetMaxStoreCount() uint64 {
+	if x != nil {
+		return x.MaxStoreCount
+	}
+	return 0
 }
 
 type Ingest struct {
@@ -2596,10 +2614,11 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\rexpect_member\x18\x1e \x01(\v2\".bulkmover.cluster.v1.ExpectMemberH\x00R\fexpectMember\x12I\n" +
 	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12V\n" +
 	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochsB\x06\n" +
-	"\x04kind\"?\n" +
+	"\x04kind\"g\n" +
 	"\x0fCreatePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"=\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12&\n" +
+	"\x0fmax_store_count\x18\x03 \x01(\x04R\rmaxStoreCount\"=\n" +
 	"\rDropPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"/\n" +
@@ -2629,7 +2648,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cutover_ms\x18\x02 \x01(\x01R\tcutoverMs\"(\n" +
 	"\rReleaseSource\x12\x17\n" +
-	"\amove_id\x18\x01 \x01(\x04R\x06moveId\"\x95\x03\n" +
+	"\amove_id\x18\x01 \x01(\x04R\x06moveId\"\xbd\x03\n" +
 	"\rBeginIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -2642,7 +2661,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x11replaces_store_id\x18\b \x01(\x04R\x0freplacesStoreId\x12%\n" +
 	"\x0eunfrozen_index\x18\t \x01(\x04R\runfrozenIndex\x126\n" +
 	"\x17preserves_previous_move\x18\n" +
-	" \x01(\bR\x15preservesPreviousMove\"\xf0\x01\n" +
+	" \x01(\bR\x15preservesPreviousMove\x12&\n" +
+	"\x0fmax_store_count\x18\x14 \x01(\x04R\rmaxStoreCount\"\xf0\x01\n" +
 	"\x06Ingest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +

@@ -49,6 +49,9 @@ func (c *Catalog) beginIncoming(index uint64, command *clusterpb.BeginIncoming) 
 	if command.ReversesMoveId != 0 {
 		return c.beginReverseMove(command)
 	}
+	if err := c.checkStoreCount(command.MaxStoreCount); err != nil {
+		return Effect{}, err
+	}
 	return c.installIncomingStore(id, command), nil
 }
 

@@ -78,6 +78,16 @@ func (c *Catalog) checkVacant(name string, id uint64) error {
 	return nil
 }
 
+// checkStoreCount returns a refusal unless the group may have one more store. The limit is part of the command,
+// because it derives from the leader's machine and every replica must reach the same verdict.
+func (c *Catalog) checkStoreCount(maxStoreCount uint64) error {
+	if count := uint64(len(c.state.Stores)); maxStoreCount != 0 && count >= maxStoreCount {
+		return bulkmoverpb.NewInvalid("the group holds %d partitions, with incoming and kept copies; "+
+			"the memory limit and open file limit of its leader permit %d", count, maxStoreCount)
+	}
+	return nil
+}
+
 // installStore makes record the state of name, and replaces the store of an older incoming move.
 func (c *Catalog) installStore(name string, record *clusterpb.PartitionRecord) Effect {
 	previousID := c.state.Partitions[name].GetStoreId()
@@ -103,6 +113,9 @@ func (c *Catalog) createPartition(command *clusterpb.CreatePartition) (Effect, e
 		return Effect{StoreID: id}, nil
 	}
 	if err := c.checkVacant(name, id); err != nil {
+		return Effect{}, err
+	}
+	if err := c.checkStoreCount(command.MaxStoreCount); err != nil {
 		return Effect{}, err
 	}
 	return c.installStore(name, &clusterpb.PartitionRecord{State: Serving, StoreId: id, Epoch: 1, HighestId: id}), nil

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// Small writes at both of these limits leave room for reads among a node's multiplexed calls.
-	maxPendingWriteCount, maxWaitingWriteBytes = 8192, 48 << 20
 	// writeLimitTimeout is how long a write waits for the write limit before it is refused.
 	writeLimitTimeout = 500 * time.Millisecond
 	// A proposal can be lost without a change of term, and a replica that is cut off never learns
@@ -89,6 +87,12 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (Resu
 	leader := r.GetLeadership()
 	if !leader.IsLeader {
 		return Result{}, r.NewNotLeaderError()
+	}
+	switch kind := command.Kind.(type) {
+	case *clusterpb.Command_CreatePartition:
+		kind.CreatePartition.MaxStoreCount = uint64(r.config.Resources.StoreCount)
+	case *clusterpb.Command_BeginIncoming:
+		kind.BeginIncoming.MaxStoreCount = uint64(r.config.Resources.StoreCount)
 	}
 	return r.propose(ctx, command, leader.Term, nil)
 }

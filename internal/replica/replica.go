@@ -27,6 +27,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/raftlog"
+	"github.com/porchester-graph/bulkmover/internal/resources"
 	"github.com/porchester-graph/bulkmover/internal/staging"
 	"github.com/porchester-graph/bulkmover/internal/storecopy"
 	"github.com/porchester-graph/bulkmover/internal/transport"
@@ -54,6 +55,8 @@ type Config struct {
 	Staging   *staging.Area
 	Pool      *transport.Pool
 	Budget    *pacing.Budget
+	// Resources is nil for the budget of defaultLimits.
+	Resources *resources.Budget
 	Logger    *slog.Logger
 	// An election starts after a time drawn from [ElectionTimeout, 2*ElectionTimeout).
 	ElectionTimeout time.Duration
@@ -62,6 +65,8 @@ type Config struct {
 	LogRetentionBytes uint64
 	MaxChunkBytes     uint64
 }
+
+var defaultLimits = resources.Limits{MemoryBytes: 8 << 30, DescriptorCount: 1 << 16}
 
 // Leadership is a replica's view of its group's leader.
 type Leadership struct {
@@ -123,11 +128,14 @@ type Replica struct {
 
 // Open loads the replica's durable state and starts to open its stores.
 func Open(config Config) (*Replica, error) {
+	if config.Resources == nil {
+		config.Resources = resources.NewBudget(defaultLimits)
+	}
 	r := &Replica{
 		config: config, logger: config.Logger, catalog: catalog.New(nil), stopped: notify.NewLatch(),
 		messages: make(chan *raftpb.Message, inboxLength), proposals: make(chan *proposal, inboxLength), requests: make(chan func(*loop)),
 		reads:        readQueue{wake: make(chan struct{}, 1)},
-		writeLimiter: writelimit.Limiter{MaxCount: maxPendingWriteCount, MaxWaitingBytes: maxWaitingWriteBytes},
+		writeLimiter: writelimit.Limiter{MaxCount: config.Resources.WriteCount, MaxWaitingBytes: config.Resources.WaitingWriteBytes},
 	}
 	r.leadership.Store(&Leadership{})
 	r.disk.Store(&diskSpace{})
@@ -138,6 +146,7 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.log.SetCacheLimit(uint64(config.Resources.LogCacheBytes))
 	r.peers = newPeerSet(config, metadata)
 	r.sender = transport.NewRaftSender(config.Pool, r.reportSendFailure)
 	r.copies = r.newCopySet()

@@ -51,6 +51,9 @@ type Budget struct {
 	RequestBytes, ResponseBytes int64
 	// CallBytes bounds the multiplexed calls in progress, and ResultBytes their unsent results.
 	CallBytes, ResultBytes int64
+	// WriteCount bounds the writes that Raft is processing, and WaitingWriteBytes those that wait for it. Small
+	// writes at both limits leave an eighth of CallBytes for reads.
+	WriteCount, WaitingWriteBytes int
 	// GarbageBytes bounds the growth of the Go heap between two collections.
 	GarbageBytes int64
 	// ReadCount bounds the blocks that are being read from tables, and separately the scans in progress.
@@ -95,6 +98,7 @@ func (b *Budget) divideMemory() {
 	b.LogCacheBytes, b.ApplyQueueBytes = scaleShare(8, 32), scaleShare(32, 128)
 	b.RequestBytes, b.ResponseBytes = scaleShare(56, 192), scaleShare(56, 512)
 	b.CallBytes, b.ResultBytes = scaleShare(48, 128), scaleShare(16, 128)
+	b.WriteCount, b.WaitingWriteBytes = int(b.CallBytes/(16<<10)), int(b.CallBytes*3/8)
 	b.GarbageBytes = max(192<<20, b.MemoryBytes/32)
 	b.ReadCount = int(b.MemoryBytes / (256 << 20))
 	b.StreamCount = int(b.MemoryBytes / (32 << 20))
