@@ -1128,6 +1128,13 @@ type StoreReport struct {
 	ChangeIndexLimitBytes uint64 `protobuf:"varint,15,opt,name=change_index_limit_bytes,json=changeIndexLimitBytes,proto3" json:"change_index_limit_bytes,omitempty"`
 	// Absent unless it was requested and the change index lists all of those changes.
 	ChangeBacklog *ChangeBacklog `protobuf:"bytes,16,opt,name=change_backlog,json=changeBacklog,proto3" json:"change_backlog,omitempty"`
+	// The applied index at the start of the latest pass that read every table back from the disk; 0 if there was none,
+	// or if has_damaged_table.
+	ReadBackIndex uint64 `protobuf:"varint,17,opt,name=read_back_index,json=readBackIndex,proto3" json:"read_back_index,omitempty"`
+	// Whether a key range of the copy is unreadable. The copy still exports its other records.
+	HasDamagedTable bool `protobuf:"varint,18,opt,name=has_damaged_table,json=hasDamagedTable,proto3" json:"has_damaged_table,omitempty"`
+	// Whether another replica has another digest, and no majority confirms this one.
+	IsDisputed    bool `protobuf:"varint,19,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1272,6 +1279,27 @@ func (x *StoreReport) GetChangeBacklog() *ChangeBacklog {
 		return x.ChangeBacklog
 	}
 	return nil
+}
+
+func (x *StoreReport) GetReadBackIndex() uint64 {
+	if x != nil {
+		return x.ReadBackIndex
+	}
+	return 0
+}
+
+func (x *StoreReport) GetHasDamagedTable() bool {
+	if x != nil {
+		return x.HasDamagedTable
+	}
+	return false
+}
+
+func (x *StoreReport) GetIsDisputed() bool {
+	if x != nil {
+		return x.IsDisputed
+	}
+	return false
 }
 
 // ChangeBacklog measures the writes to a store after a log index.
@@ -2200,7 +2228,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"afterIndex\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12#\n" +
 	"\rchanges_after\x18\x05 \x01(\x04R\fchangesAfter\x124\n" +
-	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\"\x8c\x06\n" +
+	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\"\x81\a\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2219,7 +2247,11 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x18written_bytes_per_second\x18\r \x01(\x04R\x15writtenBytesPerSecond\x12*\n" +
 	"\x11has_full_coverage\x18\x0e \x01(\bR\x0fhasFullCoverage\x127\n" +
 	"\x18change_index_limit_bytes\x18\x0f \x01(\x04R\x15changeIndexLimitBytes\x12J\n" +
-	"\x0echange_backlog\x18\x10 \x01(\v2#.bulkmover.cluster.v1.ChangeBacklogR\rchangeBacklog\"U\n" +
+	"\x0echange_backlog\x18\x10 \x01(\v2#.bulkmover.cluster.v1.ChangeBacklogR\rchangeBacklog\x12&\n" +
+	"\x0fread_back_index\x18\x11 \x01(\x04R\rreadBackIndex\x12*\n" +
+	"\x11has_damaged_table\x18\x12 \x01(\bR\x0fhasDamagedTable\x12\x1f\n" +
+	"\vis_disputed\x18\x13 \x01(\bR\n" +
+	"isDisputed\"U\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
