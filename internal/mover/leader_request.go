@@ -65,7 +65,7 @@ func (l *leaderRequests) sendIfDue(calls *transfer.Calls, d *destination, move *
 			follower := followers[l.sentCount%len(followers)]
 			l.sentCount, l.isPending = l.sentCount+1, true
 			request := &bulkmoverpb.TransferLeaderRequest{NodeId: follower.NodeID}
-			transfer.StartCall(calls, follower.Address, request, blockingLeaderTimeout, func(*bulkmoverpb.Empty, error) {})
+			transfer.StartForwardedCall(calls, follower.Address, follower.Report.LeaderNodeId, request, blockingLeaderTimeout, func(*bulkmoverpb.Empty, error) {})
 		}
 	}
 }

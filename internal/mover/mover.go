@@ -52,6 +52,7 @@ type Mover struct {
 	sourceProposer proposer
 	destination    destination
 	leaderRequests leaderRequests
+	decisionRelay  decisionRelay
 	// session is nil until the destination has begun the move.
 	session *transfer.Session
 	copy    copyState
@@ -235,11 +236,13 @@ func (m *Mover) stepDecided() {
 	}
 	switch {
 	case !m.move.Delivered && m.destination.deliveredAt.IsZero():
-		m.destination.proposeCommand(newDecisionCommand(m.move), func(_ *clusterpb.ProposeResponse, err error) {
+		command, handle := newDecisionCommand(m.move), func(_ *clusterpb.ProposeResponse, err error) {
 			if err == nil {
 				m.destination.recordDelivery(m.calls.Now)
 			}
-		})
+		}
+		m.destination.proposeCommand(command, handle)
+		m.decisionRelay.sendIfDue(m.calls, &m.destination, command, handle)
 	case !m.move.Delivered:
 		delivered := &clusterpb.MarkDelivered{MoveId: moveID}
 		if m.move.Decision == catalog.Committed {

@@ -7,7 +7,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/mover"
-	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
 const maxHotPartitions = 32
@@ -30,18 +29,8 @@ func (s peerServer) RemoveMember(ctx context.Context, request *bulkmoverpb.Remov
 	return &bulkmoverpb.Empty{}, s.replica.RemoveMember(ctx, request.NodeId)
 }
 
-// TransferLeader also works on the follower that request names, for a caller that cannot reach the leader.
 func (s peerServer) TransferLeader(ctx context.Context, request *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
-	err := s.replica.TransferLeader(ctx, request.NodeId)
-	leaderAddress := clusterpb.FindLeaderAddress(bulkmoverpb.GetRefusal(err).GetRoute())
-	if request.NodeId != s.config.ID || leaderAddress.IsZero() {
-		return &bulkmoverpb.Empty{}, err
-	}
-	connection, err := s.pool.Get(leaderAddress, transport.ClassControl)
-	if err != nil {
-		return nil, err
-	}
-	return clusterpb.NewPeerClient(connection).TransferLeader(ctx, request)
+	return &bulkmoverpb.Empty{}, s.replica.TransferLeader(ctx, request.NodeId)
 }
 
 func (s peerServer) Propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.ProposeResponse, error) {

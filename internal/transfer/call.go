@@ -23,6 +23,8 @@ type Call struct {
 	Request proto.Message
 	// Timeout is 0 for a call that ends only with its result or its cancellation.
 	Timeout time.Duration
+	// UnreachableLeaderID, unless it is 0, makes a follower of that node forward the call to it.
+	UnreachableLeaderID uint64
 	// ReportProgress is set by the environment. The executor of an export or a download passes it the bytes done so far.
 	ReportProgress func(completedBytes uint64)
 }
@@ -61,6 +63,16 @@ func StartCall[Response proto.Message](calls *Calls, address clusterpb.PeerAddre
 	}}
 	calls.started = append(calls.started, Call{ID: calls.lastID, Address: address, Request: request, Timeout: timeout})
 	return calls.lastID
+}
+
+// StartForwardedCall is StartCall for an idempotent request to node leaderID, which the caller cannot reach. It is
+// sent to follower, which forwards it if that node is still its leader.
+func StartForwardedCall[Response proto.Message](
+	calls *Calls, follower clusterpb.PeerAddress, leaderID uint64, request proto.Message, timeout time.Duration, handle func(Response, error),
+) uint64 {
+	id := StartCall(calls, follower, request, timeout, handle)
+	calls.started[len(calls.started)-1].UnreachableLeaderID = leaderID
+	return id
 }
 
 // Cancel abandons call id if it is outstanding. The call may still take effect.

@@ -93,6 +93,9 @@ func NewPeerExecutor(pool *transport.Pool) Executor {
 		if err != nil {
 			return nil, err
 		}
+		if call.UnreachableLeaderID != 0 {
+			ctx = transport.WithUnreachableNode(ctx, call.UnreachableLeaderID)
+		}
 		peer := clusterpb.NewPeerClient(connection)
 		switch request := call.Request.(type) {
 		case *clusterpb.Command:
