@@ -15,16 +15,8 @@ var (
 	// ErrRangeDamaged marks an error that was caused by one damaged table. The store stays exact outside that table's
 	// key range, which ListDamage returns and a Restore replaces.
 	ErrRangeDamaged = errors.New("a key range of the store is damaged")
-	// ErrNotCovered means that the store does not hold the whole of a key range.
-	ErrNotCovered = errors.New("key range is outside the store's coverage")
 	// ErrBelowFloor means that the change index does not reach back to the requested index.
 	ErrBelowFloor = errors.New("index is below the change index floor")
-	// ErrUnderRepair means that the store matches no log index, so it cannot apply or export.
-	ErrUnderRepair = errors.New("store is under repair")
-	// ErrNotConverged means that a repair needs more chunks or changes to match the peer's state.
-	ErrNotConverged = errors.New("repair has not converged")
-	// ErrDigestMismatch means that a converged repair holds other records than the peer.
-	ErrDigestMismatch = errors.New("record digest differs from the peer's")
 )
 
 // FileError reports a transfer file that is missing or damaged. The store is unchanged.

@@ -60,25 +60,6 @@ func newEmptyState() *clusterpb.StoreState {
 	return &clusterpb.StoreState{FormatVersion: formatVersion, Summary: &clusterpb.Summary{}}
 }
 
-// CopyState returns a state whose scalar fields and summary may be modified. Its coverage and
-// checkpoints are shared with state, so they may only be replaced.
-func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
-	summary := &clusterpb.Summary{Version: state.Summary.Version}
-	summary.Add(state.Summary)
-	return &clusterpb.StoreState{
-		FormatVersion:           state.FormatVersion,
-		AppliedIndex:            state.AppliedIndex,
-		Summary:                 summary,
-		Coverage:                state.Coverage,
-		Move:                    state.Move,
-		Repair:                  state.Repair,
-		ChangeIndexFloor:        state.ChangeIndexFloor,
-		ChangeIndexAddedBytes:   state.ChangeIndexAddedBytes,
-		ChangeIndexTrimmedBytes: state.ChangeIndexTrimmedBytes,
-		IsSummaryUnknown:        state.IsSummaryUnknown,
-	}
-}
-
 // readState returns the state at the iterator's snapshot.
 func readState(iterator *pebble.Iterator) (*clusterpb.StoreState, error) {
 	encoded, found, err := seekValue(iterator, stateKey)

@@ -18,6 +18,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // ingestFilePrefix begins the names of the temporary inputs of an ingest in the store's directory.
@@ -28,8 +29,7 @@ type PathFunc func(*clusterpb.File) string
 
 // ListNeededFiles returns the staged files that applying transfer now would open.
 func (s *Store) ListNeededFiles(transfer *clusterpb.Transfer) []*clusterpb.File {
-	accepted, _ := PlanTransfer(s.GetState(), transfer)
-	return accepted.ListStagedFiles()
+	return storemachine.ListNeededFiles(s.GetState(), transfer)
 }
 
 // ApplyTransfer applies the log entry at index: the chunks and the change batch of transfer that
@@ -40,7 +40,7 @@ func (s *Store) ListNeededFiles(transfer *clusterpb.Transfer) []*clusterpb.File 
 // staging has verified its checksum.
 func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
 	return s.runMutation(func(state *clusterpb.StoreState) error {
-		if err := checkNextIndex(state, index); err != nil {
+		if err := storemachine.CheckNextIndex(state, index); err != nil {
 			return err
 		}
 		return s.applyTransfer(state, index, transfer, path)
@@ -52,7 +52,7 @@ func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path P
 func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
 	err := s.runMutation(func(state *clusterpb.StoreState) error {
 		if state.Repair == nil {
-			return errNoRepair
+			return storemachine.ErrNoRepair
 		}
 		return s.applyTransfer(state, state.AppliedIndex, transfer, path)
 	})
@@ -99,8 +99,7 @@ func (s *Store) applyChanges(state *clusterpb.StoreState, index uint64, changes 
 	}
 	defer writer.close()
 	state.AppliedIndex = index
-	state.Summary.Version = changes.ExporterSummary.GetVersion()
-	SetCheckpoint(state, AdvanceByChanges(GetCheckpoint(state), changes))
+	storemachine.ApplyChanges(state, changes)
 	if err := writer.applyMutations(mutations); err != nil {
 		return err
 	}

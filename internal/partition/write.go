@@ -2,13 +2,13 @@ package partition
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // IndexedWrite is a client write with its log index.
@@ -18,12 +18,7 @@ type IndexedWrite struct {
 }
 
 // WriteResult is the outcome of a write.
-type WriteResult struct {
-	// Applied is false if the write's condition was not met.
-	Applied bool
-	// Version is the partition's version after the write.
-	Version uint64
-}
+type WriteResult = storemachine.WriteResult
 
 // ApplyWrites applies writes, whose indexes must ascend, in one atomic step. The results do not
 // depend on how a sequence of writes is divided into calls. On an error nothing is applied.
@@ -33,12 +28,6 @@ func (s *Store) ApplyWrites(writes []IndexedWrite) ([]WriteResult, error) {
 	}
 	results := make([]WriteResult, len(writes))
 	err := s.runMutation(func(state *clusterpb.StoreState) error {
-		if err := checkNextIndex(state, writes[0].Index); err != nil {
-			return err
-		}
-		if !keyrange.IsFull(state.Coverage) {
-			return fmt.Errorf("write at index %d: %w", writes[0].Index, ErrNotCovered)
-		}
 		writer, err := s.newRecordWriter(state, writes)
 		if err != nil {
 			return err
@@ -113,19 +102,12 @@ func (w *recordWriter) close() {
 }
 
 func (w *recordWriter) applyWrite(write IndexedWrite) (WriteResult, error) {
-	if err := checkNextIndex(w.state, write.Index); err != nil {
-		return WriteResult{}, err
-	}
-	w.state.AppliedIndex = write.Index
-	if !w.isConditionMet(write.Write.GetCondition()) {
+	result, err := storemachine.ApplyWrite(w.state, write.Index, w.isConditionMet(write.Write.GetCondition()))
+	if err != nil || !result.Applied {
 		w.takeRecords(len(write.Write.GetMutations()))
-		return WriteResult{Version: w.state.Summary.Version}, nil
+		return result, err
 	}
-	w.state.Summary.Version++
-	if err := w.applyMutations(write.Write.GetMutations()); err != nil {
-		return WriteResult{}, err
-	}
-	return WriteResult{Applied: true, Version: w.state.Summary.Version}, nil
+	return result, w.applyMutations(write.Write.GetMutations())
 }
 
 func (w *recordWriter) isConditionMet(condition *clusterpb.Write_Condition) bool {

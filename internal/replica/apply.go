@@ -8,8 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
-	"github.com/porchester-graph/bulkmover/internal/partition"
-	"github.com/porchester-graph/bulkmover/internal/storecopy"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 type decodedEntry struct {
@@ -89,12 +88,12 @@ func (l *loop) applyCommandLocked(command *clusterpb.Command, sizeBytes int, wai
 		l.copies.RequestSamples(l.catalog.GetOwnedLastIndexes())
 	}
 	result := Result{Index: l.appliedIndex, StoreID: effect.StoreID}
-	entry := storecopy.Entry{
+	entry := storemachine.Entry{
 		Index: l.appliedIndex, Command: command, SizeBytes: int32(sizeBytes),
 		RetainChanges: now.UnixMilli() < effect.RetainChangesUntilUnixMs,
 	}
 	if waiter != nil && command.GetWrite() != nil {
-		entry.Done = func(write partition.WriteResult, err error) {
+		entry.Done = func(write storemachine.WriteResult, err error) {
 			result.Write = write
 			waiter.complete(result, err)
 		}

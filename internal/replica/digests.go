@@ -13,18 +13,18 @@ import (
 )
 
 const (
-	// digestSampleInterval is the time between SampleDigests commands, each of which makes every replica
+	// DigestSampleInterval is the time between SampleDigests commands, each of which makes every replica
 	// record its stores' digests at the same log index.
-	digestSampleInterval = 5 * time.Second
-	// digestComparisonInterval is under half of digestSampleInterval, so that each sample is compared although
+	DigestSampleInterval = 5 * time.Second
+	// DigestComparisonInterval is under half of DigestSampleInterval, so that each sample is compared although
 	// the replicas take it at different times. It is also the timeout of a call for a peer's samples.
-	digestComparisonInterval = 2 * time.Second
+	DigestComparisonInterval = 2 * time.Second
 )
 
 // runDigestSampling proposes the SampleDigests commands while this replica leads.
 func (r *Replica) runDigestSampling(ctx context.Context) error {
 	command := &clusterpb.Command{Kind: &clusterpb.Command_SampleDigests{SampleDigests: &clusterpb.SampleDigests{}}}
-	for notify.Sleep(ctx, digestSampleInterval) == nil {
+	for notify.Sleep(ctx, DigestSampleInterval) == nil {
 		if r.GetLeadership().IsLeader {
 			_, _ = r.Propose(ctx, command) // The next interval's command replaces one that fails.
 		}
@@ -35,7 +35,7 @@ func (r *Replica) runDigestSampling(ctx context.Context) error {
 // runDigestComparison compares this replica's samples with its peers'. Each replica judges only its own copies,
 // so a divergent leader is treated like a divergent follower.
 func (r *Replica) runDigestComparison(ctx context.Context) error {
-	for notify.Sleep(ctx, digestComparisonInterval) == nil {
+	for notify.Sleep(ctx, DigestComparisonInterval) == nil {
 		peers := r.GetPeers().Nodes
 		samples := make([]*clusterpb.DigestSamples, len(peers))
 		var calls sync.WaitGroup
@@ -50,7 +50,7 @@ func (r *Replica) runDigestComparison(ctx context.Context) error {
 
 // fetchDigestSamples returns nil if node does not answer.
 func (r *Replica) fetchDigestSamples(ctx context.Context, node *bulkmoverpb.NodeAddress) *clusterpb.DigestSamples {
-	ctx, cancel := context.WithTimeout(ctx, digestComparisonInterval)
+	ctx, cancel := context.WithTimeout(ctx, DigestComparisonInterval)
 	defer cancel()
 	connection, err := r.config.Pool.Get(clusterpb.NewPeerAddress(r.config.Group, node.Id, node.Address), transport.ClassControl)
 	if err != nil {

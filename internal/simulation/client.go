@@ -92,7 +92,9 @@ func (s *simulation) sendRead(to *node, model *partitionModel) {
 	s.sendMessage(nil, to, func() {
 		to.readPartition(model.name, func(local *store) {
 			s.counts["read served"]++
-			local.checkAgainstModel("in a read", minVersion, start, min(start+maxScanKeys, model.keyCount))
+			if !local.isReadUnchecked {
+				local.checkAgainstModel("in a read", minVersion, start, min(start+maxScanKeys, model.keyCount))
+			}
 		})
 	}, func() {})
 }

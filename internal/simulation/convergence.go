@@ -109,7 +109,7 @@ func (n *node) describeProcess(text *strings.Builder) {
 	fmt.Fprintf(text, "    leader %v, applied %d, paused %t\n", n.leader, n.appliedIndex, n.isPaused)
 	for _, id := range listKeys(n.copies) {
 		local := n.copies[id]
-		fmt.Fprintf(text, "    store %d: required %d, usable %t, waiting for a file %t, {%v}\n", id, local.requiredIndex, local.isUsable, local.isWaitingForFile, local.store.state)
+		fmt.Fprintf(text, "    store %d: required %d, usable %t, waiting for a file %t, {%v}\n", id, local.machine.GetRequiredIndex(), local.isUsable, local.isWaitingForFile, local.store.state)
 	}
 	for _, id := range listKeys(n.movers) {
 		if running := n.movers[id]; !running.isStopped {

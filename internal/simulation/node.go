@@ -165,6 +165,7 @@ func (n *node) startProcess() {
 	n.resetElectionTimer()
 	n.scheduleApply()
 	n.runPeriodically(tickInterval, n.tickRaft)
+	n.startDigestComparison()
 	n.runPeriodically(maintenanceInterval, func() {
 		n.truncateLog()
 		n.collectFiles()

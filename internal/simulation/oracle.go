@@ -108,6 +108,9 @@ func (g *group) applyToReference(index uint64, command *clusterpb.Command, store
 
 // checkTransferInvariant requires that each covered key has its value at the checkpoint, or a later one.
 func (s *store) checkTransferInvariant(applied *clusterpb.Transfer, exporter *referenceStore, checkpoint *clusterpb.Checkpoint) {
+	if s.isCorrupted {
+		return
+	}
 	ranges := keyrange.NewFull()
 	if len(s.values) > maxFullCheckKeys {
 		ranges = nil
@@ -252,6 +255,9 @@ func (s *simulation) checkOwners() {
 func (c *storeCopy) checkAppliedState() {
 	n, state, states := c.node, c.store.state, c.node.group.references[c.id].states
 	n.highestAppliedIndexes[c.id] = max(n.highestAppliedIndexes[c.id], state.AppliedIndex)
+	if c.store.isCorrupted {
+		return
+	}
 	position, isFound := slices.BinarySearchFunc(states, state.AppliedIndex, func(past *clusterpb.StoreState, index uint64) int {
 		return cmp.Compare(past.AppliedIndex, index)
 	})

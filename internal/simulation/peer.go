@@ -182,7 +182,8 @@ func (n *node) readPartition(name string, read func(*store)) {
 			return
 		}
 		n.readCopy(owned.StoreID, owned.LastIndex, func(proto.Message, error) {}, func(local *store) {
-			if after, err := n.catalog.ResolveRead(name); err == nil && after.StoreID == owned.StoreID && after.Epoch == owned.Epoch {
+			if after, err := n.catalog.ResolveRead(name); err == nil && after.StoreID == owned.StoreID && after.Epoch == owned.Epoch &&
+				!n.copies[owned.StoreID].machine.IsDisputed() {
 				read(local)
 			}
 		})

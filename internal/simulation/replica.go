@@ -9,6 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/replica"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 const (
@@ -27,9 +28,9 @@ type checkpoint struct {
 
 type truncationState struct {
 	// checkpoints holds those not truncated to yet, oldest first.
-	checkpoints           []checkpoint
-	latestCheckpointIndex uint64
-	latestCheckpointAt    time.Duration
+	checkpoints        []checkpoint
+	latestCheckpoint   checkpoint
+	latestCheckpointAt time.Duration
 	// truncatedIndex is the process's latest truncation; a restored snapshot does not count.
 	truncatedIndex uint64
 }
@@ -71,9 +72,9 @@ func (n *node) restoreSnapshot() {
 		}
 	}
 	for _, id := range listKeys(lastIndexes) {
-		if local := n.getOrStartCopy(id); lastIndexes[id] > local.lastIndex {
-			local.dropCommands(lastIndexes[id])
-		}
+		local := n.getOrStartCopy(id)
+		local.machine.SkipMissedCommands(lastIndexes[id])
+		local.scheduleStep(false)
 	}
 }
 
@@ -97,9 +98,17 @@ func (n *node) applyEntry(applied *entry) {
 	if effect.RemovedStoreID != 0 {
 		n.removeStore(effect.RemovedStoreID)
 	}
-	queued := queuedCommand{index: n.appliedIndex, command: applied.command, retainsChanges: n.getTime().UnixMilli() < effect.RetainChangesUntilUnixMs}
-	if applied.command.GetWrite() != nil {
-		queued.respond = respond
+	queued := storemachine.Entry{
+		Index: n.appliedIndex, Command: applied.command, RetainChanges: n.getTime().UnixMilli() < effect.RetainChangesUntilUnixMs,
+	}
+	if applied.command.GetSampleDigests() != nil {
+		n.requestSamples()
+	} else if applied.command.GetWrite() != nil {
+		queued.Done = func(result storemachine.WriteResult, err error) {
+			if err == nil {
+				respond(&clusterpb.Summary{Version: result.Version}, nil)
+			}
+		}
 	} else {
 		n.catalogVersion++
 		if applied.command.GetChangeMember() != nil {
@@ -108,7 +117,7 @@ func (n *node) applyEntry(applied *entry) {
 		respond(&clusterpb.ProposeResponse{Index: n.appliedIndex, StoreId: effect.StoreID, StoreLastIndex: n.catalog.GetStore(effect.StoreID).GetLastIndex()}, nil)
 	}
 	if effect.IsStoreCommand {
-		n.getOrStartCopy(effect.StoreID).enqueueCommand(queued)
+		n.getOrStartCopy(effect.StoreID).enqueueEntry(queued)
 	}
 }
 
@@ -155,15 +164,18 @@ func (n *node) truncateLog() {
 	if limit := replica.LogCapFactor*n.logRetention + maxExcessLogLength; len(n.log) > limit {
 		n.failf("the log of %v has %d entries; the limit is %d\n%s", n, len(n.log), limit, n.describeCluster())
 	}
-	newCount := n.appliedIndex - n.latestCheckpointIndex
+	newCount := n.appliedIndex - n.latestCheckpoint.snapshot.index
 	if newCount >= uint64(n.logRetention/2) || newCount > 0 && n.now-n.latestCheckpointAt >= checkpointInterval {
 		captured := checkpoint{n.newSnapshot(n.catalog, n.appliedIndex, n.appliedTerm), n.catalog.GetLastIndexes()}
 		n.checkpoints = append(n.checkpoints[:min(len(n.checkpoints), maxCheckpoints-1)], captured)
-		n.latestCheckpointIndex, n.latestCheckpointAt = n.appliedIndex, n.now
+		n.latestCheckpoint, n.latestCheckpointAt = captured, n.now
 	}
-	if n.getDurableIndex() < n.latestCheckpointIndex {
-		for _, local := range n.copies {
+	if n.getDurableIndex() < n.latestCheckpoint.snapshot.index {
+		for id, local := range n.copies {
 			local.store.flush()
+			if local.hasApplied(n.latestCheckpoint.lastIndexes[id]) {
+				local.machine.RecordFlush(n.latestCheckpoint.snapshot.index)
+			}
 		}
 	}
 	for len(n.checkpoints) > 0 && n.truncateToCheckpoint(n.checkpoints[0]) {

@@ -135,13 +135,23 @@ func TestRepairFinishesOnlyAtItsNewestSnapshot(t *testing.T) {
 	})
 }
 
-// Change batches continue while one chunk is delayed, and must stop at that chunk's snapshot.
+// Change batches continue while one chunk is delayed, and must stop at that chunk's snapshot. Whether that cuts
+// a batch short depends on the timing of the writes, so several seeds run.
 func TestChangeBatchesDoNotPassAChunkInFlight(t *testing.T) {
-	s := runScenario(t, newConfig(1, 200), requestInterval, func(s *simulation) {
+	boundedCount := 0
+	for seed := uint64(1); seed <= 6; seed++ {
+		boundedCount += countBatchesBoundedByAChunk(t, seed)
+	}
+	if boundedCount == 0 {
+		t.Error("no change batch ended before its snapshot")
+	}
+}
+
+func countBatchesBoundedByAChunk(t *testing.T, seed uint64) (boundedCount int) {
+	s := runScenario(t, newConfig(seed, 200), requestInterval, func(s *simulation) {
 		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 		s.waitForCopiedBytes(move, 1)
 		var delayed *clusterpb.File
-		boundedCount := 0
 		held := s.holdCalls(func(_ *node, request proto.Message) bool {
 			if batch := asCommand(request).GetIngest().GetTransfer().GetChanges(); batch.GetThrough() < batch.GetSnapshotIndex() {
 				boundedCount++
@@ -153,15 +163,14 @@ func TestChangeBatchesDoNotPassAChunkInFlight(t *testing.T) {
 			return isStage && stage.File == delayed
 		})
 		s.runFor(transfer.UnreadExportTimeout - time.Second)
-		if s.interceptCall = nil; boundedCount == 0 {
-			s.failf("no change batch ended before its snapshot")
-		}
+		s.interceptCall = nil
 		deliverCalls(*held)
 		s.waitForCommit(move, time.Minute)
 	})
 	if s.counts["chunk rejected"] > 0 || s.counts["chunk exported"] != 200 {
 		t.Errorf("%d of %d exported chunks were rejected, expected 0 of 200", s.counts["chunk rejected"], s.counts["chunk exported"])
 	}
+	return boundedCount
 }
 
 // With full coverage but chunks newer than the last change batch, the digests differ and that is no fault.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
@@ -190,9 +191,9 @@ func (n *node) downloadFile(request *clusterpb.StageFileRequest, isCancelled fun
 	n.runAfter(n.drawDuration(2*minLatency, 2*maxLatency), step)
 }
 
-// markApplied starts the short retention of the files of an applied transfer.
-func (n *node) markApplied(storeID uint64, transfer *clusterpb.Transfer) {
-	for _, file := range transfer.ListStagedFiles() {
+// markApplied starts the short retention of files that a store has applied.
+func (n *node) markApplied(storeID uint64, files []*clusterpb.File) {
+	for _, file := range files {
 		if held := n.staging[stagedFileID{storeID, getFileID(file)}]; held != nil && !held.isApplied {
 			held.isApplied, held.retainedSince = true, n.now
 		}
@@ -213,6 +214,9 @@ func (n *node) listStagedFiles() (ids []stagedFileID) {
 
 // collectFiles removes expired exports and staged files and, if the catalog is current, orphaned stores.
 func (n *node) collectFiles() {
+	for _, id := range listKeys(n.copies) {
+		n.copies[id].flushAppliedFiles(storemachine.UnflushedFileTimeout)
+	}
 	for id, held := range n.exports {
 		if n.now >= held.expiresAt {
 			delete(n.exports, id)

@@ -1,13 +1,14 @@
 package simulation
 
 import (
-	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // record is a key's index and its value. Value 0 is a deletion, and no other value is written twice.
@@ -27,7 +28,7 @@ type storeVersion struct {
 	changeIndex []changeRecord
 }
 
-// store models partition.Store, and takes each decision with that package's rules.
+// store holds records in place of partition.Store. Package storemachine makes each change to its state.
 type store struct {
 	*simulation
 	model *partitionModel
@@ -42,8 +43,10 @@ type store struct {
 	// flushed and overwritten, which is oldest first, undo what a crash loses.
 	flushed     storeVersion
 	overwritten []record
-	// firstUnflushedIndex is the oldest applied log index that a crash loses; 0 if none.
-	firstUnflushedIndex uint64
+	// isCorrupted is true from an injected divergence until its repair. The oracle then expects no exact state.
+	isCorrupted bool
+	// isReadUnchecked exempts the store's reads from the oracle, while a divergence cannot be known yet.
+	isReadUnchecked bool
 	// onWrite, if set, sees each written record.
 	onWrite func(record)
 }
@@ -94,13 +97,15 @@ func (s *store) updateSummary(summary *clusterpb.Summary, changed record, update
 
 // editState replaces the state with a copy that the caller may modify, since reports share the old one.
 func (s *store) editState() *clusterpb.StoreState {
-	s.state = partition.CopyState(s.state)
+	s.state = storemachine.CopyState(s.state)
 	return s.state
 }
 
 func (s *store) flush() {
-	s.flushed, s.overwritten, s.firstUnflushedIndex = s.storeVersion, s.overwritten[:0], 0
+	s.flushed, s.overwritten = s.storeVersion, s.overwritten[:0]
 }
+
+func (s *store) getDurableIndex() uint64 { return s.flushed.state.AppliedIndex }
 
 // discardUnflushed returns the store to its last flush, and reports whether that lost anything.
 func (s *store) discardUnflushed() bool {
@@ -121,32 +126,44 @@ func (s *store) setValue(written record) {
 	}
 }
 
-// applyCommand applies the log entry at index.
-func (s *store) applyCommand(index uint64, command *clusterpb.Command) {
-	state := s.editState()
-	state.AppliedIndex, s.firstUnflushedIndex = index, cmp.Or(s.firstUnflushedIndex, index)
-	switch kind := command.Kind.(type) {
-	case *clusterpb.Command_CreatePartition:
-		// The initial records stand for an import that ended before the simulation began.
-		state.Coverage = keyrange.NewFull()
-		for key := range s.values {
-			initial := record{key, s.model.getInitialValue(key)}
-			s.updateSummary(state.Summary, initial, partition.AddRecord)
-			s.setValue(initial)
-			s.isIngested[key] = true
-		}
-		s.flush()
-	case *clusterpb.Command_BeginIncoming:
-		state.Move = &clusterpb.Checkpoint{ChangesThrough: kind.BeginIncoming.StartIndex}
-	case *clusterpb.Command_Ingest:
-		s.applyTransfer(kind.Ingest.Transfer)
-	case *clusterpb.Command_Write:
-		if !keyrange.IsFull(state.Coverage) {
-			s.failf("the write at index %d reached a store of %s with coverage %v", index, s.model.name, state.Coverage)
-		}
-		state.Summary.Version++
-		s.writeRecords(decodeWrite(kind.Write))
+// requireAccepted fails the run if the store refuses a step, which no machine may request.
+func (s *store) requireAccepted(err error) {
+	if err != nil {
+		s.failf("a store of %s in state {%v} refuses a step: %v", s.model.name, s.state, err)
 	}
+}
+
+// applyCommand applies the log entry at index, and returns the result of a write.
+func (s *store) applyCommand(index uint64, command *clusterpb.Command) (result storemachine.WriteResult) {
+	state := s.editState()
+	var err error
+	switch kind := command.Kind.(type) {
+	case *clusterpb.Command_Write:
+		result, err = storemachine.ApplyWrite(state, index, true)
+		s.requireAccepted(err)
+		s.writeRecords(decodeWrite(kind.Write))
+	case *clusterpb.Command_Ingest:
+		s.requireAccepted(storemachine.CheckNextIndex(state, index))
+		state.AppliedIndex = index
+		s.applyTransfer(kind.Ingest.Transfer)
+	default:
+		s.requireAccepted(storemachine.ApplyStateCommand(state, index, command))
+	}
+	if command.GetCreatePartition() != nil {
+		s.importInitialRecords()
+	}
+	return result
+}
+
+// importInitialRecords stands for an import that ended before the simulation began.
+func (s *store) importInitialRecords() {
+	for key := range s.values {
+		initial := record{key, s.model.getInitialValue(key)}
+		s.updateSummary(s.state.Summary, initial, partition.AddRecord)
+		s.setValue(initial)
+		s.isIngested[key] = true
+	}
+	s.flush()
 }
 
 // writeRecords requires editState. It lists the keys in the change index unless a repair writes them.
@@ -178,15 +195,14 @@ func (s *store) writeRecords(records []record) {
 
 // applyTransfer leaves the store durable if it has ingested a chunk.
 func (s *store) applyTransfer(transfer *clusterpb.Transfer) {
-	accepted, state := partition.PlanTransfer(s.state, transfer)
+	accepted, state := storemachine.PlanTransfer(s.state, transfer)
 	s.state = state
 	s.counts["chunk rejected"] += len(transfer.GetChunks()) - len(accepted.Chunks)
 	for _, chunk := range accepted.Chunks {
 		s.ingestChunk(chunk)
 	}
 	if changes := accepted.Changes; changes != nil {
-		partition.SetCheckpoint(state, partition.AdvanceByChanges(partition.GetCheckpoint(state), changes))
-		state.Summary.Version = changes.ExporterSummary.GetVersion()
+		storemachine.ApplyChanges(state, changes)
 		s.writeRecords(slices.DeleteFunc(slices.Clone(s.files[getFileID(changes.File)]), func(changed record) bool {
 			return !keyrange.ContainsKey(state.Coverage, encodeKey(changed.key))
 		}))
@@ -210,20 +226,18 @@ func (s *store) ingestChunk(chunk *clusterpb.Chunk) {
 	}
 }
 
-func (s *store) beginRepair(changesThrough uint64) {
+// finishRepair returns an error only if the store has another digest than peer.
+func (s *store) finishRepair(peer *clusterpb.StoreState) error {
 	state := s.editState()
-	state.Repair = &clusterpb.Checkpoint{ChangesThrough: changesThrough, MaxExportIndex: state.AppliedIndex}
-}
-
-// finishRepair fails the run where partition.Store would refuse: Repair must not request that.
-func (s *store) finishRepair(peer *clusterpb.StoreState) {
-	state := s.editState()
-	if err := partition.CheckRepairResult(state, peer); err != nil {
-		s.failf("a repair of %s finishes in state {%v} on the peer state {%v}: %v", s.model.name, state, peer, err)
+	err := storemachine.FinishRepair(state, peer)
+	if errors.Is(err, storemachine.ErrDigestMismatch) {
+		return err
 	}
-	state.AppliedIndex, state.Summary.Version, state.Move, state.Repair = peer.AppliedIndex, peer.Summary.Version, peer.Move, nil
-	state.ChangeIndexFloor, state.ChangeIndexAddedBytes, s.changeIndex = peer.AppliedIndex, 0, nil
+	s.requireAccepted(err)
+	s.isCorrupted = false
+	state.ChangeIndexFloor, state.ChangeIndexAddedBytes, s.changeIndex = state.AppliedIndex, 0, nil
 	s.flush()
+	return nil
 }
 
 func hasSameCoverage(a, b *clusterpb.StoreState) bool {

@@ -8,41 +8,31 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/repair"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
 const (
-	fetchRetryInterval   = 100 * time.Millisecond
-	repairStallTimeout   = 30 * time.Second
-	maxIngestDuration    = 10 * time.Millisecond
-	unflushedFileTimeout = time.Second
+	fetchRetryInterval = 100 * time.Millisecond
+	repairStallTimeout = 30 * time.Second
+	maxIngestDuration  = 10 * time.Millisecond
+	// evictionProbability is the share of commands that a queue does not keep in memory.
+	evictionProbability = 0.02
 )
 
 var errFileDamaged = errors.New("a staged file is missing or corrupt")
 
-type queuedCommand struct {
-	index          uint64
-	command        *clusterpb.Command
-	retainsChanges bool
-	// respond, if set, receives the summary after a write.
-	respond responder
-}
-
-// storeCopy models storecopy.Copy.
+// storeCopy is the simulator's host of a storemachine.Machine, as storecopy.Copy is the node's.
 type storeCopy struct {
-	node  *node
-	id    uint64
-	store *store
-	// queue holds every command of the store in (requiredIndex, lastIndex].
-	queue                    []queuedCommand
-	requiredIndex, lastIndex uint64
-
-	// unflushed holds the applied transfers whose staged files a replay of the log would need.
-	unflushed []*clusterpb.Transfer
+	node    *node
+	id      uint64
+	store   *store
+	machine *storemachine.Machine
 
 	isUsable, isWaitingForFile, isRemoved bool
+	// isDamaged is true if the store is no basis for a repair.
+	isDamaged bool
 	// isBusy is true while a step, a fetch or a repair is scheduled or running.
 	isBusy bool
 	// repair is nil unless the copy is under repair.
@@ -54,7 +44,7 @@ func (n *node) getOrStartCopy(id uint64) *storeCopy {
 		if n.stores[id] == nil {
 			n.stores[id] = n.newStore(n.group.references[id].model)
 		}
-		n.copies[id] = &storeCopy{node: n, id: id, store: n.stores[id]}
+		n.copies[id] = &storeCopy{node: n, id: id, store: n.stores[id], machine: storemachine.New(0)}
 	}
 	return n.copies[id]
 }
@@ -70,12 +60,12 @@ func (n *node) removeStore(id uint64) {
 	delete(n.stores, id)
 }
 
-func (c *storeCopy) isLagging() bool { return c != nil && (c.repair != nil || c.isWaitingForFile) }
+func (c *storeCopy) isLagging() bool {
+	return c != nil && (c.repair != nil || c.isWaitingForFile || c.machine.IsDisputed())
+}
 
 // isIdle reports whether no known command can need an old staged file.
-func (c *storeCopy) isIdle() bool {
-	return c.repair != nil || c.isUsable && len(c.queue) == 0 && len(c.unflushed) == 0
-}
+func (c *storeCopy) isIdle() bool { return c.repair != nil || c.isUsable && c.machine.IsIdle() }
 
 func (c *storeCopy) hasApplied(index uint64) bool {
 	return c != nil && c.isUsable && c.store.state.AppliedIndex >= index
@@ -83,103 +73,120 @@ func (c *storeCopy) hasApplied(index uint64) bool {
 
 // getDurableIndex returns a log index through which a crash loses none of the copy's commands.
 func (c *storeCopy) getDurableIndex() uint64 {
-	switch {
-	case !c.hasApplied(c.requiredIndex):
+	if !c.isUsable {
 		return 0
-	case c.store.firstUnflushedIndex != 0:
-		return c.store.firstUnflushedIndex - 1
-	case len(c.queue) > 0:
-		return c.queue[0].index - 1
-	default:
-		return c.node.appliedIndex
 	}
+	_, durableIndex := c.machine.GetProgress(c.store.state.AppliedIndex, c.store.getDurableIndex(), c.node.appliedIndex)
+	return durableIndex
 }
 
-func (c *storeCopy) enqueueCommand(queued queuedCommand) {
-	c.queue, c.lastIndex = append(c.queue, queued), queued.index
-	c.scheduleStep()
+func (c *storeCopy) enqueueEntry(entry storemachine.Entry) {
+	var durableIndex uint64
+	if c.isUsable {
+		durableIndex = c.store.getDurableIndex()
+	}
+	hasFiles := len(entry.Command.GetIngest().GetTransfer().ListStagedFiles()) > 0
+	if c.node.drawChance(evictionProbability) {
+		entry.Command = nil
+	}
+	c.machine.Enqueue(entry, durableIndex)
+	c.scheduleStep(hasFiles)
 }
 
-// dropCommands removes the commands through index unapplied. If the store lacks one, it is repaired.
 func (c *storeCopy) dropCommands(index uint64) {
-	c.removeCommands(index)
-	c.requiredIndex, c.lastIndex = max(c.requiredIndex, index), max(c.lastIndex, index)
-	c.scheduleStep()
+	c.machine.DropCommands(index)
+	c.scheduleStep(false)
 }
 
-func (c *storeCopy) removeCommands(index uint64) {
-	for len(c.queue) > 0 && c.queue[0].index <= index {
-		c.requiredIndex, c.queue = max(c.requiredIndex, c.queue[0].index), c.queue[1:]
-	}
-}
-
-func (c *storeCopy) scheduleStep() {
+// scheduleStep runs step after the time that applying takes, which is longer with files.
+func (c *storeCopy) scheduleStep(hasFiles bool) {
 	if c.isBusy {
 		return
 	}
 	maxDelay := c.node.applyDelay + minLatency
-	if len(c.queue) > 0 && len(c.queue[0].command.GetIngest().GetTransfer().ListStagedFiles()) > 0 {
+	if hasFiles {
 		maxDelay += maxIngestDuration
 	}
 	c.isBusy = true
 	c.node.runAfter(c.node.drawDuration(0, maxDelay), c.step)
 }
 
-// step starts a repair, or applies the leading writes of the queue, or else its first command.
+// step performs the machine's next step, and schedules the following one.
 func (c *storeCopy) step() {
 	if c.isRemoved {
 		return
 	}
 	defer c.node.notifyWaiters()
-	if state := c.store.state; state.Repair != nil || state.AppliedIndex < c.requiredIndex {
+	next := c.getNextStep()
+	switch next.Action {
+	case storemachine.MarkDivergent, storemachine.Repair:
+		if next.Action == storemachine.MarkDivergent {
+			c.beginRepair()
+			c.store.flush()
+		}
 		c.startRepair()
 		return
-	}
-	c.isUsable, c.repair = true, nil
-	c.removeCommands(c.store.state.AppliedIndex)
-	for isFirst := true; len(c.queue) > 0 && (isFirst || c.queue[0].command.GetWrite() != nil); isFirst = false {
-		queued := c.queue[0]
-		received := queued.command.GetIngest().GetTransfer()
-		if missing := c.findMissingFile(received); missing != nil {
-			c.isWaitingForFile = true
-			c.fetchFile(queued.index, missing, c.node.listPeers())
+	case storemachine.ApplyWrites, storemachine.ApplyCommand:
+		first := next.Entries[0]
+		if missing := c.findMissingFile(first.Command.GetIngest().GetTransfer()); missing != nil {
+			c.isUsable, c.repair, c.isWaitingForFile = true, nil, true
+			c.fetchFile(first.Index, missing, c.node.listPeers())
 			return
 		}
-		c.store.retainsChanges = queued.retainsChanges
-		c.store.applyCommand(queued.index, queued.command)
-		c.releaseWhenDurable(queued.command.GetIngest())
-		c.removeCommands(queued.index)
+	}
+	c.isUsable, c.repair, c.isBusy, c.isWaitingForFile = true, nil, false, false
+	if next.Action != storemachine.Wait {
+		c.applyEntries(next)
+		next = c.getNextStep()
+	}
+	if next.Action != storemachine.Wait {
+		c.scheduleStep(next.Action == storemachine.ApplyCommand && len(next.Entries[0].Command.GetIngest().GetTransfer().ListStagedFiles()) > 0)
+	}
+}
+
+// getNextStep performs the steps that take no time, and returns the first other one.
+func (c *storeCopy) getNextStep() storemachine.Step {
+	for {
+		switch next := c.machine.GetNextStep(c.store.state); next.Action {
+		case storemachine.RejectActivation:
+			c.reportMismatch("activation rejected")
+		case storemachine.LoadCommands:
+			if index := next.Entries[0].Index; index > c.node.snapshot.index {
+				c.node.counts["command read from the log"]++
+				c.machine.SetCommand(index, c.node.getEntry(index).command)
+			} else {
+				c.machine.DropCommands(index)
+			}
+		default:
+			return next
+		}
+	}
+}
+
+func (c *storeCopy) applyEntries(step storemachine.Step) {
+	var results []storemachine.WriteResult
+	for _, entry := range step.Entries {
+		c.store.retainsChanges = entry.RetainChanges
+		results = append(results, c.store.applyCommand(entry.Index, entry.Command))
 		c.checkAppliedState()
-		if queued.respond != nil {
-			queued.respond(c.store.state.Summary, nil)
-		}
 	}
-	c.isBusy, c.isWaitingForFile = false, false
-	if len(c.queue) > 0 {
-		c.scheduleStep()
+	if first := step.Entries[0]; step.Action == storemachine.ApplyWrites {
+		c.machine.CompleteWrites(step.Entries, results)
+	} else if ingest := first.Command.GetIngest(); ingest != nil {
+		timeout := storemachine.UnflushedFileTimeout
+		if c.machine.RecordIngest(first.Index, ingest, c.node.getTime()) {
+			timeout = 0
+		}
+		c.flushAppliedFiles(timeout)
 	}
 }
 
-// releaseWhenDurable gives up the staged files of ingest, which may be nil, after a flush: at once for a
-// Prepare, and otherwise within unflushedFileTimeout.
-func (c *storeCopy) releaseWhenDurable(ingest *clusterpb.Ingest) {
-	if len(ingest.GetTransfer().ListStagedFiles()) > 0 {
-		if c.unflushed = append(c.unflushed, ingest.Transfer); len(c.unflushed) == 1 {
-			c.node.runAfter(unflushedFileTimeout, c.flushAppliedFiles)
-		}
-	}
-	if ingest.GetPrepareAttempt() != 0 || c.store.firstUnflushedIndex == 0 {
-		c.flushAppliedFiles()
-	}
-}
-
-func (c *storeCopy) flushAppliedFiles() {
-	if c.isUsable && len(c.unflushed) > 0 {
+// flushAppliedFiles flushes the store if a staged file has waited timeout for that, and releases the durable ones.
+func (c *storeCopy) flushAppliedFiles(timeout time.Duration) {
+	c.node.markApplied(c.id, c.machine.ReleaseDurableFiles(c.store.getDurableIndex()))
+	if c.machine.IsFlushDue(c.node.getTime(), timeout) {
 		c.store.flush()
-		for _, durable := range c.unflushed {
-			c.node.markApplied(c.id, durable)
-		}
-		c.unflushed = nil
+		c.node.markApplied(c.id, c.machine.ReleaseDurableFiles(c.store.getDurableIndex()))
 	}
 }
 
@@ -188,8 +195,7 @@ func (c *storeCopy) findMissingFile(received *clusterpb.Transfer) *clusterpb.Fil
 	if received == nil {
 		return nil
 	}
-	accepted, _ := partition.PlanTransfer(c.store.state, received)
-	for _, file := range accepted.ListStagedFiles() {
+	for _, file := range storemachine.ListNeededFiles(c.store.state, received) {
 		id := stagedFileID{c.id, getFileID(file)}
 		if held := c.node.staging[id]; held == nil || held.isCorrupt {
 			delete(c.node.staging, id)
@@ -236,11 +242,9 @@ func (c *storeCopy) fetchFile(index uint64, file *clusterpb.File, peers []*node)
 
 func (c *storeCopy) startRepair() {
 	n := c.node
-	n.tracef("%v repairs store %d from index %d to %d", n, c.id, c.store.state.AppliedIndex, c.requiredIndex)
-	c.isUsable, c.isWaitingForFile, c.unflushed = false, false, nil
-	for position := range c.queue {
-		c.queue[position].respond = nil
-	}
+	n.tracef("%v repairs store %d from index %d to %d", n, c.id, c.store.state.AppliedIndex, c.machine.GetRequiredIndex())
+	c.isUsable, c.isWaitingForFile = false, false
+	c.machine.StartRepair()
 	peers := &clusterpb.GroupAddress{Id: n.group.id}
 	for _, peer := range n.listPeers() {
 		peers.Nodes = append(peers.Nodes, &bulkmoverpb.NodeAddress{Id: peer.id, Address: peer.address})
@@ -252,7 +256,11 @@ func (c *storeCopy) startRepair() {
 		if n.receivedBytes != receivedBytes {
 			receivedBytes, progressAt = n.receivedBytes, n.now
 		}
-		isDone := running.Step(repair.Local{Peers: peers, State: c.store.state, RequiredIndex: c.requiredIndex})
+		local := repair.Local{Peers: peers, RequiredIndex: c.machine.GetRequiredIndex()}
+		if !c.isDamaged {
+			local.State = c.store.state
+		}
+		isDone := running.Step(local)
 		if isDone || n.now-progressAt > repairStallTimeout {
 			n.runAfter(0, c.step)
 			return true
@@ -262,29 +270,38 @@ func (c *storeCopy) startRepair() {
 	c.repair.applyLocally = c.applyRepair
 }
 
+// beginRepair puts the store under an incremental repair, unless it is under repair already.
+func (c *storeCopy) beginRepair() {
+	if c.store.state.Repair == nil {
+		c.node.countEvent("incremental repair", c.node)
+		storemachine.BeginRepair(c.store.editState(), c.store.state.AppliedIndex)
+	}
+}
+
 func (c *storeCopy) applyRepair(request *clusterpb.ApplyRepairRequest) (proto.Message, error) {
 	n := c.node
 	switch kind := request.Kind.(type) {
 	case *clusterpb.ApplyRepairRequest_RestartIndex:
 		n.countEvent("repair from an empty store", n)
 		c.store = n.newStore(c.store.model)
-		n.stores[c.id] = c.store
-		c.store.beginRepair(kind.RestartIndex)
+		n.stores[c.id], c.isDamaged = c.store, false
+		storemachine.BeginRepair(c.store.editState(), kind.RestartIndex)
 	case *clusterpb.ApplyRepairRequest_Finish:
+		if err := c.store.finishRepair(kind.Finish); err != nil {
+			c.reportMismatch("repair found another digest")
+			c.isDamaged = true
+			return nil, err
+		}
 		n.countEvent("repair finished", n)
-		c.store.finishRepair(kind.Finish)
 		c.checkAppliedState()
 		c.checkRecords()
 	case *clusterpb.ApplyRepairRequest_Transfer:
-		if c.store.state.Repair == nil {
-			n.countEvent("incremental repair", n)
-			c.store.beginRepair(c.store.state.AppliedIndex)
-		}
+		c.beginRepair()
 		if c.findMissingFile(kind.Transfer) != nil {
 			return nil, errFileDamaged
 		}
 		c.store.applyTransfer(kind.Transfer)
-		n.markApplied(c.id, kind.Transfer)
+		n.markApplied(c.id, kind.Transfer.ListStagedFiles())
 		c.store.checkTransferInvariant(kind.Transfer, n.group.references[c.id], c.store.state.Repair)
 	}
 	return &bulkmoverpb.Empty{}, nil

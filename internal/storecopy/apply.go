@@ -6,60 +6,62 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
-// applyEntries applies the leading writes of entries in one batch, or else the first entry.
-func (c *Copy) applyEntries(store *partition.Store, entries []Entry) error {
-	var writes []partition.IndexedWrite
-	for _, entry := range entries {
-		command := entry.Command
-		if command == nil {
-			var err error
-			if command, err = c.set.group.ReadCommand(entry.Index); err != nil {
-				c.logger.Info("the log cannot supply a command; a repair replaces it", "index", entry.Index, "error", err)
-				c.dropCommands(entry.Index)
-				return nil
-			}
-		}
-		if command.GetWrite() == nil && len(writes) > 0 {
-			break
-		}
-		store.SetRetainChanges(entry.RetainChanges)
-		if command.GetWrite() == nil {
-			return c.applyCommand(store, entry.Index, command)
-		}
-		writes = append(writes, partition.IndexedWrite{Index: entry.Index, Write: command.GetWrite()})
+// executeStep performs a step of a usable store.
+func (c *Copy) executeStep(store *partition.Store, step storemachine.Step) error {
+	defer c.changed.Broadcast()
+	first := step.Entries[0]
+	switch step.Action {
+	case storemachine.LoadCommands:
+		c.loadCommands(step.Entries)
+		return nil
+	case storemachine.RejectActivation:
+		c.logger.Error("the copy differs from the partition that the source committed, and will be repaired",
+			"digest", store.GetState().Summary.FormatDigest(), "expected_digest", first.Command.GetActivate().Summary.FormatDigest())
+		return nil
+	case storemachine.ApplyWrites:
+		return c.applyWrites(store, step.Entries)
+	default:
+		return c.applyCommand(store, first)
 	}
-	results, err := store.ApplyWrites(writes)
-	if err != nil {
-		return err
-	}
-	resultsByIndex := make(map[uint64]partition.WriteResult, len(writes))
-	for position, write := range writes {
-		resultsByIndex[write.Index] = results[position]
-	}
-	c.mutex.Lock()
-	if c.isDisputed.Load() {
-		// A result is a read: it tells whether a condition was met.
-		resultsByIndex = nil
-	}
-	c.removeEntriesLocked(writes[len(writes)-1].Index, resultsByIndex)
-	c.mutex.Unlock()
-	c.changed.Broadcast()
-	return nil
 }
 
-func (c *Copy) applyCommand(store *partition.Store, index uint64, command *clusterpb.Command) error {
-	defer c.changed.Broadcast()
-	switch kind := command.Kind.(type) {
+func (c *Copy) loadCommands(entries []storemachine.Entry) {
+	for _, entry := range entries {
+		command, err := c.set.group.ReadCommand(entry.Index)
+		if err != nil {
+			c.logger.Info("the log cannot supply a command; a repair replaces it", "index", entry.Index, "error", err)
+			c.dropCommands(entry.Index)
+			return
+		}
+		c.withMachine(func(machine *storemachine.Machine) { machine.SetCommand(entry.Index, command) })
+	}
+}
+
+func (c *Copy) applyWrites(store *partition.Store, entries []storemachine.Entry) error {
+	writes := make([]partition.IndexedWrite, len(entries))
+	for position, entry := range entries {
+		writes[position] = partition.IndexedWrite{Index: entry.Index, Write: entry.Command.GetWrite()}
+	}
+	store.SetRetainChanges(entries[len(entries)-1].RetainChanges)
+	results, err := store.ApplyWrites(writes)
+	if err == nil {
+		c.withMachine(func(machine *storemachine.Machine) { machine.CompleteWrites(entries, results) })
+	}
+	return err
+}
+
+func (c *Copy) applyCommand(store *partition.Store, entry storemachine.Entry) error {
+	store.SetRetainChanges(entry.RetainChanges)
+	switch kind := entry.Command.Kind.(type) {
 	case *clusterpb.Command_Ingest:
-		return c.applyIngest(store, index, kind.Ingest)
-	case *clusterpb.Command_Activate:
-		return c.applyActivate(store, index, kind.Activate.Summary)
+		return c.applyIngest(store, entry.Index, kind.Ingest)
 	case *clusterpb.Command_VerifyPartition:
-		return c.takeSnapshot(store, index)
+		return c.takeSnapshot(store, entry.Index)
 	default:
-		return store.ApplyCommand(index, command, c.getStagedPath)
+		return store.ApplyCommand(entry.Index, entry.Command, c.getStagedPath)
 	}
 }
 
@@ -77,14 +79,10 @@ func (c *Copy) applyIngest(store *partition.Store, index uint64, ingest *cluster
 	}
 	c.isWaitingForFile.Store(false)
 	c.changed.Broadcast()
-	c.mutex.Lock()
-	for _, file := range transfer.ListStagedFiles() {
-		c.unflushedFiles = append(c.unflushedFiles, appliedFile{index, file, time.Now()})
-	}
-	c.mutex.Unlock()
-	if ingest.PrepareAttempt != 0 {
-		// The loss of a staged file only aborts a move, but the source may commit from now on. The
-		// partition's first writes follow in this queue, and do not wait for the flush.
+	var needsFlush bool
+	c.withMachine(func(machine *storemachine.Machine) { needsFlush = machine.RecordIngest(index, ingest, time.Now()) })
+	if needsFlush {
+		// The partition's first writes follow in this queue, and do not wait for the flush.
 		c.set.running.Go(func() { c.flushAppliedFiles(store, 0) })
 	}
 	c.releaseDurableFiles(store)

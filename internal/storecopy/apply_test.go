@@ -13,6 +13,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // exportStagedChanges returns a change batch from index 1 that is too large to be inline, and its file.
@@ -45,13 +46,13 @@ func checkStagedChangeBatch(t *testing.T, isPrepared bool) {
 	area := set.config.Staging
 	requireNoError(t, area.Stage(t.Context(), testStoreID, changes.File, open, pacing.Unlimited{}))
 	begin, ingest := &clusterpb.BeginIncoming{StartIndex: 1}, &clusterpb.Ingest{Transfer: &clusterpb.Transfer{Changes: changes}}
-	set.Enqueue(testStoreID, Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}})
-	set.Enqueue(testStoreID, Entry{Index: 2, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
+	set.Enqueue(testStoreID, storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}})
+	set.Enqueue(testStoreID, storemachine.Entry{Index: 2, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
 	// The state of index 3 follows the bookkeeping of index 2.
 	ingest = &clusterpb.Ingest{Transfer: &clusterpb.Transfer{}}
-	set.Enqueue(testStoreID, Entry{Index: 3, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
+	set.Enqueue(testStoreID, storemachine.Entry{Index: 3, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
 	local := set.Get(testStoreID)
-	waitUntil(t, "the commands are applied", func() bool { return local.hasApplied(3) && len(local.peekEntries(3)) == 0 })
+	waitUntil(t, "the commands are applied", func() bool { return local.hasApplied(3) && local.getRequiredIndex() == 3 })
 
 	isKept := func() bool {
 		requireNoError(t, area.Collect(t.Context(), time.Now().Add(time.Hour), func(uint64) bool { return local.isIdle() }, pacing.Unlimited{}))
@@ -61,7 +62,7 @@ func checkStagedChangeBatch(t *testing.T, isPrepared bool) {
 		t.Fatalf("expected a durable index below 2 and a staged file; the index is %d", durableIndex)
 	}
 	if isPrepared {
-		set.Enqueue(testStoreID, Entry{Index: 4, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: &clusterpb.Ingest{PrepareAttempt: 1}}}})
+		set.Enqueue(testStoreID, storemachine.Entry{Index: 4, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: &clusterpb.Ingest{PrepareAttempt: 1}}}})
 	}
 	waitUntil(t, "the file is released", func() bool {
 		if !isPrepared {

@@ -15,6 +15,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 const (
@@ -47,24 +48,12 @@ type Copy struct {
 	isRepairing, isWaitingForFile atomic.Bool
 	// isFailing is true from a failed step, as on a full disk, until the copy advances or is idle.
 	isFailing atomic.Bool
-	// isDisputed is true while the copy's digest differs from another replica's and no majority confirms it.
-	// isDivergent adds that a majority has another digest. Both are written under mutex, and a repair clears them.
-	isDisputed, isDivergent atomic.Bool
+	// isDisputed mirrors the machine's IsDisputed.
+	isDisputed atomic.Bool
 
 	mutex sync.Mutex
-	// queue holds every command of the store in (requiredIndex, lastIndex], in order. A store whose
-	// applied index is below requiredIndex needs repair.
-	queue                    []Entry
-	requiredIndex, lastIndex uint64
-	queuedBytes              int64
-	// flushedIndex is a log index through which the store's commands are durable. It can exceed the
-	// store's own durable index, which counts only indexes that touched the store.
-	flushedIndex uint64
-	// unflushedFiles holds, in order of index, the staged files that a replay of the log would need.
-	unflushedFiles []appliedFile
-	// sampleIndex is the applied index at which to take the next sample; 0 if none. sample is the latest, or nil.
-	sampleIndex uint64
-	sample      *clusterpb.DigestSample
+	// machine decides every step. Only withMachine uses it.
+	machine *storemachine.Machine
 	// snapshots holds the views that VerifyPartition commands took, by index.
 	snapshots map[uint64]*partition.View
 }
@@ -183,9 +172,7 @@ func (c *Copy) flushThrough(ctx context.Context, index, lastIndex uint64) error 
 		}
 		return err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.flushedIndex = max(c.flushedIndex, index)
+	c.withMachine(func(machine *storemachine.Machine) { machine.RecordFlush(index) })
 	return nil
 }
 
@@ -204,7 +191,7 @@ func (c *Copy) run() {
 				c.logger.Error("applying to the store failed, and will be retried", "error", err)
 			}
 			c.changed.Broadcast()
-			c.releaseWriters()
+			c.withMachine((*storemachine.Machine).ReleaseWriters)
 			_ = notify.Sleep(c.ctx, errorBackoff)
 		}
 	}
@@ -223,19 +210,24 @@ func (c *Copy) step() error {
 	if store != nil && store.IsDamaged() {
 		c.isDamaged.Store(true)
 	}
-	if c.isDamaged.Load() || store.GetState().Repair != nil || store.GetState().AppliedIndex < c.getRequiredIndex() {
+	if c.isDamaged.Load() {
 		return c.runRepair()
 	}
-	if c.isDivergent.Load() {
+	var next storemachine.Step
+	c.withMachine(func(machine *storemachine.Machine) { next = machine.GetNextStep(store.GetState()) })
+	switch next.Action {
+	case storemachine.MarkDivergent:
 		return c.beginDivergenceRepair(store)
+	case storemachine.Repair:
+		return c.runRepair()
 	}
 	if c.usable.Load() == nil {
 		c.usable.Store(&usablePeriod{store})
 		c.isRepairing.Store(false)
 		c.changed.Broadcast()
 	}
-	if entries := c.peekEntries(store.GetState().AppliedIndex); len(entries) > 0 {
-		return c.applyEntries(store, entries)
+	if next.Action != storemachine.Wait {
+		return c.executeStep(store, next)
 	}
 	c.isWaitingForFile.Store(false)
 	c.isFailing.Store(false)

@@ -22,6 +22,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/staging"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 const (
@@ -72,9 +73,9 @@ func openSet(t *testing.T, fs vfs.FS, directory string) (set *Set, closeSet func
 	}
 }
 
-func newWriteEntry(index uint64) Entry {
+func newWriteEntry(index uint64) storemachine.Entry {
 	write := &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{{Key: fmt.Append(nil, "key", index), Value: []byte("value")}}}
-	return Entry{Index: index, Command: &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}}
+	return storemachine.Entry{Index: index, Command: &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}}
 }
 
 // createStore returns a data directory with one closed store, in which each write has its own table.
@@ -83,7 +84,7 @@ func createStore(t *testing.T) string {
 	directory := t.TempDir()
 	set, closeSet := openSet(t, vfs.Default, directory)
 	defer closeSet()
-	set.Enqueue(testStoreID, Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{}}})
+	set.Enqueue(testStoreID, storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{}}})
 	for index := uint64(2); index <= testLastIndex; index++ {
 		set.Enqueue(testStoreID, newWriteEntry(index))
 		requireNoError(t, set.Flush(t.Context(), index, map[uint64]uint64{testStoreID: index}))
@@ -205,7 +206,7 @@ func TestFailingCopyIsLaggingUntilItRecovers(t *testing.T) {
 func TestMissingCommandStartsRepair(t *testing.T) {
 	for name, skipCommand := range map[string]func(*Set){
 		"a snapshot is past it":  func(set *Set) { set.Restore(map[uint64]uint64{testStoreID: testLastIndex + 1}) },
-		"the log cannot be read": func(set *Set) { set.Enqueue(testStoreID, Entry{Index: testLastIndex + 1}) },
+		"the log cannot be read": func(set *Set) { set.Enqueue(testStoreID, storemachine.Entry{Index: testLastIndex + 1}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			set, closeSet := openSet(t, vfs.Default, createStore(t))

@@ -7,37 +7,18 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
-// applyActivate applies the Activate command at index if the store has the committed summary. Every read and
-// write of the partition waits for that index, so a store that differs serves nothing.
-func (c *Copy) applyActivate(store *partition.Store, index uint64, committed *clusterpb.Summary) error {
-	if storemachine.HasCommittedSummary(store.GetState(), committed) {
-		return store.Advance(index)
-	}
-	c.logger.Error("the copy differs from the partition that the source committed, and will be repaired",
-		"digest", store.GetState().Summary.FormatDigest(), "expected_digest", committed.FormatDigest())
-	// The repair then accepts only a peer that has passed this check.
-	c.dropCommands(index)
-	return nil
-}
-
 // RequestSamples makes each store in lastIndexes record its summary at the given index, which must be that
 // of its last command. Only the Raft loop calls it.
 func (s *Set) RequestSamples(lastIndexes map[uint64]uint64) {
 	for id, lastIndex := range lastIndexes {
 		if existing := s.Get(id); existing != nil {
-			existing.mutex.Lock()
-			existing.sampleIndex = lastIndex
-			existing.takeSampleLocked()
-			existing.mutex.Unlock()
-		}
-	}
-}
-
-// takeSampleLocked records the store's summary if the store is at the requested index.
-func (c *Copy) takeSampleLocked() {
-	if store := c.GetStore(); store != nil {
-		if state := store.GetState(); state.AppliedIndex == c.sampleIndex && state.Repair == nil {
-			c.sample, c.sampleIndex = &clusterpb.DigestSample{AppliedIndex: state.AppliedIndex, Summary: state.Summary}, 0
+			existing.withMachine(func(machine *storemachine.Machine) {
+				var state *clusterpb.StoreState
+				if store := existing.GetStore(); store != nil {
+					state = store.GetState()
+				}
+				machine.RequestSample(lastIndex, state)
+			})
 		}
 	}
 }
@@ -46,11 +27,11 @@ func (c *Copy) takeSampleLocked() {
 func (s *Set) GetSamples() *clusterpb.DigestSamples {
 	samples := &clusterpb.DigestSamples{ByStoreId: map[uint64]*clusterpb.DigestSample{}}
 	for _, existing := range s.listCopies() {
-		existing.mutex.Lock()
-		if existing.sample != nil {
-			samples.ByStoreId[existing.id] = existing.sample
-		}
-		existing.mutex.Unlock()
+		existing.withMachine(func(machine *storemachine.Machine) {
+			if sample := machine.GetSample(); sample != nil {
+				samples.ByStoreId[existing.id] = sample
+			}
+		})
 	}
 	return samples
 }
@@ -67,22 +48,18 @@ func (s *Set) CompareSamples(members []*clusterpb.DigestSamples, voterCount int)
 }
 
 func (c *Copy) compareSample(others []*clusterpb.DigestSample, voterCount int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.sample == nil || c.isDivergent.Load() {
+	var verdict storemachine.Verdict
+	var sample *clusterpb.DigestSample
+	c.withMachine(func(machine *storemachine.Machine) {
+		verdict, sample = machine.CompareSample(others, voterCount), machine.GetSample()
+	})
+	if verdict == storemachine.Undecided {
 		return
 	}
-	verdict := storemachine.CompareSamples(c.sample, others, voterCount)
-	isDisputed := verdict != storemachine.Confirmed
-	if verdict == storemachine.Undecided || verdict != storemachine.Divergent && isDisputed == c.isDisputed.Load() {
-		return
-	}
-	c.isDisputed.Store(isDisputed)
-	logger := c.logger.With("index", c.sample.AppliedIndex, "digest", c.sample.Summary.FormatDigest())
+	logger := c.logger.With("index", sample.AppliedIndex, "digest", sample.Summary.FormatDigest())
 	switch verdict {
 	case storemachine.Divergent:
 		logger.Error("a majority has another digest; the copy serves nothing and will be repaired")
-		c.isDivergent.Store(true)
 		notify.Wake(c.wake)
 	case storemachine.Disputed:
 		logger.Error("a replica has another digest; the copy serves nothing until a majority agrees on one")
@@ -104,11 +81,4 @@ func (c *Copy) beginDivergenceRepair(store *partition.Store) error {
 		return err
 	}
 	return c.runRepair()
-}
-
-// forgetDigestLocked discards the sample and its verdict, because a repair replaces what they describe.
-func (c *Copy) forgetDigestLocked() {
-	c.sample = nil
-	c.isDisputed.Store(false)
-	c.isDivergent.Store(false)
 }

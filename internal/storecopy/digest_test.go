@@ -11,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // openCopy returns the usable copy of the store that createStore left in directory.
@@ -56,7 +57,7 @@ func TestCopyServesOnlyWithTheCommittedSummary(t *testing.T) {
 			activate := &clusterpb.Activate{Summary: proto.CloneOf(local.GetStore().GetState().Summary)}
 			change(activate.Summary)
 			command := &clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: activate}}
-			local.set.Enqueue(testStoreID, Entry{Index: testLastIndex + 1, Command: command})
+			local.set.Enqueue(testStoreID, storemachine.Entry{Index: testLastIndex + 1, Command: command})
 			expected := name == "the same"
 			if actual := isServing(t, local, testLastIndex+1); actual != expected || local.isRepairing.Load() == expected {
 				t.Errorf("serving: %t, repairing: %t; expected %t and %t", actual, local.isRepairing.Load(), expected, !expected)
@@ -102,9 +103,9 @@ func TestDisputedCopyServesNothingUntilAMajorityAgrees(t *testing.T) {
 	} {
 		local.set.CompareSamples(test.members, 3)
 		entry, results := newWriteEntry(uint64(testLastIndex+1+step)), make(chan error, 1)
-		entry.Done = func(_ partition.WriteResult, err error) { results <- err }
+		entry.Done = func(_ storemachine.WriteResult, err error) { results <- err }
 		local.set.Enqueue(testStoreID, entry)
-		hasResult := !errors.Is(<-results, ErrResultUnavailable)
+		hasResult := !errors.Is(<-results, storemachine.ErrResultUnavailable)
 		actual := [3]bool{isServing(t, local, testLastIndex), hasResult, !local.IsLagging()}
 		if expected := test.isServing; actual != [3]bool{expected, expected, expected} {
 			t.Errorf("step %d: the copy reads, answers a write and is current: %v; expected %t", step, actual, expected)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
@@ -41,8 +42,8 @@ func TestMissingFileIsFetchedFasterThanItsCatchUp(t *testing.T) {
 	defer set.config.Pool.Close()
 
 	ingest := &clusterpb.Ingest{Transfer: &clusterpb.Transfer{Changes: changes}, MinBytesPerSecond: 15e6}
-	set.Enqueue(testStoreID, Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{StartIndex: 1}}}})
-	set.Enqueue(testStoreID, Entry{Index: 2, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
+	set.Enqueue(testStoreID, storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{StartIndex: 1}}}})
+	set.Enqueue(testStoreID, storemachine.Entry{Index: 2, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
 	waitUntil(t, "the batch is applied", func() bool { return set.Get(testStoreID).hasApplied(2) })
 	if rate := requestedRate.Load(); rate != 30e6 {
 		t.Errorf("the fetch requested at least %d bytes/s, expected twice the batch's %d", rate, ingest.MinBytesPerSecond)

@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/repair"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
@@ -24,11 +25,7 @@ func (c *Copy) runRepair() error {
 	c.isWaitingForFile.Store(false)
 	c.usable.Store(nil)
 	c.changed.Broadcast()
-	c.releaseWriters()
-	c.mutex.Lock()
-	c.flushedIndex, c.unflushedFiles = 0, nil
-	c.forgetDigestLocked()
-	c.mutex.Unlock()
+	c.withMachine((*storemachine.Machine).StartRepair)
 
 	release, err := acquireSlot(c.ctx, c.set.repairSlots)
 	if err != nil {

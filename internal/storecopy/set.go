@@ -3,6 +3,7 @@
 // The Raft loop hands each committed store command to Set.Enqueue, which never blocks. Each Copy
 // applies its own queue on its own goroutine, so a copy that waits for a file, is under repair or
 // fails delays no other. Such a copy is lagging: it serves nothing, and is not counted as durable.
+// Package storemachine decides each step; this package performs it.
 package storecopy
 
 import (
@@ -25,6 +26,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/staging"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
@@ -117,7 +119,7 @@ func (s *Set) getOrStartCopy(id, lastIndex uint64) *Copy {
 	ctx, cancel := context.WithCancel(s.ctx)
 	started := &Copy{
 		set: s, id: id, logger: s.config.Logger.With("store", id), ctx: ctx, cancel: cancel,
-		stopped: make(chan struct{}), wake: make(chan struct{}, 1), requiredIndex: lastIndex, lastIndex: lastIndex,
+		stopped: make(chan struct{}), wake: make(chan struct{}, 1), machine: storemachine.New(lastIndex),
 	}
 	s.mutex.Lock()
 	s.copies[id] = started
@@ -127,7 +129,9 @@ func (s *Set) getOrStartCopy(id, lastIndex uint64) *Copy {
 }
 
 // Enqueue appends a committed command to the queue of store id, which it creates if necessary.
-func (s *Set) Enqueue(id uint64, entry Entry) { s.getOrStartCopy(id, 0).enqueueEntry(entry) }
+func (s *Set) Enqueue(id uint64, entry storemachine.Entry) {
+	s.getOrStartCopy(id, 0).enqueueEntry(entry)
+}
 
 // Restore makes the set match a catalog snapshot, given the last index of each of its stores.
 func (s *Set) Restore(lastIndexes map[uint64]uint64) {
@@ -194,7 +198,7 @@ func (s *Set) Maintain(ctx context.Context, isCatalogCurrent bool) error {
 		if store := existing.GetStore(); store != nil && store.IsDamaged() {
 			notify.Wake(existing.wake)
 		} else if store != nil {
-			existing.flushAppliedFiles(store, unflushedFileTimeout)
+			existing.flushAppliedFiles(store, storemachine.UnflushedFileTimeout)
 		}
 	}
 	isIdle := func(id uint64) bool {

@@ -5,8 +5,8 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
 
-// HasCommittedSummary reports whether a store in state holds exactly what the source of its move committed.
-func HasCommittedSummary(state *clusterpb.StoreState, committed *clusterpb.Summary) bool {
+// hasCommittedSummary reports whether a store in state holds exactly what the source of its move committed.
+func hasCommittedSummary(state *clusterpb.StoreState, committed *clusterpb.Summary) bool {
 	return keyrange.IsFull(state.Coverage) && isSameSummary(state.Summary, committed)
 }
 
@@ -29,12 +29,45 @@ const (
 	Divergent
 )
 
-// CompareSamples returns the verdict on a copy's own sample, given the other members' samples of the same
+// RequestSample asks for a sample at lastIndex, which must be the index of the store's last command. state is
+// the store's, or nil if it is not usable.
+func (m *Machine) RequestSample(lastIndex uint64, state *clusterpb.StoreState) {
+	m.sampleIndex = lastIndex
+	m.takeSample(state)
+}
+
+func (m *Machine) takeSample(state *clusterpb.StoreState) {
+	if m.sampleIndex != 0 && state.GetAppliedIndex() == m.sampleIndex && state.Repair == nil {
+		m.sample, m.sampleIndex = &clusterpb.DigestSample{AppliedIndex: state.AppliedIndex, Summary: state.Summary}, 0
+	}
+}
+
+// GetSample returns the latest sample, or nil.
+func (m *Machine) GetSample() *clusterpb.DigestSample { return m.sample }
+
+// CompareSample compares the copy's sample with those of the other members. It returns the new verdict if the
+// copy must now serve, stop serving or be repaired, and otherwise Undecided.
+func (m *Machine) CompareSample(others []*clusterpb.DigestSample, voterCount int) Verdict {
+	if m.sample == nil || m.verdict == Divergent {
+		return Undecided
+	}
+	verdict := compareSamples(m.sample, others, voterCount)
+	if verdict == Undecided || verdict == m.verdict || verdict == Confirmed && !m.IsDisputed() {
+		return Undecided
+	}
+	m.verdict = verdict
+	return verdict
+}
+
+// IsDisputed reports whether the copy must serve nothing because of its digest.
+func (m *Machine) IsDisputed() bool { return m.verdict == Disputed || m.verdict == Divergent }
+
+// compareSamples returns the verdict on a copy's own sample, given the other members' samples of the same
 // store. Those at another applied index, and nil ones, do not count.
 //
 // A learner's sample counts like a voter's, so that a replacement node can end a dispute in a group that has
 // lost a member. Two digests can then each have a majority of voterCount, which is a dispute too.
-func CompareSamples(own *clusterpb.DigestSample, others []*clusterpb.DigestSample, voterCount int) Verdict {
+func compareSamples(own *clusterpb.DigestSample, others []*clusterpb.DigestSample, voterCount int) Verdict {
 	countMatches := func(summary *clusterpb.Summary) (matchCount int) {
 		for _, other := range others {
 			if other.GetAppliedIndex() == own.AppliedIndex && isSameSummary(other.GetSummary(), summary) {

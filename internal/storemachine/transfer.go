@@ -1,4 +1,4 @@
-package partition
+package storemachine
 
 import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -37,8 +37,8 @@ func advanceByChunk(
 	}
 }
 
-// AdvanceByChanges returns the checkpoint after an accepted change batch.
-func AdvanceByChanges(checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) *clusterpb.Checkpoint {
+// advanceByChanges returns the checkpoint after an accepted change batch.
+func advanceByChanges(checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeBatch) *clusterpb.Checkpoint {
 	next := &clusterpb.Checkpoint{
 		ChangesThrough: batch.Through,
 		MaxExportIndex: max(checkpoint.MaxExportIndex, batch.SnapshotIndex),
@@ -58,7 +58,7 @@ func GetCheckpoint(state *clusterpb.StoreState) *clusterpb.Checkpoint {
 	return state.Move
 }
 
-func SetCheckpoint(state *clusterpb.StoreState, checkpoint *clusterpb.Checkpoint) {
+func setCheckpoint(state *clusterpb.StoreState, checkpoint *clusterpb.Checkpoint) {
 	if state.Repair != nil {
 		state.Repair = checkpoint
 	} else {
@@ -80,9 +80,22 @@ func PlanTransfer(
 			afterChunks.Summary.Add(chunk.Summary)
 		}
 	}
-	SetCheckpoint(afterChunks, checkpoint)
+	setCheckpoint(afterChunks, checkpoint)
 	if acceptsChanges(afterChunks.Coverage, checkpoint, transfer.GetChanges()) {
 		accepted.Changes = transfer.Changes
 	}
 	return accepted, afterChunks
+}
+
+// ListNeededFiles returns the staged files that a store in state opens to apply transfer.
+func ListNeededFiles(state *clusterpb.StoreState, transfer *clusterpb.Transfer) []*clusterpb.File {
+	accepted, _ := PlanTransfer(state, transfer)
+	return accepted.ListStagedFiles()
+}
+
+// ApplyChanges advances state past a batch that PlanTransfer has accepted. The host writes the batch's records
+// that state.Coverage contains.
+func ApplyChanges(state *clusterpb.StoreState, batch *clusterpb.ChangeBatch) {
+	state.Summary.Version = batch.ExporterSummary.GetVersion()
+	setCheckpoint(state, advanceByChanges(GetCheckpoint(state), batch))
 }

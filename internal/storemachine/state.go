@@ -1,0 +1,136 @@
+package storemachine
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+var (
+	// ErrNotCovered means that the store does not hold the whole of a key range.
+	ErrNotCovered = errors.New("key range is outside the store's coverage")
+	// ErrUnderRepair means that the store matches no log index, so it cannot apply or export.
+	ErrUnderRepair = errors.New("store is under repair")
+	// ErrNoRepair means that a step of a repair was requested outside one.
+	ErrNoRepair = errors.New("store is not under repair")
+	// ErrNotConverged means that a repair needs more chunks or changes to match the peer's state.
+	ErrNotConverged = errors.New("repair has not converged")
+	// ErrDigestMismatch means that the store holds other records than its repair's peer or its move's source.
+	ErrDigestMismatch = errors.New("record digest differs from the peer's")
+)
+
+// CopyState returns a state whose scalar fields and summary may be modified. Its coverage and
+// checkpoints are shared with state, so they may only be replaced.
+func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
+	summary := &clusterpb.Summary{Version: state.Summary.Version}
+	summary.Add(state.Summary)
+	return &clusterpb.StoreState{
+		FormatVersion:           state.FormatVersion,
+		AppliedIndex:            state.AppliedIndex,
+		Summary:                 summary,
+		Coverage:                state.Coverage,
+		Move:                    state.Move,
+		Repair:                  state.Repair,
+		ChangeIndexFloor:        state.ChangeIndexFloor,
+		ChangeIndexAddedBytes:   state.ChangeIndexAddedBytes,
+		ChangeIndexTrimmedBytes: state.ChangeIndexTrimmedBytes,
+		IsSummaryUnknown:        state.IsSummaryUnknown,
+	}
+}
+
+// CheckNextIndex returns an error unless a store in state may apply the log entry at index.
+func CheckNextIndex(state *clusterpb.StoreState, index uint64) error {
+	if state.Repair != nil {
+		return fmt.Errorf("apply index %d: %w", index, ErrUnderRepair)
+	}
+	if index <= state.AppliedIndex {
+		return fmt.Errorf("index %d is not above the applied index %d", index, state.AppliedIndex)
+	}
+	return nil
+}
+
+// ApplyStateCommand advances state past the command at index, which changes no record.
+func ApplyStateCommand(state *clusterpb.StoreState, index uint64, command *clusterpb.Command) error {
+	if err := CheckNextIndex(state, index); err != nil {
+		return err
+	}
+	switch kind := command.GetKind().(type) {
+	case *clusterpb.Command_CreatePartition:
+		if len(state.Coverage) > 0 {
+			return fmt.Errorf("create at index %d: the store already has coverage at index %d", index, state.AppliedIndex)
+		}
+		state.Coverage = keyrange.NewFull()
+	case *clusterpb.Command_BeginIncoming:
+		// The store keeps its records and coverage, which are the base of a reverse move.
+		state.Move = &clusterpb.Checkpoint{ChangesThrough: kind.BeginIncoming.StartIndex}
+	case *clusterpb.Command_Activate:
+		if !hasCommittedSummary(state, kind.Activate.Summary) {
+			return fmt.Errorf("activate at index %d: %w", index, ErrDigestMismatch)
+		}
+	case *clusterpb.Command_VerifyPartition:
+	default:
+		return fmt.Errorf("the command at index %d is a %T, which no store applies", index, kind)
+	}
+	state.AppliedIndex = index
+	return nil
+}
+
+// ApplyWrite advances state past the write at index. If the result is Applied, the host writes the mutations and
+// updates the summary's records.
+func ApplyWrite(state *clusterpb.StoreState, index uint64, isConditionMet bool) (WriteResult, error) {
+	if err := CheckNextIndex(state, index); err != nil {
+		return WriteResult{}, err
+	}
+	if !keyrange.IsFull(state.Coverage) {
+		return WriteResult{}, fmt.Errorf("write at index %d: %w", index, ErrNotCovered)
+	}
+	state.AppliedIndex = index
+	if isConditionMet {
+		state.Summary.Version++
+	}
+	return WriteResult{Applied: isConditionMet, Version: state.Summary.Version}, nil
+}
+
+// BeginRepair starts a repair whose changes begin after changesThrough. The store keeps its records and coverage.
+func BeginRepair(state *clusterpb.StoreState, changesThrough uint64) {
+	state.Repair = &clusterpb.Checkpoint{
+		ChangesThrough: changesThrough,
+		MaxExportIndex: max(state.AppliedIndex, state.Repair.GetMaxExportIndex()),
+	}
+}
+
+// FinishRepair ends the repair at the peer's state. The host must then restart its change index at the applied index.
+func FinishRepair(state, peer *clusterpb.StoreState) error {
+	if err := checkRepairResult(state, peer); err != nil {
+		return err
+	}
+	if state.IsSummaryUnknown {
+		state.Summary, state.IsSummaryUnknown = proto.CloneOf(peer.GetSummary()), false
+	}
+	state.AppliedIndex, state.Summary.Version = peer.GetAppliedIndex(), peer.GetSummary().GetVersion()
+	state.Move, state.Repair = peer.GetMove(), nil
+	return nil
+}
+
+func checkRepairResult(state, peer *clusterpb.StoreState) error {
+	repair, peerIndex := state.Repair, peer.GetAppliedIndex()
+	switch {
+	case repair == nil:
+		return ErrNoRepair
+	case peer.GetRepair() != nil:
+		return fmt.Errorf("%w: the peer is under repair", ErrNotConverged)
+	case repair.ChangesThrough != peerIndex || peerIndex < repair.MaxExportIndex:
+		return fmt.Errorf("%w: changes through index %d, data from index %d, peer at index %d",
+			ErrNotConverged, repair.ChangesThrough, repair.MaxExportIndex, peerIndex)
+	case !keyrange.Contains(state.Coverage, peer.GetCoverage()...) || !keyrange.Contains(peer.GetCoverage(), state.Coverage...):
+		return fmt.Errorf("%w: coverage differs from the peer's at index %d", ErrNotConverged, peerIndex)
+	case !state.IsSummaryUnknown && !state.Summary.HasSameRecords(peer.GetSummary()):
+		return fmt.Errorf("%w at index %d: %s with %d keys, expected %s with %d keys", ErrDigestMismatch, peerIndex,
+			state.Summary.FormatDigest(), state.Summary.KeyCount, peer.GetSummary().FormatDigest(), peer.GetSummary().GetKeyCount())
+	}
+	return nil
+}
