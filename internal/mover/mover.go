@@ -271,7 +271,7 @@ func newDecisionCommand(move *clusterpb.OutgoingMove) *clusterpb.Command {
 	spec := move.Spec
 	if move.Decision == catalog.Committed {
 		return &clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: &clusterpb.Activate{
-			MoveId: spec.Id, Partition: spec.Partition, RetainChangesUntilUnixMs: getKeepDeadline(move),
+			MoveId: spec.Id, Partition: spec.Partition, RetainChangesUntilUnixMs: getKeepDeadline(move), Summary: move.Summary,
 		}}}
 	}
 	return &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: &clusterpb.DiscardIncoming{MoveId: spec.Id, Partition: spec.Partition}}}
