@@ -914,11 +914,9 @@ type Partition struct {
 	StoredBytes uint64 `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	Load        *Load  `protobuf:"bytes,9,opt,name=load,proto3" json:"load,omitempty"`
 	// Tells the partition from an earlier one of the same name. A move does not change it.
-	CreationId uint64 `protobuf:"varint,10,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
-	// The memory that holds one replica's writes until they are in its files.
-	UnflushedBytes uint64 `protobuf:"varint,11,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	CreationId    uint64 `protobuf:"varint,10,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
@@ -1017,13 +1015,6 @@ func (x *Partition) GetLoad() *Load {
 func (x *Partition) GetCreationId() uint64 {
 	if x != nil {
 		return x.CreationId
-	}
-	return 0
-}
-
-func (x *Partition) GetUnflushedBytes() uint64 {
-	if x != nil {
-		return x.UnflushedBytes
 	}
 	return 0
 }
@@ -2627,7 +2618,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x16write_bytes_per_second\x18\x04 \x01(\x01R\x13writeBytesPerSecond\x12\x1e\n" +
 	"\vread_p99_ms\x18\x05 \x01(\x01R\treadP99Ms\x12 \n" +
 	"\fwrite_p99_ms\x18\x06 \x01(\x01R\n" +
-	"writeP99Ms\"\xd4\x02\n" +
+	"writeP99Ms\"\xab\x02\n" +
 	"\tPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -2640,8 +2631,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x04load\x18\t \x01(\v2\x12.bulkmover.v1.LoadR\x04load\x12\x1f\n" +
 	"\vcreation_id\x18\n" +
 	" \x01(\x04R\n" +
-	"creationId\x12'\n" +
-	"\x0funflushed_bytes\x18\v \x01(\x04R\x0eunflushedBytes\"B\n" +
+	"creationId\"B\n" +
 	"\x16CreatePartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\"&\n" +

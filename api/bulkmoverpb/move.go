@@ -29,10 +29,14 @@ func (p *MoveProgress) EstimateTimeLeftMs() uint64 {
 	return uint64(float64(p.TotalBytes-p.CopiedBytes) / p.Rate * 1000)
 }
 
+// MaxUnflushedBytes bounds the writes that a partition holds in memory, which its stored_bytes omits.
+const MaxUnflushedBytes = 256 << 20
+
 // GetRequiredDiskBytes returns the space that each destination replica needs to receive a partition.
-// storedBytes includes overwritten records, which are not sent; logicalBytes ignores compression.
+// It takes the lower of two upper bounds. The files and the unflushed writes include overwritten records, which
+// are not sent; logicalBytes ignores compression.
 func GetRequiredDiskBytes(storedBytes, logicalBytes, keyCount uint64) uint64 {
 	const recordOverheadBytes = 12
-	sentBytes := min(storedBytes, logicalBytes+keyCount*recordOverheadBytes)
+	sentBytes := min(storedBytes+MaxUnflushedBytes, logicalBytes+keyCount*recordOverheadBytes)
 	return sentBytes + sentBytes/10
 }

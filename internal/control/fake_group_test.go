@@ -41,6 +41,7 @@ type fakeGroup struct {
 	leaderNodeID uint64
 	// availableBytes is the disk space of each node; that of a node absent from it is 1 TB.
 	availableBytes  map[uint64]uint64
+	fileSystemIDs   map[uint64]string
 	deadNodeID      uint64
 	corruptNodeID   uint64
 	copiedBytes     uint64
@@ -156,7 +157,7 @@ func (n *fakeNode) GetGroupStatus(_ context.Context, request *clusterpb.GetGroup
 		}
 		groupStatus.Nodes = append(groupStatus.Nodes, &bulkmoverpb.NodeStatus{
 			Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: member.NodeId != n.deadNodeID,
-			AppliedIndex: n.index + 1, AvailableDiskBytes: availableBytes,
+			AppliedIndex: n.index + 1, AvailableDiskBytes: availableBytes, FileSystemId: n.fileSystemIDs[member.NodeId],
 		})
 	}
 	return groupStatus, nil

@@ -6,19 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-const (
-	maxRequestIDBytes = 512
-	// reservationReportDelay is the time allowed for a destination's reservation to reach its
-	// leader's report of each node's available disk space.
-	reservationReportDelay = time.Second
-)
+const maxRequestIDBytes = 512
 
 // StartMove returns once the move is durable in the control group: running if the limits admit it,
 // and otherwise queued.
@@ -64,12 +58,12 @@ func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMove
 			return err
 		}
 		move.Progress.TotalBytes = partition.LogicalBytes
-		sizeBytes := partition.StoredBytes
+		logicalBytes, keyCount := partition.LogicalBytes, partition.KeyCount
 		if reversed := s.moves[move.ReversesMoveId]; reversed != nil {
 			// The destination still holds its copy, so only the growth since the cutover needs space.
-			sizeBytes = min(sizeBytes, partition.LogicalBytes-min(partition.LogicalBytes, reversed.Move.Progress.TotalBytes))
+			logicalBytes, keyCount = logicalBytes-min(logicalBytes, reversed.Move.Progress.TotalBytes), 0
 		}
-		move.RequiredDiskBytes = bulkmoverpb.GetRequiredDiskBytes(sizeBytes, partition.LogicalBytes, partition.KeyCount)
+		move.RequiredDiskBytes = bulkmoverpb.GetRequiredDiskBytes(partition.StoredBytes, logicalBytes, keyCount)
 		if err := s.checkDiskSpace(move, poll); err != nil {
 			return err
 		}
@@ -199,33 +193,4 @@ func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
 			move.SourceGroup, id, move.SourceGroup)
 	}
 	return move, nil
-}
-
-// checkDiskSpace sets move.AvailableDiskBytes from poll, a poll of the destination, and refuses a move
-// that needs more. It requires mutex.
-func (s *session) checkDiskSpace(move *bulkmoverpb.Move, poll groupPoll) error {
-	var fullest *bulkmoverpb.NodeStatus
-	for _, node := range poll.status.GetNodes() {
-		// A node that has not yet reported to its leader has neither figure.
-		hasReported := node.AppliedIndex > 0 || node.FreeDiskBytes > 0
-		if node.Live && hasReported && (fullest == nil || node.AvailableDiskBytes < fullest.AvailableDiskBytes) {
-			fullest = node
-		}
-	}
-	if !poll.isAnswered || fullest == nil {
-		return bulkmoverpb.NewUnavailable("group %d is unavailable: no leader reported its disk space", move.DestinationGroup)
-	}
-	var pendingBytes uint64
-	for _, id := range s.openMoveIDs {
-		if other := s.moves[id].Move; other.DestinationGroup == move.DestinationGroup && !s.trackers[id].isReservationIn(poll) {
-			pendingBytes += other.RequiredDiskBytes
-		}
-	}
-	move.AvailableDiskBytes = fullest.AvailableDiskBytes - min(fullest.AvailableDiskBytes, pendingBytes)
-	if move.RequiredDiskBytes > move.AvailableDiskBytes {
-		return bulkmoverpb.NewInvalid("partition %q does not fit in group %d: it needs %s of disk space on each node, and node %d has %s available after %s for queued and starting moves",
-			move.Partition, move.DestinationGroup, humanize.Bytes(move.RequiredDiskBytes), fullest.Id,
-			humanize.Bytes(move.AvailableDiskBytes), humanize.Bytes(pendingBytes))
-	}
-	return nil
 }

@@ -24,7 +24,7 @@ func TestStartMoveIsValidated(t *testing.T) {
 	}
 	running := mustCall(c, (*Service).StartMove, &startRequest{Partition: "running", DestinationGroup: 2, RequestId: "r"})
 	dryRun := mustCall(c, (*Service).StartMove, &startRequest{Partition: "queued", DestinationGroup: 2, DryRun: true})
-	requireEqual(t, "the dry run's ID and sizes", [3]uint64{dryRun.Id, dryRun.RequiredDiskBytes, dryRun.Progress.TotalBytes}, [3]uint64{0, 1100, fakeLogicalBytes})
+	requireEqual(t, "the dry run's ID and sizes", [3]uint64{dryRun.Id, dryRun.RequiredDiskBytes, dryRun.Progress.TotalBytes}, [3]uint64{0, 2200, fakeLogicalBytes})
 	queued := c.startMove("queued", 2, nil)
 	writeCount := c.log.getWriteCount()
 
@@ -68,14 +68,14 @@ func TestStartMoveAccountsForPendingReservations(t *testing.T) {
 	c := startCluster(t, 2, Config{MaxIncomingMoves: 1})
 	source, destination := c.groups[1], c.groups[2]
 	destination.runLocked(func() {
-		destination.availableBytes[7], destination.availableBytes[9], destination.deadNodeID = 0, 3299, 7
+		destination.availableBytes[7], destination.availableBytes[9], destination.deadNodeID = 0, 6599, 7
 	})
 	c.log.changeLeader()
 	for _, name := range []string{"started", "queued", "third"} {
 		c.createPartition(name, 1)
 	}
-	requireEqual(t, "the available bytes", c.startMove("started", 2, nil).AvailableDiskBytes, 3299)
-	requireEqual(t, "the available bytes", c.startMove("queued", 2, nil).AvailableDiskBytes, 2199)
+	requireEqual(t, "the available bytes", c.startMove("started", 2, nil).AvailableDiskBytes, 6599)
+	requireEqual(t, "the available bytes", c.startMove("queued", 2, nil).AvailableDiskBytes, 4399)
 	third := &startRequest{Partition: "third", DestinationGroup: 2, DryRun: true}
 	requireRefusal(c, (*Service).StartMove, third, reasonInvalid, "node 9")
 
@@ -83,8 +83,28 @@ func TestStartMoveAccountsForPendingReservations(t *testing.T) {
 	source.runLocked(func() { source.copiedBytes = 1 })
 	waitUntil(t, "only the queued move is subtracted", func() bool {
 		move, _ := callLeader(c, (*Service).StartMove, third)
-		return move.GetAvailableDiskBytes() == 2199
+		return move.GetAvailableDiskBytes() == 4399
 	})
+}
+
+func TestStartMoveAccountsForOtherGroupsOnFileSystem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4, Config{})
+	for groupID, nodeID := range map[uint64]uint64{2: 7, 3: 12} {
+		destination := c.groups[groupID]
+		destination.runLocked(func() {
+			destination.availableBytes[nodeID], destination.fileSystemIDs = 3000, map[uint64]string{nodeID: "shared"}
+		})
+	}
+	c.log.changeLeader()
+	c.createPartition("first", 1)
+	c.createPartition("second", 1)
+	first := c.startMove("first", 2, nil)
+	second := &startRequest{Partition: "second", DestinationGroup: 3, DryRun: true}
+	requireRefusal(c, (*Service).StartMove, second, reasonInvalid, "node 12 has 800 B available after 2.2 kB")
+	mustCall(c, (*Service).StartMove, &startRequest{Partition: "second", DestinationGroup: 4, DryRun: true})
+	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: first.Id})
+	mustCall(c, (*Service).StartMove, second)
 }
 
 func TestQueueAdmitsMovesInOrder(t *testing.T) {

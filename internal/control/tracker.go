@@ -49,12 +49,6 @@ type moveTracker struct {
 	reservationTime time.Time
 }
 
-// isReservationIn reports whether the disk space in poll already excludes the move's reservation. t is
-// nil for a queued move.
-func (t *moveTracker) isReservationIn(poll groupPoll) bool {
-	return t != nil && !t.reservationTime.IsZero() && poll.startTime.Sub(t.reservationTime) > reservationReportDelay
-}
-
 // updateTracker starts, wakes or stops the move's tracker after a change to record. It requires mutex.
 func (s *session) updateTracker(id uint64, record *clusterpb.MoveRecord) {
 	tracker := s.trackers[id]

@@ -6,10 +6,10 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/diskspace"
 )
 
 // Cluster is a model of the data groups as they will be once the open moves have completed. Planning
@@ -20,16 +20,15 @@ type Cluster struct {
 	groups    []*group
 	openMoves []*bulkmoverpb.Move
 	moves     []Move
+	// space is not raised by an outgoing move, since a source frees its copy only after the cutover.
+	space *diskspace.Ledger
 }
 
 type group struct {
 	id uint64
 	// isDestination is false for a group that is excluded, or lacks a leader or a live node.
 	isDestination bool
-	// availableBytes is the disk space of the fullest node. Outgoing moves do not add to it, since a
-	// source frees its copy only after the cutover.
-	availableBytes uint64
-	partitions     []*partition
+	partitions    []*partition
 	// load and logicalBytes are the sums over partitions.
 	load         float64
 	logicalBytes uint64
@@ -49,16 +48,15 @@ func (p *partition) getRequiredBytes() uint64 {
 }
 
 func newCluster(metric Metric, status *bulkmoverpb.ClusterStatus, partitions []*bulkmoverpb.Partition, loads map[string]float64) *Cluster {
-	c := &Cluster{metric: metric, openMoves: status.Moves, moves: []Move{}}
+	c := &Cluster{metric: metric, openMoves: status.Moves, moves: []Move{}, space: diskspace.NewLedger(status.Groups)}
 	groups := map[uint64]*group{}
 	for _, reported := range status.Groups {
 		if reported.Id == 0 {
 			continue
 		}
-		added := &group{id: reported.Id, isDestination: reported.LeaderNodeId != 0, availableBytes: math.MaxUint64}
+		added := &group{id: reported.Id, isDestination: reported.LeaderNodeId != 0}
 		for _, node := range reported.Nodes {
 			added.isDestination = added.isDestination && node.Live
-			added.availableBytes = min(added.availableBytes, node.AvailableDiskBytes)
 		}
 		groups[added.id], c.groups = added, append(c.groups, added)
 	}
@@ -66,8 +64,8 @@ func newCluster(metric Metric, status *bulkmoverpb.ClusterStatus, partitions []*
 	for _, move := range status.Moves {
 		destinations[move.Partition] = move.DestinationGroup
 		// A move that has begun to copy has reserved its space on the nodes.
-		if destination := groups[move.DestinationGroup]; destination != nil && move.Progress.GetCopiedBytes() == 0 {
-			destination.reserveSpace(move.RequiredDiskBytes)
+		if move.Progress.GetCopiedBytes() == 0 {
+			c.space.Reserve(move.DestinationGroup, move.RequiredDiskBytes)
 		}
 	}
 	for _, listed := range partitions {
@@ -83,7 +81,10 @@ func newCluster(metric Metric, status *bulkmoverpb.ClusterStatus, partitions []*
 	return c
 }
 
-func (g *group) reserveSpace(byteCount uint64) { g.availableBytes -= min(g.availableBytes, byteCount) }
+func (c *Cluster) hasSpaceFor(moved *partition, destination *group) bool {
+	space, _ := c.space.GetSpace(destination.id)
+	return space.AvailableBytes >= moved.getRequiredBytes()
+}
 
 func (g *group) addPartition(added *partition) {
 	g.partitions = append(g.partitions, added)
@@ -114,8 +115,8 @@ func (c *Cluster) ExcludeGroup(id uint64) error {
 // selectDestination returns the group with the lowest getCost that has space for moved, or nil.
 func (c *Cluster) selectDestination(moved *partition, getCost func(*group) float64) (selected *group) {
 	for _, candidate := range c.groups {
-		if candidate.id != moved.Group && candidate.isDestination && candidate.availableBytes >= moved.getRequiredBytes() &&
-			(selected == nil || getCost(candidate) < getCost(selected)) {
+		if candidate.id != moved.Group && candidate.isDestination &&
+			(selected == nil || getCost(candidate) < getCost(selected)) && c.hasSpaceFor(moved, candidate) {
 			selected = candidate
 		}
 	}
@@ -133,7 +134,7 @@ func (c *Cluster) addMove(moved *partition, source, destination *group) {
 		source.addPartition(each)
 	}
 	destination.addPartition(moved)
-	destination.reserveSpace(moved.getRequiredBytes())
+	c.space.Reserve(destination.id, moved.getRequiredBytes())
 	c.moves = append(c.moves, Move{
 		Partition: moved.Name, CreationID: moved.CreationId, SourceGroup: source.id, DestinationGroup: destination.id,
 		Load: moved.load, LogicalBytes: moved.LogicalBytes,

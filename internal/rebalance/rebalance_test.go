@@ -69,6 +69,11 @@ func TestPlanBalance(t *testing.T) {
 		{name: "fewer bytes", loads: [][]float64{{500, 480}, {}}, edit: func(l *layout) { l.partitions[1].LogicalBytes = 10 }, expectedMoves: "1.1>2"},
 		{name: "full disk", loads: [][]float64{{500, 500}, {}, {100}}, expectedMoves: "1.0>3",
 			edit: func(l *layout) { l.status.Groups[2].Nodes[0].AvailableDiskBytes = partitionBytes }},
+		{name: "one disk for two groups", loads: [][]float64{{300, 300, 300}, {}, {}}, expectedMoves: "1.0>2", edit: func(l *layout) {
+			for _, each := range l.status.Groups[2:] {
+				each.Nodes[0].FileSystemId, each.Nodes[0].AvailableDiskBytes = "shared", 1.5*partitionBytes
+			}
+		}},
 		{name: "node down", loads: [][]float64{{500, 500}, {}, {100}}, expectedMoves: "1.0>3",
 			edit: func(l *layout) { l.status.Groups[2].Nodes[0].Live = false }},
 		{name: "an open move suffices", loads: [][]float64{{500, 500}, {}},

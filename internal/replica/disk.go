@@ -3,11 +3,15 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
@@ -19,12 +23,19 @@ const (
 	maxMarginBytes = 16 << 30
 	// Writes are refused below this, which leaves room to flush the stores and to cancel a move.
 	minFreeBytesForWrites = 128 << 20
+	// A follower appends no data below this, because a failed write to its log would end the process.
+	minFreeBytesForAppends = 32 << 20
 )
 
 type diskSpace struct {
 	freeBytes, marginBytes uint64
-	// availableBytes is freeBytes less the margin and the unused reservations of incoming moves.
+	// reservedBytes is the unused part of the reservations of incoming moves.
+	reservedBytes uint64
+	// availableBytes is freeBytes less marginBytes and reservedBytes.
 	availableBytes uint64
+	fileSystemID   string
+	// writeRefusal is set while this node, or a voter that a majority needs, has too little space for writes.
+	writeRefusal error
 }
 
 func (r *Replica) measureDisk() error {
@@ -33,21 +44,24 @@ func (r *Replica) measureDisk() error {
 		return fmt.Errorf("measure the free space of %s: %w", r.config.Directory, err)
 	}
 	space := &diskSpace{freeBytes: usage.AvailBytes, marginBytes: min(max(usage.TotalBytes/marginDivisor, minMarginBytes), maxMarginBytes)}
+	space.fileSystemID = durablefs.GetFileSystemID(r.config.FS, r.config.Directory)
+	var members []*clusterpb.Member
 	var incoming []*clusterpb.PartitionRecord
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		members = current.GetMembers()
 		for _, name := range current.ListPartitions(catalog.Incoming) {
 			incoming = append(incoming, current.GetPartition(name))
 		}
 	})
-	committedBytes := space.marginBytes
 	for _, record := range incoming {
 		report := &clusterpb.StoreReport{}
 		if local := r.copies.Get(record.StoreId); local != nil {
 			local.FillReport(report)
 		}
-		committedBytes += record.Incoming.ReservedBytes - min(record.Incoming.ReservedBytes, report.StoredBytes)
+		space.reservedBytes += record.Incoming.ReservedBytes - min(record.Incoming.ReservedBytes, report.StoredBytes)
 	}
-	space.availableBytes = space.freeBytes - min(space.freeBytes, committedBytes)
+	space.availableBytes = space.freeBytes - min(space.freeBytes, space.marginBytes+space.reservedBytes)
+	space.writeRefusal = r.findWriteRefusal(space.freeBytes, members)
 	r.disk.Store(space)
 	r.config.Engine.SetAvailableDiskBytes(space.availableBytes)
 	return nil
@@ -76,12 +90,37 @@ func (r *Replica) CheckSpaceForStaging(priority clusterpb.Priority) error {
 	return nil
 }
 
-func (r *Replica) checkSpaceForWrites() error {
-	if freeBytes := r.disk.Load().freeBytes; freeBytes < minFreeBytesForWrites {
-		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-			"node %d has %d bytes of free disk space; writes need %d", r.config.NodeID, freeBytes, minFreeBytesForWrites)
+func (r *Replica) checkSpaceForWrites() error { return r.disk.Load().writeRefusal }
+
+// findWriteRefusal returns the value of diskSpace.writeRefusal. Without the voters' part, a leader would fill its
+// log with writes that cannot commit, and a drop or a cancellation that frees space would wait behind them.
+func (r *Replica) findWriteRefusal(ownFreeBytes uint64, members []*clusterpb.Member) (refusal error) {
+	hasSpace := func(nodeID, freeBytes uint64) bool {
+		if freeBytes < minFreeBytesForWrites {
+			refusal = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+				"node %d has %d bytes of free disk space; writes need %d", nodeID, freeBytes, minFreeBytesForWrites)
+		}
+		return freeBytes >= minFreeBytesForWrites
 	}
-	return nil
+	if hasSpace(r.config.NodeID, ownFreeBytes) && catalog.HasMajority(members, func(member *clusterpb.Member) bool {
+		reported := r.peers.getStatus(member).GetNode()
+		return member.NodeId == r.config.NodeID || reported != nil && hasSpace(member.NodeId, reported.FreeDiskBytes)
+	}) {
+		return nil
+	}
+	return refusal
+}
+
+// lacksSpaceToAppend reports whether a follower must drop message, which the leader sends again. The follower then
+// lags instead of exiting. Commands without data pass: they are small, and some of them free space.
+func (r *Replica) lacksSpaceToAppend(message *raftpb.Message) bool {
+	if r.disk.Load().freeBytes >= minFreeBytesForAppends {
+		return false
+	}
+	return message.GetType() == raftpb.MsgSnap || slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool {
+		_, command, _, _ := decodeRaftEntry(entry)
+		return command.GetWrite() != nil || command.GetIngest() != nil
+	})
 }
 
 // runDiskMeasurement is separate from runDiskMaintenance, which waits for flushes and paced deletions.

@@ -166,7 +166,7 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 		l.raw.ReportSnapshot(message.GetFrom(), raft.SnapshotFailure)
 		return nil
 	case raftpb.MsgApp, raftpb.MsgSnap:
-		if l.appender.isFull() {
+		if l.appender.isFull() || l.lacksSpaceToAppend(message) {
 			return nil
 		}
 	case raftpb.MsgHeartbeat:

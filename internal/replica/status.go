@@ -25,6 +25,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 		Node: &bulkmoverpb.NodeStatus{
 			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
 			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
+			ReservedDiskBytes: disk.reservedBytes, FileSystemId: disk.fileSystemID,
 			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: copies.ReceivedMoveBytes, ReceivedRepairBytes: copies.ReceivedRepairBytes,
 		},
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -219,4 +221,57 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	c.setFaults(faultinject.Faults{}, stalled...)
 	c.checkReplicas(model.Partition, destinationGroup)
 	c.waitForCleanUp(sourceGroup, 0)
+}
+
+func TestFollowerWithFullDiskRestartsAndStaysUp(t *testing.T) {
+	c := startCluster(t)
+	model := c.loadPartition("p", sourceGroup, partitionBytes/24)
+	full := c.getFollower(sourceGroup)
+	c.applyToNodes(c.KillNode, full)
+	c.setFaults(faultinject.Faults{DiskCapacityBytes: 1}, full)
+	c.applyToNodes(c.StartNode, full)
+	// These writes exceed the space that the follower's log has allocated ahead.
+	other := c.loadPartition("other", sourceGroup, partitionBytes)
+	requireFullDisk := func() {
+		c.waitUntil(func() error {
+			node := c.getGroupStatus(sourceGroup).Nodes[full-listFounders(sourceGroup)[0]]
+			return checkCondition(node.Live && node.FreeDiskBytes == 0, "the follower's status is {%v}", node)
+		})
+	}
+	requireFullDisk()
+
+	// With a second full follower no write could commit, so the leader names the cause.
+	leader := c.getLeader(sourceGroup)
+	second := slices.DeleteFunc(listPeers(leader), func(id uint64) bool { return id == full })[0]
+	c.limitFreeSpace(freeBytesForNoWrites, second)
+	writer := c.newClient(client.WithoutRetries())
+	c.waitUntil(func() error {
+		err := writer.Delete(c.newContext(), model.Partition, []byte("absent"))
+		return checkCondition(errors.Is(err, client.ErrRetryable) && strings.Contains(err.Error(), "free disk space"), "a write returned %v", err)
+	})
+	requireFullDisk()
+
+	c.setFaults(faultinject.Faults{}, full, second)
+	c.waitUntilCurrent(sourceGroup)
+	c.checkPartition(model, sourceGroup)
+	c.checkPartition(other, sourceGroup)
+}
+
+func TestReplicasOnOneFileSystemShareItsSpace(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("file systems are identified only on Linux")
+	}
+	c := startCluster(t)
+	c.loadPartition("p", sourceGroup, partitionBytes/24)
+	c.waitUntilCurrent(destinationGroup)
+	request := &bulkmoverpb.StartMoveRequest{Partition: "p", DestinationGroup: destinationGroup, DryRun: true}
+	c.waitUntil(func() error {
+		move, err := c.admin.StartMove(c.newContext(), request)
+		if err != nil {
+			return err
+		}
+		nodeBytes := c.getGroupStatus(destinationGroup).Nodes[0].AvailableDiskBytes
+		return checkCondition(move.AvailableDiskBytes < nodeBytes*2/5 && move.RequiredDiskBytes >= move.Progress.TotalBytes,
+			"the dry run is {%v}; expected a third of the %d available bytes, and a need of the whole size", move, nodeBytes)
+	})
 }
