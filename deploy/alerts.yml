@@ -29,6 +29,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} has had a member down or lagging for 30 minutes."}
 
+      - alert: BulkmoverDamageNotRepaired
+        expr: bulkmover_damaged_tables > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "Node {{ $labels.node }} has had a damaged table for 10 minutes."}
+
+      - alert: BulkmoverDiskDamagedData
+        expr: increase(bulkmover_restored_ranges_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} has replaced damaged data in the last hour."}
+
       - alert: BulkmoverDiskLow
         expr: bulkmover_disk_available_bytes < 1e9
         for: 5m

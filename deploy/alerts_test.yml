@@ -144,3 +144,21 @@ tests:
           - exp_labels: {severity: warning, cluster_id: a}
             exp_annotations: {summary: The latest cutover refused writes for more than 2 seconds.}
       - {alertname: BulkmoverCutoverSlow, eval_time: 70m}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bulkmover_damaged_tables{node="4"}', values: 1x20}
+      - {series: 'bulkmover_damaged_tables{node="5"}', values: 0x10 1 0x9}
+      - {series: 'bulkmover_restored_ranges_total{node="4"}', values: 0x20}
+      - {series: 'bulkmover_restored_ranges_total{node="5"}', values: 0x11 1x9}
+    alert_rule_test:
+      - alertname: BulkmoverDamageNotRepaired
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, node: "4"}
+            exp_annotations: {summary: Node 4 has had a damaged table for 10 minutes.}
+      - alertname: BulkmoverDiskDamagedData
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "5"}
+            exp_annotations: {summary: Node 5 has replaced damaged data in the last hour.}

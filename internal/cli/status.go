@@ -40,6 +40,8 @@ type nodeView struct {
 	StagingBytes          uint64 `json:"staging_bytes"`
 	ReceivedMoveBytes     uint64 `json:"received_move_bytes"`
 	ReceivedRepairBytes   uint64 `json:"received_repair_bytes"`
+
+	Scrub scrubView `json:"scrub"`
 }
 
 type loadView struct {
@@ -65,6 +67,7 @@ func newNodeView(node *bulkmoverpb.NodeStatus) nodeView {
 		FreeDiskBytes: node.FreeDiskBytes, AvailableDiskBytes: node.AvailableDiskBytes,
 		LogBytes: node.LogBytes, StagingBytes: node.StagingBytes,
 		ReceivedMoveBytes: node.ReceivedMoveBytes, ReceivedRepairBytes: node.ReceivedRepairBytes,
+		Scrub: newScrubView(node.Scrub),
 	}
 }
 
@@ -114,11 +117,11 @@ func runStatus(in *invocation) error {
 }
 
 func writeNodeTable(table *textTable, groups ...groupView) {
-	table.addRow("NODE", "GROUP", "ADDRESS", "ROLE", "HEALTH", "APPLIED", "FREE DISK")
+	table.addRow("NODE", "GROUP", "ADDRESS", "ROLE", "HEALTH", "APPLIED", "FREE DISK", "SCRUB")
 	for _, group := range groups {
 		for _, node := range group.Nodes {
 			role, health := describeNode(group, node)
-			table.addRow(node.ID, group.ID, node.Address, role, health, node.AppliedIndex, formatByteCount(node.FreeDiskBytes))
+			table.addRow(node.ID, group.ID, node.Address, role, health, node.AppliedIndex, formatByteCount(node.FreeDiskBytes), node.Scrub.formatSummary())
 		}
 	}
 }

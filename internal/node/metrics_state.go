@@ -81,6 +81,7 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	const receivedHelp = "The bytes received as staged files."
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedMoveBytes), "purpose", "move")
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedRepairBytes), "purpose", "repair")
+	collectScrub(w, status.Node.Scrub)
 	w.add("pacing_bytes_per_second", "The rate that the node permits its bulk work.", c.budget.GetRate())
 	w.add("pacing_limited", "1 if foreground latency is limiting the node's bulk work.", convertFlag(c.budget.GetLimit() != ""))
 	const unaryHelp = "The size of the unary reads and writes in progress."
