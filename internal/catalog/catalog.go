@@ -18,7 +18,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-const formatVersion = 1
+// A catalog of any version from minFormatVersion is also a valid one of formatVersion. Version 2 added states
+// that an older binary would misread, such as a store that two moves share.
+const minFormatVersion, formatVersion = 1, 2
 
 // Catalog is one replica's instance of the state machine.
 type Catalog struct {
@@ -50,9 +52,10 @@ func Decode(data []byte) (*Catalog, error) {
 	if err := proto.Unmarshal(data, state); err != nil {
 		return nil, fmt.Errorf("decode catalog: %w", err)
 	}
-	if state.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("catalog has format version %d; this binary reads version %d", state.FormatVersion, formatVersion)
+	if state.FormatVersion < minFormatVersion || state.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("catalog has format version %d; this binary reads versions %d to %d", state.FormatVersion, minFormatVersion, formatVersion)
 	}
+	state.FormatVersion = formatVersion
 	if err := checkInvariants(state); err != nil {
 		return nil, fmt.Errorf("decode catalog: %w", err)
 	}

@@ -201,9 +201,19 @@ func TestMemberReplacement(t *testing.T) {
 	}
 }
 
+func TestVersion1CatalogDecodes(t *testing.T) {
+	c := newTestCatalog(t)
+	c.requireAccepted(newCreate("p", 1), newPutMove(newSpec("p", 5)))
+	expected := proto.CloneOf(c.state)
+	c.state.FormatVersion = 1
+	if decoded, err := Decode(c.encodeState()); err != nil || !proto.Equal(decoded.state, expected) {
+		t.Fatalf("Decode gave %v and %v, expected {%v}", decoded, err, expected)
+	}
+}
+
 func TestDecodeNamesTheCause(t *testing.T) {
 	edits := map[string]func(*clusterpb.Catalog){
-		"format version 2": func(state *clusterpb.Catalog) { state.FormatVersion = 2 },
+		"format version 3": func(state *clusterpb.Catalog) { state.FormatVersion = 3 },
 		"store 1":          func(state *clusterpb.Catalog) { clear(state.Stores) },
 		"store 9":          func(state *clusterpb.Catalog) { state.Stores[9] = &clusterpb.StoreRecord{} },
 		`partition "p"`:    func(state *clusterpb.Catalog) { clear(state.Moves) },

@@ -28,7 +28,7 @@ func (f *moveOptionFlags) addFlags(cmd *cobra.Command) *cobra.Command {
 	flags := cmd.Flags()
 	flags.Var(newSizeValue(&f.maxRate), "max-rate", "limit each move to `RATE`, such as 80MB/s; 0 is no limit")
 	flags.StringVar(&f.cutover, "cutover", cutoverAutomatic, "`MODE` auto, or manual to stay caught up until 'move cutover'")
-	flags.DurationVar(&f.keepSource, "keep-source", 0, "keep the source's copy this long after the cutover, for 'move reverse'")
+	flags.Var((*longDurationValue)(&f.keepSource), "keep-source", "keep the source's copy this long after the cutover, such as 7d, for 'move reverse'")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("cutover",
 		cobra.FixedCompletions([]string{cutoverAutomatic, cutoverManual}, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
@@ -87,7 +87,7 @@ func newMoveReverseCommand() *cobra.Command {
 	return flags.addFlags(newMoveIDCommand(&cobra.Command{
 		Use:     "reverse ID",
 		Short:   "Return a moved partition to its source, sending only the changes",
-		Long:    "Start a move back to the source of a completed move that was started with --keep-source.\nOnly the changes since its cutover are sent.",
+		Long:    "Start a move back to the source of a completed move that was started with --keep-source.\nOnly the changes since its cutover are sent, unless they have overflowed the change index; --dry-run tells.",
 		Example: "  bulkmover move reverse 7",
 	}, func(in *invocation, id uint64) error {
 		if id == 0 {
@@ -122,11 +122,13 @@ func describeMoveStart(move *bulkmoverpb.Move) string {
 
 type dryRunView struct {
 	moveView
-	DryRun              bool     `json:"dry_run"`
-	EstimatedRate       float64  `json:"estimated_rate"`
-	EstimatedDurationMs uint64   `json:"estimated_duration_ms"`
-	ConcurrentMoveIDs   []uint64 `json:"concurrent_move_ids"`
-	WouldQueue          bool     `json:"would_queue"`
+	DryRun                 bool     `json:"dry_run"`
+	EstimatedTransferBytes uint64   `json:"estimated_transfer_bytes"`
+	IsFullCopy             bool     `json:"full_copy"`
+	EstimatedRate          float64  `json:"estimated_rate"`
+	EstimatedDurationMs    uint64   `json:"estimated_duration_ms"`
+	ConcurrentMoveIDs      []uint64 `json:"concurrent_move_ids"`
+	WouldQueue             bool     `json:"would_queue"`
 }
 
 func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
@@ -136,23 +138,32 @@ func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
 	}
 	rate, basis := estimateMoveRate(history.Moves, move.Options.GetMaxRate())
 	view := dryRunView{
-		moveView: newMoveView(move), DryRun: true, EstimatedRate: rate, EstimatedDurationMs: uint64(float64(move.Progress.GetTotalBytes()) / rate * 1000),
+		moveView: newMoveView(move), DryRun: true, EstimatedTransferBytes: move.EstimatedTransferBytes, IsFullCopy: move.IsFullCopy,
+		EstimatedRate: rate, EstimatedDurationMs: uint64(float64(move.EstimatedTransferBytes) / rate * 1000),
 		ConcurrentMoveIDs: append([]uint64{}, move.ConcurrentMoveIds...), WouldQueue: move.WouldQueue,
 	}
 	estimate := fmt.Sprintf("%s at %s (%s)", textformat.FormatMilliseconds(view.EstimatedDurationMs), textformat.FormatByteRate(rate), basis)
-	if view.ReversesMoveID != 0 {
-		estimate = "at most " + estimate + "; only the changes since the cutover are sent"
-	}
 	return in.printResult(view, func(table *textTable) {
 		table.addLine("Dry run: the move passes every check. Nothing was changed.")
 		table.addRow("Partition:", view.Partition)
 		table.addRow("Groups:", fmt.Sprintf("%d -> %d", view.SourceGroup, view.DestinationGroup))
 		table.addRow("Size:", formatByteCount(view.TotalBytes))
+		if view.ReversesMoveID != 0 {
+			table.addRow("To send:", view.describeTransfer())
+		}
 		table.addRow("Disk space:", fmt.Sprintf("%s required on each destination replica, %s available",
 			formatByteCount(view.RequiredDiskBytes), formatByteCount(view.AvailableDiskBytes)))
 		table.addRow("Conflicts:", view.describeConflicts())
 		table.addRow("Estimated time:", estimate)
 	})
+}
+
+func (v dryRunView) describeTransfer() string {
+	size := formatByteCount(v.EstimatedTransferBytes)
+	if v.IsFullCopy {
+		return size + ", the whole partition: the kept copy is gone, or the change index no longer lists its changes"
+	}
+	return "about " + size + " of changes, or less if they overwrite each other"
 }
 
 func (v dryRunView) describeConflicts() string {

@@ -34,6 +34,7 @@ type moveView struct {
 	DestinationDigest string            `json:"destination_digest"`
 	AbortReason       string            `json:"abort_reason"`
 	Replicas          []moveReplicaView `json:"replicas"`
+	LeftBehindNodeIDs []uint64          `json:"left_behind_node_ids"`
 	Paused            bool              `json:"paused"`
 	PauseAllowanceMs  uint64            `json:"pause_allowance_ms"`
 	MaxRate           uint64            `json:"max_rate"`
@@ -75,8 +76,8 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 		}),
 		Paused: options.GetPaused(), PauseAllowanceMs: progress.GetPauseAllowanceMs(), MaxRate: options.GetMaxRate(),
 		Cutover: cutoverAutomatic, KeepSourceMs: options.GetKeepSourceMs(), SourceRetained: progress.GetSourceRetained(),
-		ReversesMoveID: move.ReversesMoveId,
-		CreatedUnixMs:  move.CreatedUnixMs, StartedUnixMs: move.StartedUnixMs, EndedUnixMs: move.EndedUnixMs,
+		ReversesMoveID: move.ReversesMoveId, LeftBehindNodeIDs: append([]uint64{}, progress.GetLeftBehindNodeIds()...),
+		CreatedUnixMs: move.CreatedUnixMs, StartedUnixMs: move.StartedUnixMs, EndedUnixMs: move.EndedUnixMs,
 		RequiredDiskBytes: move.RequiredDiskBytes, AvailableDiskBytes: move.AvailableDiskBytes,
 		progress: progress, state: state, hasEnded: client.HasEnded(move),
 	}
@@ -159,7 +160,7 @@ func (v moveView) writeActivity(table *textTable) {
 	if v.PauseAllowanceMs > 0 {
 		table.addRow("Can stay paused:", textformat.FormatMilliseconds(v.PauseAllowanceMs)+" at the current write rate")
 	} else if v.state == bulkmoverpb.MoveState_MOVE_STATE_PAUSED {
-		table.addRow("Can stay paused:", "indefinitely while the partition is not written")
+		table.addRow("Can stay paused:", "indefinitely; changes are still sent if they would overflow the change index")
 	}
 	if v.Cutover == cutoverManual {
 		table.addRow("Cutover:", fmt.Sprintf("manual; run 'bulkmover move cutover %d'", v.ID))
@@ -199,6 +200,9 @@ func (v moveView) writeOutcome(table *textTable) {
 	table.addRow("Cutover:", fmt.Sprintf("%.1f ms", v.CutoverMs))
 	table.addRow("Source digest:", v.SourceDigest)
 	table.addRow("Destination digest:", v.DestinationDigest)
+	for _, id := range v.LeftBehindNodeIDs {
+		table.addRow("Left behind:", fmt.Sprintf("node %d was down or lagging at the cutover; 'bulkmover status' shows whether it has caught up", id))
+	}
 	if v.SourceRetained && v.KeepSourceMs > 0 {
 		table.addRow("Source copy:", fmt.Sprintf("kept until %s; see 'move reverse' and 'move finalize'",
 			time.UnixMilli(v.EndedUnixMs+int64(v.KeepSourceMs)).Format("2006-01-02 15:04:05 MST")))

@@ -52,6 +52,12 @@ func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMove
 		return nil, err
 	}
 	poll := s.refreshGroup(ctx, destination, time.Now().Add(-maxPollAge))
+	var changed *clusterpb.ChangeBacklog
+	if request.DryRun && plan.ReversesMoveId != 0 {
+		if changed, err = s.measureReverseChanges(ctx, plan); err != nil {
+			return nil, err
+		}
+	}
 	var move *bulkmoverpb.Move
 	err = s.runTransaction(func(changes *changeSet) error {
 		if move, err = s.planMove(request); err != nil || move.Id != 0 {
@@ -59,7 +65,7 @@ func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMove
 		}
 		move.Progress.TotalBytes = partition.LogicalBytes
 		logicalBytes, keyCount := partition.LogicalBytes, partition.KeyCount
-		if reversed := s.moves[move.ReversesMoveId]; reversed != nil {
+		if reversed := s.moves[move.ReversesMoveId]; isSourceRetained(reversed) {
 			// The destination still holds its copy, so only the growth since the cutover needs space.
 			logicalBytes, keyCount = logicalBytes-min(logicalBytes, reversed.Move.Progress.TotalBytes), 0
 		}
@@ -68,6 +74,10 @@ func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMove
 			return err
 		}
 		if request.DryRun {
+			move.EstimatedTransferBytes, move.IsFullCopy = partition.LogicalBytes, changed == nil
+			if changed != nil {
+				move.EstimatedTransferBytes = changed.WrittenBytes
+			}
 			s.fillConflicts(move)
 			return nil
 		}
@@ -183,12 +193,14 @@ func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
 		return nil, err
 	}
 	move := record.Move
+	// Until it expires, a move stays reversible even if a reverse move has replaced its kept copy.
+	hasExpired := uint64(max(time.Now().UnixMilli()-move.EndedUnixMs, 0)) >= move.Options.GetKeepSourceMs()
 	switch {
 	case !isCompleted(record):
 		return nil, bulkmoverpb.NewInvalid("move %d has not completed, so it cannot be reversed", id)
 	case s.entries[move.Partition].GetCompletedMoveId() != id:
 		return nil, bulkmoverpb.NewInvalid("move %d is not the latest completed move of partition %q", id, move.Partition)
-	case !isSourceRetained(record) || move.Options.KeepSourceMs == 0:
+	case move.Options.KeepSourceMs == 0 || !isSourceRetained(record) && hasExpired:
 		return nil, bulkmoverpb.NewInvalid("group %d does not retain the source copy of move %d; start a new move to group %d",
 			move.SourceGroup, id, move.SourceGroup)
 	}
