@@ -41,7 +41,7 @@ func (isolatedGroup) ReadCommand(uint64) (*clusterpb.Command, error) {
 	return nil, errors.New("the log is corrupt")
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -57,7 +57,7 @@ func waitUntil(t *testing.T, condition string, isTrue func() bool) {
 	}
 }
 
-func openSet(t *testing.T, fs vfs.FS, directory string) (set *Set, closeSet func()) {
+func openSet(t testing.TB, fs vfs.FS, directory string) (set *Set, closeSet func()) {
 	t.Helper()
 	area, err := staging.Open(fs, filepath.Join(directory, "staging"))
 	requireNoError(t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -144,4 +145,55 @@ func TestReadThatOverlapsARepairIsRefused(t *testing.T) {
 	if bulkmoverpb.GetRefusal(err) == nil {
 		t.Errorf("the read returned %v; expected a refusal, because it can have seen the repair's partial result", err)
 	}
+}
+
+// The digests of such a copy equal its peers', so only a scan can find it.
+func TestCopyWhoseRecordsDifferFromItsDigestIsRepaired(t *testing.T) {
+	for _, isAltered := range []bool{false, true} {
+		local, closeSet := openCopy(t, createStore(t))
+		if isAltered {
+			local.GetStore().GetState().Summary.DigestLow++
+		}
+		command := &clusterpb.Command{Kind: &clusterpb.Command_VerifyPartition{}}
+		local.set.Enqueue(testStoreID, storemachine.Entry{Index: testLastIndex + 1, Command: command})
+		_, err := local.Verify(t.Context(), testLastIndex+1)
+		requireNoError(t, err)
+		if isAltered {
+			waitUntil(t, "a repair", func() bool { return local.GetStore() == nil })
+		}
+		if actual := isServing(t, local, testLastIndex); actual == isAltered || local.isDamaged.Load() != isAltered {
+			t.Errorf("altered: %t, serving: %t, damaged: %t", isAltered, actual, local.isDamaged.Load())
+		}
+		closeSet()
+	}
+}
+
+// BenchmarkDigestComparison measures one sample and one comparison with two peers, for 1,000 stores.
+func BenchmarkDigestComparison(b *testing.B) {
+	const storeCount = 1000
+	fs := vfs.NewMem()
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40})
+	set, closeSet := openSet(b, fs, "/data")
+	defer closeSet()
+	lastIndexes := map[uint64]uint64{}
+	for id := uint64(1); id <= storeCount; id++ {
+		set.Enqueue(id, storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{}}})
+		set.Enqueue(id, newWriteEntry(1e9))
+		lastIndexes[id] = 1e9
+		requireNoError(b, set.Get(id).WaitForChange(b.Context(), 1e9))
+	}
+	var sampleDuration time.Duration
+	for b.Loop() {
+		startedAt := time.Now()
+		set.RequestSamples(lastIndexes)
+		sampleDuration += time.Since(startedAt)
+		members := []*clusterpb.DigestSamples{{}, {}}
+		for _, member := range members {
+			encoded, err := proto.Marshal(set.GetSamples())
+			requireNoError(b, errors.Join(err, proto.Unmarshal(encoded, member)))
+			b.ReportMetric(float64(len(encoded)), "bytes/response")
+		}
+		set.CompareSamples(members, 3)
+	}
+	b.ReportMetric(float64(sampleDuration.Nanoseconds())/float64(b.N), "raft-loop-ns/op")
 }

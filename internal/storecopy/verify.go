@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 )
 
@@ -73,6 +74,13 @@ func (c *Copy) Verify(ctx context.Context, index uint64) (*clusterpb.VerifyStore
 	scanned, err := view.ComputeSummary(ctx, c.set.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
 	if err != nil {
 		return nil, err
+	}
+	if maintained := view.GetState().Summary; !scanned.HasSameRecords(maintained) {
+		// The replicas compare only maintained digests, and an incremental repair would keep these records.
+		c.logger.Error("the records differ from the store's digest, and will be copied again",
+			"digest", scanned.FormatDigest(), "expected_digest", maintained.FormatDigest())
+		c.isDamaged.Store(true)
+		notify.Wake(c.wake)
 	}
 	return &clusterpb.VerifyStoreResponse{Maintained: view.GetState().Summary, Scanned: scanned}, nil
 }
