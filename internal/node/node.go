@@ -146,6 +146,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	n.replica, err = replica.Open(replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
 		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Pool: n.pool, Budget: n.budget, Logger: n.logger,
+		Resources:       resourceBudget,
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes, MaxChunkBytes: config.MaxChunkBytes,
 	})
 	if err != nil {

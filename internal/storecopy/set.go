@@ -50,6 +50,8 @@ type Config struct {
 	Budget        *pacing.Budget
 	Logger        *slog.Logger
 	MaxChunkBytes uint64
+	// MaxQueuedBytes bounds the commands in all queues; 0 selects defaultMaxQueuedBytes.
+	MaxQueuedBytes int64
 }
 
 // Group is what copies need from their replica.
