@@ -193,14 +193,14 @@ func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
 		return nil, err
 	}
 	move := record.Move
-	// Until it expires, a move stays reversible even if a reverse move has replaced its kept copy.
+	// Until it expires or its source is removed, a move stays reversible even if a reverse move has replaced its kept copy.
 	hasExpired := uint64(max(time.Now().UnixMilli()-move.EndedUnixMs, 0)) >= move.Options.GetKeepSourceMs()
 	switch {
 	case !isCompleted(record):
 		return nil, bulkmoverpb.NewInvalid("move %d has not completed, so it cannot be reversed", id)
 	case s.entries[move.Partition].GetCompletedMoveId() != id:
 		return nil, bulkmoverpb.NewInvalid("move %d is not the latest completed move of partition %q", id, move.Partition)
-	case move.Options.KeepSourceMs == 0 || !isSourceRetained(record) && hasExpired:
+	case move.Options.KeepSourceMs == 0 || !isSourceRetained(record) && (hasExpired || s.checkDataGroup(move.SourceGroup) != nil):
 		return nil, bulkmoverpb.NewInvalid("group %d does not retain the source copy of move %d; start a new move to group %d",
 			move.SourceGroup, id, move.SourceGroup)
 	}
