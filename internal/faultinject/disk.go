@@ -25,6 +25,9 @@ func (i *Injector) WrapFS(base vfs.FS) vfs.FS {
 	if i.isPassThrough() {
 		return base
 	}
+	if i.volatileDisk != nil {
+		base = i.volatileDisk.fs
+	}
 	return &limitedFS{FS: base, injector: i}
 }
 
@@ -217,7 +220,9 @@ func (f *limitedFile) chargeSync(syncFile func() error) error {
 	}
 	isCounted := f.injector.faults.Load().SyncDelay > 0
 	request := f.queueDirtyBytes(math.MaxInt64)
+	f.injector.volatileDisk.waitForPower()
 	err := syncFile()
+	f.injector.volatileDisk.waitForPower()
 	f.injector.diskWrites.waitFor(request)
 	// The delay is read again in each iteration, so that clearing the fault ends a long delay.
 	for start := time.Now(); ; {

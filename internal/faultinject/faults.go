@@ -37,21 +37,26 @@ type Faults struct {
 	DiskBytesPerSecond uint64        `json:"disk_bytes_per_second,omitempty"`
 	SyncDelay          time.Duration `json:"sync_delay_ns,omitempty"`
 
-	// DataDirectory is the absolute path that the two faults below refer to.
+	// DataDirectory is the absolute path that the faults below refer to.
 	DataDirectory string `json:"data_directory,omitempty"`
 	// DiskCapacityBytes, unless 0, is the size of a disk that holds only DataDirectory.
 	DiskCapacityBytes uint64 `json:"disk_capacity_bytes,omitempty"`
 	// FailNextSync is a subdirectory of DataDirectory, such as "log" or "staging". One sync in it
 	// fails with EIO per Revision, even if the node restarts.
 	FailNextSync string `json:"fail_next_sync,omitempty"`
+	// VolatileDisk, if set when the node starts, keeps DataDirectory in memory for that process.
+	VolatileDisk bool `json:"volatile_disk,omitempty"`
+	// CutPower stores the synced part of a volatile disk in DataDirectory, and drops the rest. No later sync returns,
+	// so the node must then be killed.
+	CutPower bool `json:"cut_power,omitempty"`
 }
 
 func (f *Faults) validate() error {
 	if f.FormatVersion != formatVersion {
 		return fmt.Errorf("format_version is %d; expected %d", f.FormatVersion, formatVersion)
 	}
-	if (f.DiskCapacityBytes > 0 || f.FailNextSync != "") && !filepath.IsAbs(f.DataDirectory) {
-		return fmt.Errorf("data_directory is %q; disk_capacity_bytes and fail_next_sync need an absolute path", f.DataDirectory)
+	if (f.DiskCapacityBytes > 0 || f.FailNextSync != "" || f.VolatileDisk) && !filepath.IsAbs(f.DataDirectory) {
+		return fmt.Errorf("data_directory is %q; the disk faults need an absolute path", f.DataDirectory)
 	}
 	return nil
 }
@@ -156,6 +161,11 @@ func (i *Injector) startWatcher() error {
 	if err := i.reloadFaults(); err != nil {
 		return err
 	}
+	if faults := i.faults.Load(); faults.VolatileDisk {
+		if i.volatileDisk, err = loadVolatileDisk(faults.DataDirectory); err != nil {
+			return err
+		}
+	}
 	i.watcher.Go(func() {
 		ticker := time.NewTicker(pollInterval)
 		defer ticker.Stop()
@@ -184,6 +194,11 @@ func (i *Injector) reloadFaults() error {
 	}
 	if !reflect.DeepEqual(faults, i.faults.Load().Faults) {
 		i.applyFaults(faults)
+	}
+	if faults.CutPower {
+		if err := i.volatileDisk.cutPower(); err != nil {
+			return err
+		}
 	}
 	i.statusMutex.Lock()
 	defer i.statusMutex.Unlock()

@@ -78,6 +78,8 @@ type Injector struct {
 	diskReads, diskWrites rateQueue
 	ingress, egress       rateQueue
 	space                 diskSpace
+	// volatileDisk is nil unless the node started with Faults.VolatileDisk.
+	volatileDisk *volatileDisk
 
 	// faults is never nil.
 	faults atomic.Pointer[activeFaults]
