@@ -10,7 +10,8 @@ import (
 // may have lost its own.
 func (c *Catalog) revokeIncoming(command *clusterpb.RevokeIncoming) error {
 	name, id := command.GetPartition(), command.GetMoveId()
-	if incoming := c.state.Partitions[name].GetIncoming(); incoming.GetId() == id && incoming.GetPreparedAttempt() != 0 {
+	if incoming := c.state.Partitions[name].GetIncoming(); incoming.GetId() == id &&
+		incoming.GetPreparedAttempt() != 0 {
 		return bulkmoverpb.NewInvalid("move %d is prepared, so only its source can end it", id)
 	}
 	if record := c.getIncoming(name, id); record != nil {

@@ -8,7 +8,9 @@ import (
 )
 
 func newRevoke(name string, id uint64) *command {
-	return &command{Kind: &clusterpb.Command_RevokeIncoming{RevokeIncoming: &clusterpb.RevokeIncoming{Partition: name, MoveId: id}}}
+	return &command{
+		Kind: &clusterpb.Command_RevokeIncoming{RevokeIncoming: &clusterpb.RevokeIncoming{Partition: name, MoveId: id}},
+	}
 }
 
 func TestRevokedMoveKeepsItsStoreAndCannotBePrepared(t *testing.T) {
@@ -17,7 +19,13 @@ func TestRevokedMoveKeepsItsStoreAndCannotBePrepared(t *testing.T) {
 	for range 2 {
 		c.requireEffect(newRevoke("p", 5), Effect{})
 	}
-	c.requireRefused(bulkmoverpb.Refusal_REASON_INVALID, newIngest("p", 5, 1), newBegin("p", 5, 0), newRestart("p", 5, 5), newActivate("p", 5))
+	c.requireRefused(
+		bulkmoverpb.Refusal_REASON_INVALID,
+		newIngest("p", 5, 1),
+		newBegin("p", 5, 0),
+		newRestart("p", 5, 5),
+		newActivate("p", 5),
+	)
 	c.requireEffect(newDiscard("p", 5, ""), Effect{RemovedStoreID: 5})
 
 	// A move that has not begun is fenced.

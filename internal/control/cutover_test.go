@@ -30,7 +30,12 @@ func TestStartMoveRefusesChangedPartition(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	getCreationID := func() uint64 { return mustCall(c, (*Service).ListPartitions, nil).Partitions[0].CreationId }
 	c.createPartition("p", 1)
-	stale := &startRequest{Partition: "p", DestinationGroup: 3, ExpectedCreationId: getCreationID(), ExpectedSourceGroup: 1}
+	stale := &startRequest{
+		Partition:           "p",
+		DestinationGroup:    3,
+		ExpectedCreationId:  getCreationID(),
+		ExpectedSourceGroup: 1,
+	}
 	c.completeMove(c.startMove("p", 2, nil))
 	requireEqual(t, "the creation ID after a move", getCreationID(), stale.ExpectedCreationId)
 	requireRefusal(c, (*Service).StartMove, stale, reasonInvalid, "is in group 2, not in the expected group 1")

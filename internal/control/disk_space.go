@@ -18,7 +18,10 @@ const reservationReportDelay = time.Second
 func (s *session) checkDiskSpace(move *bulkmoverpb.Move, poll groupPoll) error {
 	space, isKnown := s.buildLedger(move.DestinationGroup, poll).GetSpace(move.DestinationGroup)
 	if !poll.isAnswered || !isKnown {
-		return bulkmoverpb.NewUnavailable("group %d is unavailable: no leader reported its disk space", move.DestinationGroup)
+		return bulkmoverpb.NewUnavailable(
+			"group %d is unavailable: no leader reported its disk space",
+			move.DestinationGroup,
+		)
 	}
 	if move.AvailableDiskBytes = space.AvailableBytes; move.RequiredDiskBytes > space.AvailableBytes {
 		return bulkmoverpb.NewInvalid("partition %q does not fit in group %d: it needs %s of disk space on each node, "+
@@ -52,5 +55,6 @@ func (s *session) buildLedger(groupID uint64, poll groupPoll) *diskspace.Ledger 
 // isReservationIn reports whether the disk space in poll already excludes the move's reservation. t is
 // nil for a queued move.
 func (t *moveTracker) isReservationIn(poll groupPoll) bool {
-	return t != nil && poll.isAnswered && !t.reservationTime.IsZero() && poll.startTime.Sub(t.reservationTime) > reservationReportDelay
+	return t != nil && poll.isAnswered && !t.reservationTime.IsZero() &&
+		poll.startTime.Sub(t.reservationTime) > reservationReportDelay
 }

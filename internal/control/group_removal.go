@@ -12,7 +12,10 @@ import (
 
 // RemoveGroup unregisters a data group that no partition or move refers to. The group's nodes may be
 // down. It succeeds without a change if the group is already removed.
-func (s *Service) RemoveGroup(ctx context.Context, request *bulkmoverpb.RemoveGroupRequest) (*bulkmoverpb.Empty, error) {
+func (s *Service) RemoveGroup(
+	ctx context.Context,
+	request *bulkmoverpb.RemoveGroupRequest,
+) (*bulkmoverpb.Empty, error) {
 	current, err := s.beginAction(ctx, "RemoveGroup", request)
 	if err != nil {
 		return nil, err
@@ -21,7 +24,8 @@ func (s *Service) RemoveGroup(ctx context.Context, request *bulkmoverpb.RemoveGr
 	// The source of a move that has just completed releases its copy without any request.
 	current.waitUntil(ctx, callTimeout, func() bool {
 		moves := current.listMovesOfGroup(id)
-		return len(moves) == 0 || !isSourceRetained(moves[0]) || moves[0].Move.Options.KeepSourceMs > 0 || current.outages.includes(id)
+		return len(moves) == 0 || !isSourceRetained(moves[0]) || moves[0].Move.Options.KeepSourceMs > 0 ||
+			current.outages.includes(id)
 	})
 	if err := current.checkAbortsDelivered(ctx, id); err != nil {
 		return nil, err
@@ -66,9 +70,14 @@ func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs
 		if !hasEnded(record) || record.IsAbortPending && !s.isDroppedSince(move) {
 			continue
 		}
-		if _, err := s.describePartition(ctx, move.Partition); err != nil && getReason(err) != bulkmoverpb.Refusal_REASON_NOT_FOUND {
-			return nil, bulkmoverpb.NewInvalid("move %[2]d may have left the only copy of partition %[1]q, whose owner does not answer: %[3]s",
-				move.Partition, move.Id, getMessage(err))
+		if _, err := s.describePartition(ctx, move.Partition); err != nil &&
+			getReason(err) != bulkmoverpb.Refusal_REASON_NOT_FOUND {
+			return nil, bulkmoverpb.NewInvalid(
+				"move %[2]d may have left the only copy of partition %[1]q, whose owner does not answer: %[3]s",
+				move.Partition,
+				move.Id,
+				getMessage(err),
+			)
 		}
 		if move.DestinationGroup == id && isSourceRetained(record) {
 			// The partition has left the destination since, which can no longer tell the source that.
@@ -105,16 +114,24 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 	ctx, cancel := s.newCallContext(ctx, pollTimeout)
 	defer cancel()
 	for _, record := range records {
-		if source == nil || record.Move.SourceGroup != id || getState(record) != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
+		if source == nil || record.Move.SourceGroup != id ||
+			getState(record) != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
 			continue
 		}
 		if _, err := s.getGroup(record.Move.DestinationGroup); err != nil {
 			continue
 		}
-		response, _ := source.leader.GetOutgoingMove(ctx, &clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true})
+		response, _ := source.leader.GetOutgoingMove(
+			ctx,
+			&clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true},
+		)
 		if outgoing := response.GetMove(); outgoing != nil && !outgoing.Delivered {
-			return bulkmoverpb.NewInvalid("group %d has not delivered the abort of move %d; repeat the command once group %d is available",
-				id, record.Move.Id, record.Move.DestinationGroup)
+			return bulkmoverpb.NewInvalid(
+				"group %d has not delivered the abort of move %d; repeat the command once group %d is available",
+				id,
+				record.Move.Id,
+				record.Move.DestinationGroup,
+			)
 		}
 	}
 	return nil
@@ -129,10 +146,18 @@ func (s *session) checkOwnsNothing(id uint64) error {
 		switch {
 		case entry.Group != id:
 		case s.outages.includes(id):
-			return bulkmoverpb.NewInvalid("%s. It still owns partition %q; start its nodes, or rebuild it as docs/lost-quorum.md describes",
-				s.outages.describeGroup(id), name)
+			return bulkmoverpb.NewInvalid(
+				"%s. It still owns partition %q; start its nodes, or rebuild it as docs/lost-quorum.md describes",
+				s.outages.describeGroup(id),
+				name,
+			)
 		default:
-			return bulkmoverpb.NewInvalid("group %d still owns partition %q; run 'bulkmover group drain %d'", id, name, id)
+			return bulkmoverpb.NewInvalid(
+				"group %d still owns partition %q; run 'bulkmover group drain %d'",
+				id,
+				name,
+				id,
+			)
 		}
 	}
 	return nil
@@ -146,16 +171,34 @@ func (s *session) newGroupInUseError(id uint64, record *clusterpb.MoveRecord) er
 	case !hasEnded(record):
 		return bulkmoverpb.NewInvalid("group %d takes part in move %d; cancel the move or wait for it", id, move.Id)
 	case record.IsAbortPending:
-		return bulkmoverpb.NewInvalid("group %d may hold the only copy of partition %q, from aborted move %d, until group %d is back or the partition is dropped",
-			id, move.Partition, move.Id, move.SourceGroup)
+		return bulkmoverpb.NewInvalid(
+			"group %d may hold the only copy of partition %q, from aborted move %d, "+
+				"until group %d is back or the partition is dropped",
+			id,
+			move.Partition,
+			move.Id,
+			move.SourceGroup,
+		)
 	case s.outages.includes(id):
-		return bulkmoverpb.NewInvalid("%s. The source copy of move %d cannot be released without it; "+
-			"if the group is lost permanently, run 'bulkmover group remove %d --force'", s.outages.describeGroup(id), move.Id, id)
+		return bulkmoverpb.NewInvalid(
+			"%s. The source copy of move %d cannot be released without it; "+
+				"if the group is lost permanently, run 'bulkmover group remove %d --force'",
+			s.outages.describeGroup(id), move.Id, id,
+		)
 	case move.Options.KeepSourceMs > 0:
-		return bulkmoverpb.NewInvalid("group %d retains the source copy of move %d; run 'bulkmover move finalize %[2]d'", move.SourceGroup, move.Id)
+		return bulkmoverpb.NewInvalid(
+			"group %d retains the source copy of move %d; run 'bulkmover move finalize %[2]d'",
+			move.SourceGroup,
+			move.Id,
+		)
 	default:
-		return bulkmoverpb.NewInvalid("group %d has not released the source copy of move %d; that needs its leader, and every node of group %d to be current",
-			move.SourceGroup, move.Id, move.DestinationGroup)
+		return bulkmoverpb.NewInvalid(
+			"group %d has not released the source copy of move %d; that needs its leader, "+
+				"and every node of group %d to be current",
+			move.SourceGroup,
+			move.Id,
+			move.DestinationGroup,
+		)
 	}
 }
 

@@ -104,7 +104,11 @@ func (s *session) abortWithoutSource(tracker *moveTracker) error {
 
 // deliverPendingAbort tells a source that has the partition of the abort, and the source then tells the
 // destination. If the source was rebuilt, it tells the destination itself, once the partition is dropped.
-func (s *session) deliverPendingAbort(tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec) error {
+func (s *session) deliverPendingAbort(
+	tracker *moveTracker,
+	record *clusterpb.MoveRecord,
+	spec *clusterpb.MoveSpec,
+) error {
 	receiver, command := tracker.source, newAbortCommand(spec, record.AbortReason)
 	if s.isDroppedSince(record.Move) {
 		discard := &clusterpb.DiscardIncoming{MoveId: tracker.id, Partition: spec.Partition}
@@ -135,9 +139,14 @@ func (s *session) isDroppedSince(move *bulkmoverpb.Move) bool {
 func (s *session) checkNoPendingAbort(entry *clusterpb.DirectoryEntry) error {
 	for id, tracker := range s.trackers {
 		record := s.moves[id]
-		if record.IsAbortPending && record.Move.Partition == entry.Name && id > entry.OperationId && !tracker.isSourceRebuilt {
-			return bulkmoverpb.NewUnavailable("group %d is unavailable: it has not confirmed the abort of move %d of partition %q",
-				record.Move.SourceGroup, id, entry.Name)
+		if record.IsAbortPending && record.Move.Partition == entry.Name && id > entry.OperationId &&
+			!tracker.isSourceRebuilt {
+			return bulkmoverpb.NewUnavailable(
+				"group %d is unavailable: it has not confirmed the abort of move %d of partition %q",
+				record.Move.SourceGroup,
+				id,
+				entry.Name,
+			)
 		}
 	}
 	return nil

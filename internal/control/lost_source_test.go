@@ -13,7 +13,11 @@ import (
 func (c *testCluster) stopGroup(id uint64) {
 	c.t.Helper()
 	c.groups[id].setLeader(0)
-	waitUntil(c.t, "the outage is detected", func() bool { return c.waitForSession().session.Load().getOutages().includes(id) })
+	waitUntil(
+		c.t,
+		"the outage is detected",
+		func() bool { return c.waitForSession().session.Load().getOutages().includes(id) },
+	)
 }
 
 func (c *testCluster) resumeGroup(id uint64) { c.groups[id].setLeader(c.groups[id].nodes[0].Id) }
@@ -44,7 +48,8 @@ func TestOutageIsReportedAndFreesSlots(t *testing.T) {
 	c.waitForState(unrelated.Id, stateCopying)
 	requireEqual(t, "the state of the lost group's queued move", c.getMove(queued.Id).Progress.State, stateQueued)
 	for _, move := range []*bulkmoverpb.Move{running, queued} {
-		if progress := c.getMove(move.Id).Progress; progress.Rate != 0 || !strings.HasPrefix(progress.LimitedBy, "source group 1 is unavailable") {
+		if progress := c.getMove(move.Id).Progress; progress.Rate != 0 ||
+			!strings.HasPrefix(progress.LimitedBy, "source group 1 is unavailable") {
 			t.Errorf("the progress of move %d is {%v}; expected the outage and no rate", move.Id, progress)
 		}
 	}
@@ -64,7 +69,12 @@ func TestCancelWithoutSourceKeepsCopyAndFencesSource(t *testing.T) {
 	move := c.startMove("p", 2, nil)
 	c.beginMove(move)
 	c.stopGroup(1)
-	requireEqual(t, "the state", mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id}).Progress.State, stateAborted)
+	requireEqual(
+		t,
+		"the state",
+		mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id}).Progress.State,
+		stateAborted,
+	)
 	c.requireRoute("p", 1, 1)
 	requireEqual(t, "the state of the destination's copy", c.groups[2].getPartition("p").State, catalog.Incoming)
 	_, err := c.groups[2].applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_Ingest{
@@ -73,8 +83,20 @@ func TestCancelWithoutSourceKeepsCopyAndFencesSource(t *testing.T) {
 	requireErrorText(t, err, "was cancelled")
 	_, err = c.getLeader().DropPartition(t.Context(), &bulkmoverpb.PartitionRequest{Name: "p"})
 	requireErrorText(t, err, "has not confirmed the abort")
-	requireRefusal(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 1, Force: true}, reasonInvalid, "still owns")
-	requireRefusal(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 2, Force: true}, reasonInvalid, "only copy")
+	requireRefusal(
+		c,
+		(*Service).RemoveGroup,
+		&bulkmoverpb.RemoveGroupRequest{Id: 1, Force: true},
+		reasonInvalid,
+		"still owns",
+	)
+	requireRefusal(
+		c,
+		(*Service).RemoveGroup,
+		&bulkmoverpb.RemoveGroupRequest{Id: 2, Force: true},
+		reasonInvalid,
+		"only copy",
+	)
 
 	// A later control leader tells the source, which can then move the partition again.
 	c.log.changeLeader()
@@ -103,7 +125,12 @@ func TestPreparedMoveWaitsForItsSource(t *testing.T) {
 	c.applyCommand(2, &clusterpb.Command{Kind: &clusterpb.Command_Activate{
 		Activate: &clusterpb.Activate{MoveId: move.Id, Partition: "p", Summary: newFakeSummary()},
 	}})
-	requireEqual(t, "the digest", c.waitForState(move.Id, stateCompleted).Progress.SourceDigest, newFakeSummary().FormatDigest())
+	requireEqual(
+		t,
+		"the digest",
+		c.waitForState(move.Id, stateCompleted).Progress.SourceDigest,
+		newFakeSummary().FormatDigest(),
+	)
 	c.requireRoute("p", 2, 2)
 }
 
@@ -127,10 +154,19 @@ func TestRebuiltSourceLeavesCopyUntilDrop(t *testing.T) {
 		defer current.mutex.RUnlock()
 		return current.trackers[prepared.Id].isSourceRebuilt
 	})
-	requireEqual(t, "whether the source has an abort that the destination would obey", source.getMove(prepared.Id) != nil, false)
+	requireEqual(
+		t,
+		"whether the source has an abort that the destination would obey",
+		source.getMove(prepared.Id) != nil,
+		false,
+	)
 	requireEqual(t, "the state of the destination's copy", c.groups[2].getPartition("prepared").State, catalog.Incoming)
 	mustCall(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "prepared"})
-	waitUntil(t, "the drop deletes the copy", func() bool { return c.groups[2].getPartition("prepared").State == catalog.Absent })
+	waitUntil(
+		t,
+		"the drop deletes the copy",
+		func() bool { return c.groups[2].getPartition("prepared").State == catalog.Absent },
+	)
 }
 
 func TestLostGroupWithRetainedCopiesIsRemovedByForce(t *testing.T) {
@@ -144,7 +180,13 @@ func TestLostGroupWithRetainedCopiesIsRemovedByForce(t *testing.T) {
 	requireRefusal(c, (*Service).RemoveGroup, forced, reasonInvalid, "move finalize")
 
 	c.stopGroup(2)
-	requireRefusal(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 2}, reasonInvalid, "group remove 2 --force")
+	requireRefusal(
+		c,
+		(*Service).RemoveGroup,
+		&bulkmoverpb.RemoveGroupRequest{Id: 2},
+		reasonInvalid,
+		"group remove 2 --force",
+	)
 	c.groups[3].setLeader(0)
 	requireRefusal(c, (*Service).RemoveGroup, forced, reasonInvalid, "only copy")
 	requireEqual(t, "whether group 1 has released its copy", c.groups[1].getMove(arrival.Id).Finished, false)
@@ -153,6 +195,12 @@ func TestLostGroupWithRetainedCopiesIsRemovedByForce(t *testing.T) {
 	mustCall(c, (*Service).RemoveGroup, forced)
 	requireEqual(t, "whether group 1 has released its copy", c.groups[1].getMove(arrival.Id).Finished, true)
 	c.log.changeLeader()
-	requireRefusal(c, (*Service).StartMove, &startRequest{ReversesMoveId: departure.Id}, reasonInvalid, "does not retain")
+	requireRefusal(
+		c,
+		(*Service).StartMove,
+		&startRequest{ReversesMoveId: departure.Id},
+		reasonInvalid,
+		"does not retain",
+	)
 	c.requireRoute("p", 3, 3)
 }

@@ -69,7 +69,11 @@ func (l *Ledger) GetSpace(groupID uint64) (space Space, isKnown bool) {
 	for _, each := range l.nodesByGroup[groupID] {
 		availableBytes := (each.usableBytes - min(each.usableBytes, each.reservedBytes)) / nodeCounts[each.disk]
 		if !isKnown || availableBytes < space.AvailableBytes {
-			space, isKnown = Space{AvailableBytes: availableBytes, NodeID: each.nodeID, ReservedBytes: each.reservedBytes}, true
+			space, isKnown = Space{
+				AvailableBytes: availableBytes,
+				NodeID:         each.nodeID,
+				ReservedBytes:  each.reservedBytes,
+			}, true
 		}
 	}
 	return space, isKnown

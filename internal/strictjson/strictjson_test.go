@@ -25,7 +25,8 @@ func TestUnmarshalNamesRefusedField(t *testing.T) {
 
 func TestUnmarshalReadsDurationAfterByteOrderMark(t *testing.T) {
 	var decoded document
-	if err := Unmarshal([]byte("\uFEFF"+`{"timeout_ns": 1000}`), &decoded); err != nil || decoded.Timeout != time.Microsecond {
+	if err := Unmarshal([]byte("\uFEFF"+`{"timeout_ns": 1000}`), &decoded); err != nil ||
+		decoded.Timeout != time.Microsecond {
 		t.Errorf("Unmarshal returned %+v, %v; expected a timeout of 1µs", decoded, err)
 	}
 }
