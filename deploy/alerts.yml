@@ -81,7 +81,7 @@ groups:
           max by (cluster_id, partition) (bulkmover_move_pause_allowance_seconds > 0 and ignoring (state) bulkmover_move_state{state="paused"}) < 3600
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "The paused move of {{ printf \"%q\" $labels.partition }} aborts within an hour unless it resumes."}
+        annotations: {summary: "The paused move of {{ printf \"%q\" $labels.partition }} aborts within an hour unless its destination can receive changes."}
 
       - alert: BulkmoverMoveFailed
         expr: time() - max by (cluster_id) (bulkmover_last_move_failure_timestamp_seconds > 0) < 3600

@@ -121,7 +121,7 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: warning, partition: written}
-            exp_annotations: {summary: The paused move of "written" aborts within an hour unless it resumes.}
+            exp_annotations: {summary: The paused move of "written" aborts within an hour unless its destination can receive changes.}
 
   - interval: 1m
     input_series:

@@ -1365,8 +1365,8 @@ type MoveProgress struct {
 	// The number of source writes that the destination has not applied.
 	LagWrites uint64                  `protobuf:"varint,10,opt,name=lag_writes,json=lagWrites,proto3" json:"lag_writes,omitempty"`
 	Replicas  []*MoveProgress_Replica `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// How long the move can wait at the present write rate before it loses its change index; 0 if
-	// the partition is not being written.
+	// While the destination cannot receive changes: how long the move can wait at the present write rate
+	// before they overflow the change index. Otherwise, or if the partition is not being written, 0.
 	PauseAllowanceMs uint64 `protobuf:"varint,12,opt,name=pause_allowance_ms,json=pauseAllowanceMs,proto3" json:"pause_allowance_ms,omitempty"`
 	// Whether the source still holds its copy of a completed move.
 	SourceRetained bool `protobuf:"varint,13,opt,name=source_retained,json=sourceRetained,proto3" json:"source_retained,omitempty"`
@@ -1528,8 +1528,8 @@ type Move struct {
 	// running moves would make it wait.
 	ConcurrentMoveIds []uint64 `protobuf:"varint,14,rep,packed,name=concurrent_move_ids,json=concurrentMoveIds,proto3" json:"concurrent_move_ids,omitempty"`
 	WouldQueue        bool     `protobuf:"varint,15,opt,name=would_queue,json=wouldQueue,proto3" json:"would_queue,omitempty"`
-	// For the dry run of a reverse move: the logical bytes that it would send, and whether that is the
-	// whole partition because the kept copy is gone or its changes are no longer listed.
+	// For a dry run: the logical bytes that the move would send, and whether that is the whole partition.
+	// A reverse move sends only changes, unless the kept copy is gone or they are no longer listed.
 	EstimatedTransferBytes uint64 `protobuf:"varint,16,opt,name=estimated_transfer_bytes,json=estimatedTransferBytes,proto3" json:"estimated_transfer_bytes,omitempty"`
 	IsFullCopy             bool   `protobuf:"varint,17,opt,name=is_full_copy,json=isFullCopy,proto3" json:"is_full_copy,omitempty"`
 	unknownFields          protoimpl.UnknownFields

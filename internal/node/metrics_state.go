@@ -142,7 +142,7 @@ func (c stateCollector) collectOutgoingMoves(w sampleWriter) {
 		w.add("move_size_bytes", "The logical bytes at a move's source.", float64(progress.TotalBytes), labels...)
 		w.add("move_bytes_per_second", "A move's logical rate over the last 5 seconds.", progress.Rate, labels...)
 		w.add("move_lag_writes", "The writes that a move's destination has not applied.", float64(progress.LagWrites), labels...)
-		w.add("move_pause_allowance_seconds", "How long a move can stay paused; 0 while its partition is not written.", float64(progress.PauseAllowanceMs)/1000, labels...)
+		w.add("move_pause_allowance_seconds", "How long a move survives a destination that cannot receive changes; 0 is no limit.", float64(progress.PauseAllowanceMs)/1000, labels...)
 	}
 }
 
