@@ -131,10 +131,12 @@ func (d *destination) isActivated() bool {
 	return record.GetIncoming().GetId() == d.moveID && record.State != catalog.Incoming
 }
 
-// isHeldByEveryReplica reports whether each member has a copy that includes all of the move.
-func (d *destination) isHeldByEveryReplica() bool {
+// isReadBackByEveryReplica reports whether each member has a copy that includes all of the move, and has read that
+// copy back from its disk intact.
+func (d *destination) isReadBackByEveryReplica() bool {
 	return d.isActivated() && !slices.ContainsFunc(d.latest.Members, func(member *clusterpb.Member) bool {
-		return !d.hasApplied(d.watcher.Find(member.NodeId), d.latest.Partition.Incoming.ActivatedIndex)
+		replica, activatedIndex := d.watcher.Find(member.NodeId), d.latest.Partition.Incoming.ActivatedIndex
+		return !d.hasApplied(replica, activatedIndex) || replica.Report.ReadBackIndex < activatedIndex
 	})
 }
 

@@ -226,7 +226,7 @@ func (m *Mover) endSession() {
 }
 
 // stepDecided delivers the decision to the destination and, after a commit, releases the source's
-// copy once every destination replica holds the partition and the time to keep it has passed.
+// copy once every destination replica has read the partition back and the time to keep it has passed.
 func (m *Mover) stepDecided() {
 	m.endSession()
 	moveID := m.move.Spec.Id
@@ -252,7 +252,7 @@ func (m *Mover) stepDecided() {
 	default:
 		m.destination.watcher.Interval = idleWatchInterval
 		isKept := m.calls.Now.UnixMilli() < getKeepDeadline(m.move)
-		if m.destination.isMoveSuperseded() || !isKept && m.destination.isHeldByEveryReplica() {
+		if m.destination.isMoveSuperseded() || !isKept && m.destination.isReadBackByEveryReplica() {
 			m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_ReleaseSource{ReleaseSource: &clusterpb.ReleaseSource{MoveId: moveID}}}, nil)
 		}
 	}

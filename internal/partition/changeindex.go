@@ -30,7 +30,8 @@ func (s *Store) SetRetainChanges(retain bool) { s.retainsChanges.Store(retain) }
 
 // GetChangeIndexLimit returns the size above which a mutation trims the change index.
 func (s *Store) GetChangeIndexLimit() uint64 {
-	if s.retainsChanges.Load() {
+	// Until the read-back, a restore may need the changes that the source's copy lacks.
+	if s.retainsChanges.Load() || s.isAwaitingReadBack() {
 		return s.engine.retainedChangeIndexBytes
 	}
 	return min(max(s.GetState().Summary.LogicalBytes/8, minChangeIndexBytes), maxChangeIndexBytes, s.engine.retainedChangeIndexBytes)

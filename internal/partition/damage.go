@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,6 +24,8 @@ const tableSuffix = ".sst"
 type damagedTables struct {
 	mutex       sync.Mutex
 	fileNumbers map[uint64]bool
+	// foundAt is when the latest of them was found.
+	foundAt time.Time
 }
 
 // Damage lists the parts of a store that its damaged tables make unreadable. The rest of the store is exact.
@@ -59,7 +62,7 @@ func (s *Store) markFileDamaged(path string, cause error) error {
 		s.damagedTables.fileNumbers = map[uint64]bool{}
 	}
 	if !s.damagedTables.fileNumbers[fileNumber] {
-		s.damagedTables.fileNumbers[fileNumber] = true
+		s.damagedTables.fileNumbers[fileNumber], s.damagedTables.foundAt = true, time.Now()
 		s.logger.Error("a table is damaged", "path", path, "error", cause)
 	}
 	return ErrRangeDamaged
@@ -71,6 +74,13 @@ func (s *Store) GetDamagedTableCount() int {
 	s.damagedTables.mutex.Lock()
 	defer s.damagedTables.mutex.Unlock()
 	return len(s.damagedTables.fileNumbers)
+}
+
+// GetDamageTime returns when a table was last found damaged, or the zero time.
+func (s *Store) GetDamageTime() time.Time {
+	s.damagedTables.mutex.Lock()
+	defer s.damagedTables.mutex.Unlock()
+	return s.damagedTables.foundAt
 }
 
 // ListDamage returns the damage that is known now.

@@ -39,7 +39,7 @@ func isDamagedFile(err error) bool {
 		pathError != nil && pathError.Op == "read" && errors.Is(pathError, syscall.EIO)
 }
 
-// IsDamaged reports whether a read or a compaction has found corrupt or missing data.
+// IsDamaged reports whether the store has damage that no Restore can replace, such as a malformed state.
 func (s *Store) IsDamaged() bool { return s.isDamaged.Load() }
 
 func (s *Store) markDamaged(cause error) {
@@ -48,30 +48,29 @@ func (s *Store) markDamaged(cause error) {
 	}
 }
 
-// classifyError makes a corruption error match ErrDamaged, and records it. A *FileError
+// classifyError records a corruption error, and makes it match ErrRangeDamaged or ErrDamaged. A *FileError
 // concerns a transfer file, not the store.
 func (s *Store) classifyError(err error) error {
 	if _, isFileError := errors.AsType[*FileError](err); err == nil || isFileError {
 		return err
 	}
-	if !errors.Is(err, ErrDamaged) {
-		if !isDamagedFile(err) {
-			return err
-		}
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		s.markDamaged(err)
+	case !errors.Is(err, ErrRangeDamaged) && isDamagedFile(err):
+		return fmt.Errorf("%w: %w", s.markFileDamaged(findDamagedPath(err), err), err)
 	}
-	s.markDamaged(err)
 	return err
 }
 
 func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 	return &pebble.EventListener{
-		DataCorruption: func(info pebble.DataCorruptionInfo) { s.markDamaged(info.Details) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.markFileDamaged(info.Path, info.Details) },
 		BackgroundError: func(err error) {
 			if errors.Is(err, pebble.ErrCancelledCompaction) {
 				return
 			}
-			if err = s.classifyError(err); s.IsDamaged() {
+			if err = s.classifyError(err); s.IsDamaged() || errors.Is(err, ErrRangeDamaged) {
 				time.Sleep(retryDelay) // Pebble retries at once, and fails before it creates a file.
 				return
 			}

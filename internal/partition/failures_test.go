@@ -156,7 +156,9 @@ func TestDamagedStoreGivesErrorOrEarlierState(t *testing.T) {
 							return
 						}
 					}
-					requireError(t, err, ErrDamaged)
+					if !errors.Is(err, ErrRangeDamaged) || store.GetDamagedTableCount() == 0 {
+						requireError(t, err, ErrDamaged)
+					}
 					errorCount++
 				})
 			}

@@ -89,6 +89,9 @@ func (r *Restore) ListMissingRanges() keyrange.Set {
 	return missing
 }
 
+// GetMinIndex returns the oldest index from which the change index can bring a chunk up to date.
+func (r *Restore) GetMinIndex() uint64 { return r.store.GetState().ChangeIndexFloor }
+
 // GetMaxIndex returns the highest index of the added chunks.
 func (r *Restore) GetMaxIndex() (maxIndex uint64) {
 	for _, part := range r.parts {

@@ -50,6 +50,7 @@ type ScrubProgress struct {
 
 // scrubState is a store's scrub. One goroutine at a time may call ScrubNextTable, which alone uses the fields after progress.
 type scrubState struct {
+	openedAt time.Time
 	// progress is replaced, never modified.
 	progress atomic.Pointer[ScrubProgress]
 	// tables holds the tables that the running pass has yet to read, in order. It is nil until they are listed.
@@ -61,6 +62,9 @@ type scrubState struct {
 // GetScrubProgress returns the progress of the scrub, which the caller must not modify.
 func (s *Store) GetScrubProgress() *ScrubProgress { return s.scrub.progress.Load() }
 
+// GetOpenTime returns when the store was opened.
+func (s *Store) GetOpenTime() time.Time { return s.scrub.openedAt }
+
 // isAwaitingReadBack reports whether a move has filled the store since its latest complete pass began.
 func (s *Store) isAwaitingReadBack() bool {
 	move := s.GetState().Move
@@ -71,6 +75,7 @@ func (s *Store) getScrubPath() string { return s.engine.fs.PathJoin(s.directory,
 
 // loadScrubProgress treats a file that it cannot decode as absent.
 func (s *Store) loadScrubProgress() {
+	s.scrub.openedAt = time.Now()
 	s.scrub.progress.Store(&ScrubProgress{FormatVersion: scrubFormatVersion})
 	file, err := s.engine.fs.Open(s.getScrubPath())
 	if err != nil {

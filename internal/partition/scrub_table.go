@@ -23,6 +23,8 @@ const (
 	scrubReadBytes = 256 << 10
 	// directAlignmentBytes is the alignment that O_DIRECT needs for offsets, lengths and buffers.
 	directAlignmentBytes = 4 << 10
+	// tableChecksumType is what Pebble writes; it has no option for it.
+	tableChecksumType = block.ChecksumTypeCRC32c
 )
 
 // errCheckInterrupted marks a failure that says nothing about the content of a table.
@@ -102,7 +104,7 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 		if err := input.ReadAt(ctx, content, int64(handle.Offset)); err != nil {
 			return err
 		}
-		if err := block.ValidateChecksum(e.writerOptions.Checksum, content, handle); err != nil {
+		if err := block.ValidateChecksum(tableChecksumType, content, handle); err != nil {
 			return err
 		}
 	}

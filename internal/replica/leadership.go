@@ -65,6 +65,11 @@ func (r *Replica) findSuccessor() (nodeID uint64, cause string) {
 	case unflushed != nil && time.Since(unflushed.requestedAt) > stalledFlushTimeout:
 		cause = "a flush of the stores has stalled"
 		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetDurableIndex() >= unflushed.index }
+	case r.scrubber.GetStatus().DamagedTableCount > 0:
+		cause = "a table is damaged"
+		lacksFault = func(status *clusterpb.ReplicaStatus) bool {
+			return status.GetNode().GetScrub().GetDamagedTableCount() == 0
+		}
 	default:
 		return 0, ""
 	}

@@ -64,6 +64,8 @@ type Config struct {
 	// LogCapFactor times as much, unless enforceLogCap raises that cap.
 	LogRetentionBytes uint64
 	MaxChunkBytes     uint64
+	// ScrubInterval is the time between two readings of a store's files; 0 selects the default.
+	ScrubInterval time.Duration
 }
 
 var defaultLimits = resources.Limits{MemoryBytes: 8 << 30, DescriptorCount: 1 << 16}
@@ -84,6 +86,7 @@ type Replica struct {
 	// isLogObsolete is set when Run returns ErrRejoined. Close then discards the log.
 	isLogObsolete bool
 	copies        *storecopy.Set
+	scrubber      *storecopy.Scrubber
 	peers         *peerSet
 	sender        *transport.RaftSender
 
@@ -150,6 +153,7 @@ func Open(config Config) (*Replica, error) {
 	r.peers = newPeerSet(config, metadata)
 	r.sender = transport.NewRaftSender(config.Pool, r.reportSendFailure)
 	r.copies = r.newCopySet()
+	r.scrubber = storecopy.NewScrubber(r.copies, r.findStorePartition, config.ScrubInterval)
 	snapshot, err := r.log.Snapshot()
 	if err == nil && snapshot.GetMetadata().GetIndex() > 0 {
 		err = r.restoreSnapshot(snapshot)
@@ -224,6 +228,8 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return r.runLeaderTasks(ctx) })
 	workers.Go(func() error { return r.runDigestSampling(ctx) })
 	workers.Go(func() error { return r.runDigestComparison(ctx) })
+	workers.Go(func() error { return r.scrubber.RunScrub(ctx) })
+	workers.Go(func() error { return r.scrubber.RunRestores(ctx) })
 	workers.Go(func() error { return r.runDiskMaintenance(ctx) })
 	workers.Go(func() error { return r.runDiskMeasurement(ctx) })
 	return workers.Wait()

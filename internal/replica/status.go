@@ -29,6 +29,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: copies.ReceivedMoveBytes, ReceivedRepairBytes: copies.ReceivedRepairBytes,
 		},
 	}
+	status.Node.Scrub = r.scrubber.GetStatus()
 	cache := r.config.Engine.GetCacheMetrics()
 	status.Node.CacheBytes, status.Node.CacheHitCount, status.Node.CacheMissCount = uint64(cache.Size), uint64(cache.Hits), uint64(cache.Misses)
 	status.Node.NetworkSentBytes, status.Node.NetworkReceivedBytes = transport.GetMessageBytes()

@@ -139,6 +139,7 @@ func (c *testCluster) verifyPartition(name string) *bulkmoverpb.Verification {
 func (c *testCluster) checkReplicas(name string, group uint64) {
 	c.t.Helper()
 	c.waitUntilCurrent(group)
+	c.waitForReadBackAfterDamage(group)
 	if verification := c.verifyPartition(name); !verification.Consistent {
 		c.t.Fatalf("the replicas differ: %v", verification)
 	}

@@ -164,6 +164,7 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 			report.WaitingForFile, report.CopiedBytes, report.StoredBytes = local.isWaitingForFile, state.Summary.LogicalBytes, state.Summary.LogicalBytes
 			report.HasFullCoverage = keyrange.IsFull(state.Coverage)
 			if local.hasApplied(1) {
+				report.ReadBackIndex = state.AppliedIndex // A simulated disk damages no table.
 				report.State, report.WrittenBytesPerSecond = state, local.store.writtenBytes/uint64(1+n.now/time.Second)
 			}
 		}

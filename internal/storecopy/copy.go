@@ -50,6 +50,8 @@ type Copy struct {
 	isFailing atomic.Bool
 	// isDisputed mirrors the machine's IsDisputed.
 	isDisputed atomic.Bool
+	// pendingTask is nil unless runTask is waiting for run's goroutine.
+	pendingTask atomic.Pointer[task]
 
 	mutex sync.Mutex
 	// machine decides every step. Only withMachine uses it.
@@ -85,7 +87,13 @@ func (c *Copy) FillReport(report *clusterpb.StoreReport) {
 	}
 	state := store.GetState()
 	report.CopiedBytes, report.StoredBytes = state.Summary.GetLogicalBytes(), store.GetStoredBytes()
-	report.HasFullCoverage = keyrange.IsFull(state.Coverage)
+	report.HasFullCoverage, report.IsDisputed = keyrange.IsFull(state.Coverage), c.isDisputed.Load()
+	if report.HasDamagedTable = store.GetDamagedTableCount() > 0; report.HasDamagedTable {
+		// A copy that the damage stops waits for the file that replaces the table.
+		report.WaitingForFile = report.WaitingForFile || c.isFailing.Load()
+	} else {
+		report.ReadBackIndex = store.GetScrubProgress().Completed.StartIndex
+	}
 	if c.GetStore() == store && state.Repair == nil && state.AppliedIndex > 0 {
 		report.State, report.WrittenBytesPerSecond = state, store.GetWriteRate()
 	}
@@ -133,7 +141,7 @@ func (c *Copy) useStore(ctx context.Context, index uint64, read func(*partition.
 		return err
 	}
 	err = read(period.store)
-	if errors.Is(err, partition.ErrDamaged) {
+	if errors.Is(err, partition.ErrDamaged) || errors.Is(err, partition.ErrRangeDamaged) {
 		notify.Wake(c.wake)
 		return c.newUnavailableError()
 	}
@@ -225,6 +233,9 @@ func (c *Copy) step() error {
 		c.usable.Store(&usablePeriod{store})
 		c.isRepairing.Store(false)
 		c.changed.Broadcast()
+	}
+	if c.runPendingTask(store) {
+		return nil
 	}
 	if next.Action != storemachine.Wait {
 		return c.executeStep(store, next)

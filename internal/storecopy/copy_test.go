@@ -108,6 +108,12 @@ func countKeys(ctx context.Context, local *Copy) (keyCount int, err error) {
 	return keyCount, err
 }
 
+func hasDamagedTable(local *Copy) bool {
+	report := &clusterpb.StoreReport{}
+	local.FillReport(report)
+	return report.HasDamagedTable
+}
+
 func TestDamagedFileGivesExactCopyOrRepair(t *testing.T) {
 	original := createStore(t)
 	storePath := filepath.Join("stores", fmt.Sprint(testStoreID))
@@ -139,7 +145,9 @@ func TestDamagedFileGivesExactCopyOrRepair(t *testing.T) {
 				set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
 				local := set.Get(testStoreID)
 				if keyCount, err := countKeys(t.Context(), local); err != nil {
-					waitUntil(t, "a repair after "+err.Error(), func() bool { return set.Maintain(t.Context(), true) == nil && local.isRepairing.Load() })
+					waitUntil(t, "a repair after "+err.Error(), func() bool {
+						return set.Maintain(t.Context(), true) == nil && (local.isRepairing.Load() || hasDamagedTable(local))
+					})
 				} else if keyCount != testLastIndex-1 {
 					t.Errorf("the copy serves %d keys; expected %d", keyCount, testLastIndex-1)
 				}

@@ -1,0 +1,208 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// damagedKeyIndex is in the second block of the fourth table.
+const damagedKeyIndex = 410
+
+// newReplicas returns stores with the same tables at the same index.
+func newReplicas(t *testing.T, replicaCount int) (replicas []*testStore) {
+	source := newScrubbedSource(t)
+	for range replicaCount {
+		replicas = append(replicas, newDestination(source).receiveTables(source))
+	}
+	return replicas
+}
+
+// damageRecord flips a bit of a record in its oldest table, and returns the range that the scrub then finds.
+func (s *testStore) damageRecord(keyIndex int) *clusterpb.KeyRange {
+	s.t.Helper()
+	value := s.model.records[formatKey(keyIndex)]
+	path := s.getTablePath(s.findOldestTable(encodeDataKey([]byte(formatKey(keyIndex)))))
+	damageFile(s.t.(*testing.T), s.fs, path, func(content []byte) []byte { return flipBit(content, bytes.Index(content, value[100:132])) })
+	requireError(s.t.(*testing.T), s.runScrubPass(unpaced), ErrRangeDamaged)
+	damage, err := s.ListDamage()
+	requireNoError(s.t, err)
+	if len(damage.Ranges) != 1 {
+		s.t.Fatalf("the damage is %v; expected one range", damage)
+	}
+	return damage.Ranges[0]
+}
+
+// fetchRange returns a restore that has all of keyRange, each part from the first exporter that can read it.
+func (s *testStore) fetchRange(keyRange *clusterpb.KeyRange, exporters ...*testStore) *Restore {
+	s.t.Helper()
+	restore := s.NewRestore(keyRange)
+	s.t.Cleanup(restore.Close)
+	addChunk := func(exporter *testStore) bool {
+		view := exporter.openView()
+		defer view.Close()
+		chunk, buffer, err := view.ExportChunk(s.t.Context(), restore.ListMissingRanges()[0], 48<<10, unpaced)
+		if errors.Is(err, ErrRangeDamaged) {
+			return false
+		}
+		requireNoError(s.t, err)
+		if chunk.File != nil {
+			writeDurableFile(s.t, s.fs, getStagedPath(chunk.File), newExported(s.t, nil, chunk.File, buffer).files[chunk.File.FormatChecksum()])
+		}
+		requireNoError(s.t, restore.AddChunk(chunk, chunk.SnapshotIndex, getStagedPath))
+		return true
+	}
+	for len(restore.ListMissingRanges()) > 0 {
+		if !slices.ContainsFunc(exporters, addChunk) {
+			s.t.Fatalf("no exporter can read %v", restore.ListMissingRanges()[0])
+		}
+	}
+	return restore
+}
+
+// requireIntact checks the records, also after a power loss, and that a whole scrub finds no damage.
+func (s *testStore) requireIntact(expected *model) {
+	s.t.Helper()
+	damage, err := s.ListDamage()
+	if err != nil || len(damage.Ranges) > 0 || damage.IncludesMetadata || s.GetDamagedTableCount() > 0 {
+		s.t.Fatalf("the damage is %v with error %v; expected none", damage, err)
+	}
+	s.requireContent(expected)
+	restarted := s.cloneAfterPowerLoss()
+	restarted.requireContent(expected)
+	for range 2 {
+		requireNoError(s.t, restarted.runScrubPass(unpaced))
+	}
+}
+
+func TestRestoreFromOlderCopyKeepsLaterWrites(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			replicas, random := newReplicas(t, 2), newRandom(seed)
+			store, older := replicas[0], replicas[1]
+			keyRange := store.damageRecord(damagedKeyIndex)
+			restore := store.fetchRange(keyRange, older)
+			for range 100 {
+				// The keys are in the damaged table and beyond its end, but not in the damaged block.
+				key := formatKey(damagedKeyIndex + 20 + random.IntN(120))
+				switch random.IntN(4) {
+				case 0:
+					store.write(newDelete(key))
+				case 1:
+					store.write(newPut(key+"/inserted", generateBytes(random, 10)))
+				default:
+					store.write(newPut(key, generateBytes(random, 10)))
+				}
+				if random.IntN(40) == 0 {
+					requireNoError(t, store.Flush())
+				}
+			}
+			state := store.GetState()
+			requireNoError(t, restore.Apply())
+			requireEqualMessages(t, store.GetState(), state)
+			store.requireIntact(store.model)
+		})
+	}
+}
+
+func TestReplicasWithAdjacentDamagedBlocksRestoreEachOther(t *testing.T) {
+	replicas := newReplicas(t, 3)
+	var keyRanges []*clusterpb.KeyRange
+	for position, replica := range replicas {
+		keyRanges = append(keyRanges, replica.damageRecord(damagedKeyIndex+17*position))
+	}
+	var restores []*Restore
+	for position, replica := range replicas {
+		restores = append(restores, replica.fetchRange(keyRanges[position], replicas...))
+	}
+	for position, replica := range replicas {
+		requireNoError(t, restores[position].Apply())
+		replica.requireIntact(replica.model)
+	}
+}
+
+func TestStoreStoppedByDamageIsRepairedFromNewerCopy(t *testing.T) {
+	for name, isFetched := range map[string]bool{"range fetched first": true, "range left to the repair": false} {
+		t.Run(name, func(t *testing.T) {
+			replicas := newReplicas(t, 2)
+			store, newer := replicas[0], replicas[1]
+			keyRange := store.damageRecord(damagedKeyIndex)
+			newer.write(newPut(formatKey(damagedKeyIndex), []byte("changed")), newDelete(formatKey(0)))
+			_, err := store.ApplyWrites([]IndexedWrite{{Index: store.getIndex() + 1, Write: &clusterpb.Write{
+				Mutations: []*bulkmoverpb.Mutation{newDelete(formatKey(damagedKeyIndex))},
+			}}})
+			requireError(t, err, ErrRangeDamaged)
+			restore := store.NewRestore(keyRange)
+			if isFetched {
+				restore = store.fetchRange(keyRange, newer)
+			}
+			requireNoError(t, restore.Apply())
+			newer.write(newDelete(formatKey(damagedKeyIndex + 1)))
+			restarted := store.cloneAfterPowerLoss()
+			if restarted.GetState().Repair == nil {
+				t.Fatalf("the state is %v; expected a repair", restarted.GetState())
+			}
+			restarted.catchUp(newer)
+			requireNoError(t, restarted.FinishRepair(newer.GetState()))
+			restarted.requireIntact(newer.model)
+		})
+	}
+}
+
+func TestChunkOlderThanTheChangeIndexIsRefused(t *testing.T) {
+	replicas := newReplicas(t, 2)
+	store := replicas[0]
+	restore := store.fetchRange(store.damageRecord(damagedKeyIndex), replicas[1])
+	store.write(newDelete(formatKey(damagedKeyIndex + 30)))
+	requireNoError(t, store.ResetMetadata())
+	requireError(t, restore.Apply(), ErrBelowFloor)
+}
+
+func TestDamagedMetadataIsRewrittenFromMemory(t *testing.T) {
+	store := newScrubbedSource(t)
+	requireNoError(t, store.Flush())
+	damageFile(t, store.fs, store.getTablePath(store.findOldestTable(encodeChangeKey(2))), damages["middle-byte"])
+	requireError(t, store.runScrubPass(unpaced), ErrRangeDamaged)
+	if damage, err := store.ListDamage(); err != nil || !damage.IncludesMetadata || len(damage.Ranges) > 0 {
+		t.Fatalf("the damage is %v with error %v; expected only metadata", damage, err)
+	}
+	requireNoError(t, store.ResetMetadata())
+	store.requireIntact(store.model)
+	requireError(t, store.tryExportChanges(1), ErrBelowFloor)
+}
+
+func TestReplacementHidesNoRecordFromConcurrentReads(t *testing.T) {
+	replicas := newReplicas(t, 2)
+	store, key := replicas[0], []byte(formatKey(damagedKeyIndex))
+	exportView, err := store.NewExportView()
+	requireNoError(t, err)
+	defer exportView.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer cancel()
+	for range 2 {
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				if _, found, err := store.Get(key); !found {
+					t.Errorf("a read found no record, with error %v", err)
+					return
+				}
+			}
+		})
+	}
+	for range 50 {
+		restore := store.fetchRange(newRange(formatKey(damagedKeyIndex), formatKey(damagedKeyIndex+1)), replicas[1])
+		requireNoError(t, restore.Apply())
+	}
+	// The snapshot has lost the record, and must not export that as a deletion.
+	_, _, err = exportView.Get(key)
+	requireError(t, err, errRangeReplaced)
+}

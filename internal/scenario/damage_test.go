@@ -1,0 +1,173 @@
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// damageRecordCount records of valueBytes fill about 30 chunks.
+const damageRecordCount = 2000
+
+func formatRecordKey(index int) string { return fmt.Sprintf("key/%06d", index) }
+
+// damageRecord flips one bit of a record's value in each table of a node that holds it. The values are random, so
+// the tables hold them uncompressed.
+func (s *recordSet) damageRecord(nodeID uint64, index int) {
+	c := s.cluster
+	c.t.Helper()
+	pattern := []byte(s.values[formatRecordKey(index)][valueBytes/2:][:32])
+	c.waitUntil(func() error {
+		tableCount := 0
+		for _, path := range c.listFiles(nodeID, "stores/*/*.sst") {
+			content, _ := os.ReadFile(path) // A compaction may have removed the file.
+			offset := bytes.Index(content, pattern)
+			if offset < 0 {
+				continue
+			}
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			c.requireNoError(err)
+			_, err = file.WriteAt([]byte{pattern[0] ^ 1}, int64(offset))
+			c.requireNoError(errors.Join(err, file.Sync(), file.Close()))
+			tableCount++
+		}
+		return checkCondition(tableCount > 0, "no table of node %d holds record %d", nodeID, index)
+	})
+}
+
+func (c *testCluster) newDamageRecordSet() *recordSet {
+	records := c.newRecordSet("moved", sourceGroup)
+	records.putRandomRecords(0, damageRecordCount, 1)
+	return records
+}
+
+func (c *testCluster) waitForSourceRelease(moveID uint64) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		return checkCondition(!c.getMove(moveID).Progress.SourceRetained, "the source of move %d retains its copy", moveID)
+	})
+}
+
+// moveAndReleaseSource leaves the destination with the only copies.
+func (s *recordSet) moveAndReleaseSource() {
+	moveID := s.cluster.startMove(s.partition, destinationGroup, nil)
+	s.cluster.waitForCompletion(moveID)
+	s.cluster.waitForSourceRelease(moveID)
+	s.cluster.waitForCleanUp(sourceGroup, 0)
+}
+
+// emptyDestinationCaches restarts the destination, because an ingest caches the first and last block of a table.
+func (c *testCluster) emptyDestinationCaches() {
+	c.applyToNodes(c.KillNode, listFounders(destinationGroup)...)
+	c.applyToNodes(c.StartNode, listFounders(destinationGroup)...)
+	c.waitUntilCurrent(destinationGroup)
+}
+
+func (c *testCluster) getScrubStatus(nodeID uint64) *bulkmoverpb.ScrubStatus {
+	return c.getReplicaStatus(nodeID).Node.Scrub
+}
+
+// waitForRestore waits until a node has replaced all the damage that it has found, and has found some.
+func (c *testCluster) waitForRestore(nodeID uint64) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		status := c.getScrubStatus(nodeID)
+		return checkCondition(status.RestoredRangeCount > 0 && status.DamagedTableCount == 0, "node %d has the scrub status %v", nodeID, status)
+	})
+}
+
+// waitForReadBackAfterDamage waits until each member that has found damage has checked the rest of its files.
+func (c *testCluster) waitForReadBackAfterDamage(group uint64) {
+	c.t.Helper()
+	for _, node := range c.getGroupStatus(group).Nodes {
+		c.waitUntil(func() error {
+			status := c.getScrubStatus(node.Id)
+			isChecked := status.DamagedTableCount == 0 && (status.RestoredRangeCount == 0 || status.ReadBackPendingBytes == 0)
+			return checkCondition(isChecked, "node %d has the scrub status %v", node.Id, status)
+		})
+	}
+}
+
+func TestSourceKeepsItsCopyUntilEveryReplicaHasReadBack(t *testing.T) {
+	// At this rate the read-back takes seconds.
+	c := startCluster(t, "--fixed-bulk-rate", "1MiB")
+	records := c.newDamageRecordSet()
+	moveID := c.startMove(records.partition, destinationGroup, nil)
+	c.waitForCompletion(moveID)
+	c.waitForSourceRelease(moveID)
+	for _, nodeID := range listFounders(destinationGroup) {
+		if status := c.getScrubStatus(nodeID); status.CheckedBytes < damageRecordCount*valueBytes {
+			t.Errorf("the source released its copy when node %d had the scrub status %v", nodeID, status)
+		}
+	}
+}
+
+func TestBlockDamagedInEveryReplicaIsRestoredFromTheSource(t *testing.T) {
+	// The read-back reaches the last table after seconds, and the source is down by then.
+	const damagedIndex = damageRecordCount - 1
+	c := startCluster(t, "--fixed-bulk-rate", "1MiB")
+	records := c.newDamageRecordSet()
+	moveID := c.startReadyMove(records.partition, destinationGroup)
+	for _, nodeID := range listFounders(destinationGroup) {
+		records.damageRecord(nodeID, damagedIndex)
+	}
+	c.finishMove(moveID)
+	c.applyToNodes(c.KillNode, listFounders(sourceGroup)...)
+	c.emptyDestinationCaches()
+
+	// The source's copy lacks these writes. Each is in the damaged table's range, or near it, but in another block.
+	records.putRandomRecords(damagedIndex-60, damagedIndex-20, 2)
+	records.deleteRecords(damagedIndex-59, damagedIndex-20, 4)
+	records.putRecord(formatRecordKey(damagedIndex-21)+"/inserted", "value")
+	c.applyToNodes(c.StartNode, listFounders(sourceGroup)...)
+	// This write needs the damaged record.
+	records.putRandomRecords(damagedIndex, damagedIndex+1, 1)
+	for _, nodeID := range listFounders(destinationGroup) {
+		c.waitForRestore(nodeID)
+	}
+	c.waitForSourceRelease(moveID)
+	records.checkRecords(destinationGroup)
+	c.checkReplicas(records.partition, destinationGroup)
+}
+
+func TestReplicasWithDifferentDamagedBlocksRestoreEachOther(t *testing.T) {
+	t.Parallel()
+	// A block holds 16 records, and a table about 60.
+	for name, stride := range map[string]int{"adjacent blocks": 17, "distant tables": 400} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			records := c.newDamageRecordSet()
+			records.moveAndReleaseSource()
+			const firstIndex = 500
+			for position, nodeID := range listFounders(destinationGroup) {
+				records.damageRecord(nodeID, firstIndex+position*stride)
+			}
+			c.emptyDestinationCaches()
+			// Each of these writes stops one replica, at another log index.
+			for position := range listFounders(destinationGroup) {
+				index := firstIndex + position*stride
+				records.putRandomRecords(index, index+1, 1)
+			}
+			for _, nodeID := range listFounders(destinationGroup) {
+				c.waitForRestore(nodeID)
+			}
+			records.checkRecords(destinationGroup)
+			c.checkReplicas(records.partition, destinationGroup)
+			c.requirePartialRepairs()
+		})
+	}
+}
+
+// requirePartialRepairs requires that no destination node has fetched a quarter of the partition.
+func (c *testCluster) requirePartialRepairs() {
+	c.t.Helper()
+	for _, nodeID := range listFounders(destinationGroup) {
+		if repairBytes := c.getReplicaStatus(nodeID).Node.ReceivedRepairBytes; repairBytes > damageRecordCount*valueBytes/4 {
+			c.t.Errorf("node %d received %d bytes to replace one table", nodeID, repairBytes)
+		}
+	}
+}
