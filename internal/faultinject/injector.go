@@ -17,7 +17,7 @@
 //
 // A node has one FIFO queue per direction, shared by all connections, and delays the bytes that it
 // receives from another node by half of the round trip. Clients get the bandwidth limits only; a
-// node's connection to itself gets no limit and no fault. A blocked direction stalls its bytes and
+// node's connection to itself gets no limit. A blocked direction stalls its bytes and
 // loses none. Opening and closing a TCP connection is neither delayed nor blocked. Nodes exchange a
 // preamble, so either all nodes of a cluster have limits or a fault file, or none has.
 package faultinject

@@ -98,8 +98,7 @@ type link struct {
 	peer            *preamble
 	ingress, egress *rateQueue
 	// delay is added to inbound bytes.
-	delay  time.Duration
-	isSelf bool
+	delay time.Duration
 }
 
 func (i *Injector) newLink(peer *preamble) link {
@@ -107,7 +106,7 @@ func (i *Injector) newLink(peer *preamble) link {
 	switch {
 	case peer == nil:
 	case peer.NodeID == i.config.NodeID:
-		result.ingress, result.egress, result.isSelf = new(rateQueue), new(rateQueue), true
+		result.ingress, result.egress = new(rateQueue), new(rateQueue)
 	case peer.Group == i.config.Group:
 		result.delay = i.profile.intraGroupRoundTrip / 2
 	default:
@@ -127,8 +126,6 @@ func (l *link) isBlocked(faults *Faults, direction direction) bool {
 	switch {
 	case l.peer == nil:
 		return faults.BlockClients
-	case l.isSelf:
-		return false
 	case direction == inbound:
 		return slices.Contains(faults.BlockInbound, l.peer.NodeID)
 	default:

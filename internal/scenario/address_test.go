@@ -49,7 +49,9 @@ func TestReusedAddressReceivesNoCommandOfItsFormerGroup(t *testing.T) {
 	c.applyToNodes(c.KillNode, stopped)
 	connectionCount := c.reuseAddress(stopped, c.getLeader(sourceGroup))
 	// Both peers and the control group have dialed the address.
-	c.waitUntil(func() error { return checkCondition(connectionCount.Load() >= 3, "the reused address has too few connections") })
+	c.waitUntil(func() error {
+		return checkCondition(connectionCount.Load() >= 3, "the reused address has too few connections")
+	})
 
 	created := c.loadPartition("created", destinationGroup, partitionBytes/24)
 	c.runMove(moving.Partition, destinationGroup)
