@@ -238,6 +238,11 @@ func (c *call) updateRouting(ctx context.Context, owner *group, target *node, re
 		} else {
 			c.waitForNewRoute(ctx, owner, target)
 		}
+	case bulkmoverpb.Refusal_REASON_CUTOVER:
+		// A former owner to which the partition is returning names the present one.
+		if c.entry != nil && isDataRoute(route) {
+			c.client.followMove(c.entry, route)
+		}
 	case bulkmoverpb.Refusal_REASON_UNAVAILABLE, bulkmoverpb.Refusal_REASON_UNSPECIFIED:
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			c.next = owner.demote(target)

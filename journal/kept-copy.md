@@ -20,6 +20,7 @@ new move, so a cancellation deleted it: with `--keep-source 24h`, one `move canc
 
 The same command replaced the partition's record, and with it the redirect. A client with the old route then needed the control group. The record now
 keeps a redirect until the activation. It points to the move's source, which is more recent than the group that this one handed the partition to.
+Once the move is prepared, the refusal is `REASON_CUTOVER`, which lasts through failed attempts. It carries the same route, and the client follows it if its epoch is newer.
 
 Adding restarts to the catalog's random test found another fault in that function: a delayed restart lowered `highest_id` below a later move's fence.
 

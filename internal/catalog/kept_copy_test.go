@@ -83,12 +83,12 @@ func TestRedirectLastsUntilOwnershipReturns(t *testing.T) {
 		for _, applied := range []*command{
 			fromGroup3(newBegin("p", 6, reversesID)), newDiscard("p", 6, ""),
 			fromGroup3(newBegin("p", 7, 0)), fromGroup3(newRestart("p", 7, 7)), newDiscard("p", 7, "failure"),
-			fromGroup3(newBegin("p", 8, reversesID)),
+			fromGroup3(newBegin("p", 8, reversesID)), newIngest("p", 8, 1),
 		} {
 			c.requireAccepted(applied)
 			requireRedirect(3, 3)
 		}
-		c.requireAccepted(newIngest("p", 8, 1), newActivate("p", 8), newWrite("p"))
+		c.requireAccepted(newActivate("p", 8), newWrite("p"))
 		if record := c.GetPartition("p"); record.Redirect != nil || record.Epoch != 4 {
 			t.Fatalf("the record is {%v}, expected epoch 4 and no redirect", record)
 		}

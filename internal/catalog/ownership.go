@@ -28,14 +28,24 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 	case state == Serving || state == Frozen:
 		return Ownership{StoreID: record.StoreId, Epoch: record.Epoch, LastIndex: c.state.Stores[record.StoreId].LastIndex}, nil
 	case state == Incoming && record.Incoming.PreparedAttempt != 0:
-		return Ownership{}, newCutoverRefusal(name)
+		// The attempt may have failed, and the source then serves until the next one.
+		return Ownership{}, newCutoverRefusal(name, newRedirectRoute(record))
 	case record.GetRedirect() != nil:
-		route := record.Redirect.NewRoute()
-		route.Epoch = getRedirectEpoch(record)
+		route := newRedirectRoute(record)
 		return Ownership{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, route, "partition %q moved to group %d", name, route.Group)
 	default:
 		return Ownership{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil, "this group does not own partition %q", name)
 	}
+}
+
+// newRedirectRoute returns nil if record has no redirect.
+func newRedirectRoute(record *clusterpb.PartitionRecord) *bulkmoverpb.Route {
+	if record.Redirect == nil {
+		return nil
+	}
+	route := record.Redirect.NewRoute()
+	route.Epoch = getRedirectEpoch(record)
+	return route
 }
 
 // getRedirectEpoch returns the epoch of the owner that record redirects to, or 0 if it has no redirect.
@@ -53,13 +63,13 @@ func getRedirectEpoch(record *clusterpb.PartitionRecord) uint64 {
 // ResolveWrite returns the ownership of partition name, or the refusal for a write to it.
 func (c *Catalog) ResolveWrite(name string) (Ownership, error) {
 	if c.state.Partitions[name].GetState() == Frozen {
-		return Ownership{}, newCutoverRefusal(name)
+		return Ownership{}, newCutoverRefusal(name, nil)
 	}
 	return c.ResolveRead(name)
 }
 
-func newCutoverRefusal(name string) error {
-	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_CUTOVER, nil, "partition %q is in a cutover", name)
+func newCutoverRefusal(name string, route *bulkmoverpb.Route) error {
+	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_CUTOVER, route, "partition %q is in a cutover", name)
 }
 
 // checkVacant returns a refusal unless creation or move id may give the group a store for name.
