@@ -138,6 +138,8 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 		return c.discardIncoming(kind.DiscardIncoming)
 	case *clusterpb.Command_RevokeIncoming:
 		return Effect{}, c.revokeIncoming(kind.RevokeIncoming)
+	case *clusterpb.Command_FenceStaleEpochs:
+		return c.fenceStaleEpochs(kind.FenceStaleEpochs)
 	case *clusterpb.Command_ExpectMember:
 		return Effect{}, c.expectMember(kind.ExpectMember)
 	case *clusterpb.Command_ChangeMember:
