@@ -859,7 +859,9 @@ type GetOutgoingMoveResponse struct {
 	// Absent if this replica's catalog has no such move.
 	Move *OutgoingMove `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
 	// The state is MOVE_STATE_COMPLETED only once the destination has activated the partition.
-	Progress      *bulkmoverpb.MoveProgress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *bulkmoverpb.MoveProgress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The index of the catalog that move is from.
+	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +908,13 @@ func (x *GetOutgoingMoveResponse) GetProgress() *bulkmoverpb.MoveProgress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *GetOutgoingMoveResponse) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 type VerifyStoreRequest struct {
@@ -2209,10 +2218,11 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"X\n" +
 	"\x16GetOutgoingMoveRequest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12%\n" +
-	"\x0erequire_leader\x18\x02 \x01(\bR\rrequireLeader\"\x89\x01\n" +
+	"\x0erequire_leader\x18\x02 \x01(\bR\rrequireLeader\"\xae\x01\n" +
 	"\x17GetOutgoingMoveResponse\x126\n" +
 	"\x04move\x18\x01 \x01(\v2\".bulkmover.cluster.v1.OutgoingMoveR\x04move\x126\n" +
-	"\bprogress\x18\x02 \x01(\v2\x1a.bulkmover.v1.MoveProgressR\bprogress\"E\n" +
+	"\bprogress\x18\x02 \x01(\v2\x1a.bulkmover.v1.MoveProgressR\bprogress\x12#\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"E\n" +
 	"\x12VerifyStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x01\n" +

@@ -29,6 +29,8 @@ type group struct {
 	caller *transport.GroupCaller
 	// leader calls the group's leader through caller.
 	leader clusterpb.PeerClient
+	// witness is the session's.
+	witness *witness
 	// wakeup requests an early poll.
 	wakeup chan struct{}
 	// record is guarded by session.mutex. That of the control group is not stored.
@@ -65,12 +67,13 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 	}
 	caller := s.Pool.NewGroupCaller(listPeerAddresses(record.Id, record.Nodes))
 	added := &group{
-		id:     record.Id,
-		caller: caller,
-		leader: clusterpb.NewPeerClient(caller),
-		wakeup: make(chan struct{}, 1),
-		record: record,
-		polled: make(chan struct{}),
+		id:      record.Id,
+		caller:  caller,
+		leader:  clusterpb.NewPeerClient(caller),
+		witness: s.witness,
+		wakeup:  make(chan struct{}, 1),
+		record:  record,
+		polled:  make(chan struct{}),
 	}
 	s.groups[record.Id] = added
 	s.workers.Go(func() { s.runGroupPolls(added) })
@@ -117,7 +120,7 @@ func (s *session) runGroupPolls(target *group) {
 	}
 }
 
-// pollGroup asks the group's leader for its status, and records its membership before it returns.
+// pollGroup asks the group's leader for its status, and records its membership and progress before it returns.
 func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	if target.id == controlGroupID {
 		record := s.getControlRecord()
@@ -138,7 +141,11 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 			return nil, err
 		}
 	}
-	return status, nil
+	if target.id == controlGroupID {
+		return status, nil
+	}
+	s.witness.recordStatus(status)
+	return status, s.fenceStaleEpochs(target, status)
 }
 
 func (g *group) fetchStatus(ctx context.Context, control *clusterpb.GroupAddress) (*bulkmoverpb.GroupStatus, error) {
@@ -160,7 +167,8 @@ func (g *group) fetchStatus(ctx context.Context, control *clusterpb.GroupAddress
 func (g *group) proposeCommand(ctx context.Context, command *clusterpb.Command) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err := g.leader.Propose(ctx, command)
+	response, err := g.leader.Propose(ctx, command)
+	g.witness.raiseCommittedIndex(g.id, response.GetIndex())
 	return err
 }
 

@@ -32,6 +32,8 @@ type changeSet struct {
 	moves   map[uint64]*clusterpb.MoveRecord
 	// groupChanges replaces the stored list unless it is nil.
 	groupChanges []*clusterpb.GroupChange
+	// loadedProgress is filled only by decodeRecord. The witness stores its records outside transactions.
+	loadedProgress map[uint64]*clusterpb.GroupProgress
 	// intent is the handle of the creation or drop that the change begins; nil if none.
 	intent *partitionIntent
 }
@@ -42,6 +44,8 @@ func newChangeSet(lastID uint64) *changeSet {
 		groups:  map[uint64]*clusterpb.GroupRecord{},
 		entries: map[string]*clusterpb.DirectoryEntry{},
 		moves:   map[uint64]*clusterpb.MoveRecord{},
+
+		loadedProgress: map[uint64]*clusterpb.GroupProgress{},
 	}
 }
 
@@ -134,6 +138,9 @@ func (c *changeSet) decodeRecord(key, value []byte) error {
 		expectedKey, c.groupChanges = groupChangesKey, kind.GroupChanges.Changes
 	case *clusterpb.ControlRecord_Group:
 		expectedKey, c.groups[kind.Group.Id] = formatGroupKey(kind.Group.Id), kind.Group
+	case *clusterpb.ControlRecord_GroupProgress:
+		groupID := kind.GroupProgress.Group
+		expectedKey, c.loadedProgress[groupID] = formatProgressKey(groupID), kind.GroupProgress
 	case *clusterpb.ControlRecord_Entry:
 		expectedKey, c.entries[kind.Entry.Name] = formatEntryKey(kind.Entry.Name), kind.Entry
 	case *clusterpb.ControlRecord_Move:

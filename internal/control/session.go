@@ -21,8 +21,9 @@ type session struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	// loadTime is set before the session serves a call.
+	// loadTime and witness are set before the session serves a call.
 	loadTime time.Time
+	witness  *witness
 
 	// writeMutex serializes transactions and is held across Store.Write. Lock it before mutex.
 	writeMutex sync.Mutex
@@ -110,7 +111,8 @@ func (s *session) loadRecords() error {
 		return err
 	}
 	records.groups[controlGroupID] = s.getControlRecord()
-	s.loadTime = time.Now()
+	s.loadTime, s.witness = time.Now(), newWitness(records.loadedProgress)
+	s.workers.Go(s.runProgressSaves)
 	s.applyChanges(records)
 	s.Logger.Info("loaded the control records", "term", s.term, "group_count", len(records.groups),
 		"partition_count", len(records.entries), "move_count", len(records.moves))

@@ -66,7 +66,8 @@ func (s *Service) GetStatus(ctx context.Context, request *bulkmoverpb.GetStatusR
 	var refreshes sync.WaitGroup
 	for index, target := range groups {
 		refreshes.Go(func() {
-			status.Groups[index] = current.buildGroupStatus(target, target.waitForPoll(refreshContext, minStartTime))
+			poll := target.waitForPoll(refreshContext, minStartTime)
+			status.Groups[index] = current.witness.addFenceReasons(current.buildGroupStatus(target, poll))
 		})
 	}
 	refreshes.Wait()

@@ -207,6 +207,9 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 	if err != nil {
 		return nil, err
 	}
+	if response.Move.GetDecision() == clusterpb.OutgoingMove_DECISION_COMMITTED {
+		s.witness.raiseCommittedIndex(tracker.source.id, response.AppliedIndex)
+	}
 	outgoing, progress := response.Move, cmp.Or(response.Progress, &bulkmoverpb.MoveProgress{})
 	switch {
 	case hasEnded(record):

@@ -66,7 +66,9 @@ func (s peerServer) GetOutgoingMove(ctx context.Context, request *clusterpb.GetO
 		}
 	}
 	response := &clusterpb.GetOutgoingMoveResponse{}
-	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { response.Move = current.GetMove(request.MoveId) })
+	s.replica.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
+		response.Move, response.AppliedIndex = current.GetMove(request.MoveId), appliedIndex
+	})
 	if response.Move != nil {
 		response.Progress = mover.DescribeMove(response.Move, s.movers.GetProgress(request.MoveId))
 	}
