@@ -99,7 +99,7 @@ func newGroupCommand() *cobra.Command {
 	add.Flags().StringSliceVar(&peers, "peers", nil, "the group's nodes, as `ID=HOST:PORT,...`")
 	requireFlags(add, "peers")
 	cmd := &cobra.Command{Use: "group", Short: "Manage Raft groups"}
-	cmd.AddCommand(add, newGroupDrainCommand(), newGroupRemoveCommand())
+	cmd.AddCommand(add, newGroupDrainCommand(), newGroupRemoveCommand(), newGroupAcceptRestoreCommand())
 	return cmd
 }
 

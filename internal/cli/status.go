@@ -32,6 +32,7 @@ type nodeView struct {
 	Voter                 bool   `json:"voter"`
 	Live                  bool   `json:"live"`
 	Current               bool   `json:"current"`
+	FenceReason           string `json:"fence_reason,omitempty"`
 	AppliedIndex          uint64 `json:"applied_index"`
 	LaggingPartitionCount uint64 `json:"lagging_partition_count"`
 	FreeDiskBytes         uint64 `json:"free_disk_bytes"`
@@ -63,6 +64,7 @@ func newGroupView(group *bulkmoverpb.GroupStatus) groupView {
 func newNodeView(node *bulkmoverpb.NodeStatus) nodeView {
 	return nodeView{
 		ID: node.Id, Address: node.Address, Voter: node.Voter, Live: node.Live, Current: node.Current,
+		FenceReason:  node.FenceReason,
 		AppliedIndex: node.AppliedIndex, LaggingPartitionCount: node.LaggingPartitionCount,
 		FreeDiskBytes: node.FreeDiskBytes, AvailableDiskBytes: node.AvailableDiskBytes,
 		LogBytes: node.LogBytes, StagingBytes: node.StagingBytes,
@@ -109,6 +111,7 @@ func runStatus(in *invocation) error {
 		}
 		table.addRow()
 		writeNodeTable(table, view.Groups...)
+		writeFenceReasons(table, view.Groups)
 		if len(view.Moves) > 0 {
 			table.addRow()
 			writeMoveTable(table, view.Moves)
@@ -121,7 +124,25 @@ func writeNodeTable(table *textTable, groups ...groupView) {
 	for _, group := range groups {
 		for _, node := range group.Nodes {
 			role, health := describeNode(group, node)
+			if node.FenceReason != "" {
+				health = "fenced"
+			}
 			table.addRow(node.ID, group.ID, node.Address, role, health, node.AppliedIndex, formatByteCount(node.FreeDiskBytes), node.Scrub.formatSummary())
+		}
+	}
+}
+
+func writeFenceReasons(table *textTable, groups []groupView) {
+	for _, group := range groups {
+		isFenced := false
+		for _, node := range group.Nodes {
+			if node.FenceReason != "" {
+				isFenced = true
+				table.addLine("Node %d is fenced: %s.", node.ID, textformat.EscapeText(node.FenceReason))
+			}
+		}
+		if isFenced && group.LeaderNodeID == 0 {
+			table.addLine("Group %d serves nothing. Start its other nodes, or see 'bulkmover group accept-restore --help'.", group.ID)
 		}
 	}
 }
