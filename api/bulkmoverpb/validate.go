@@ -81,6 +81,20 @@ func validateScanBounds(request *ScanRequest) error {
 // element over its limit, so that it is still refused. Decoding all of a message of empty elements would
 // take 50 times its size in memory. Any other message is returned whole.
 func TruncateExcessElements(encoded []byte, message any) []byte {
+	truncated, _ := scanElements(encoded, message)
+	return truncated
+}
+
+// DecodedElementBytes approximates the memory of a decoded mutation, key or call beyond its content.
+const DecodedElementBytes = 128
+
+// CountElements returns the number of elements that TruncateExcessElements keeps, or 0 for any other message.
+func CountElements(encoded []byte, message any) int {
+	_, count := scanElements(encoded, message)
+	return count
+}
+
+func scanElements(encoded []byte, message any) (truncated []byte, count int) {
 	const elementField = 2 // mutations, keys or calls
 	maxCount := MaxBatchKeys
 	switch message.(type) {
@@ -88,18 +102,18 @@ func TruncateExcessElements(encoded []byte, message any) []byte {
 	case *CallBatch:
 		maxCount = MaxMultiplexedCalls
 	default:
-		return encoded
+		return encoded, 0
 	}
-	for offset, count := 0, 0; offset < len(encoded); {
+	for offset := 0; offset < len(encoded); {
 		number, wireType, length := protowire.ConsumeField(encoded[offset:])
 		if length < 0 {
 			break // The decoder reports the error.
 		}
 		if offset += length; number == elementField && wireType == protowire.BytesType {
 			if count++; count > maxCount {
-				return encoded[:offset]
+				return encoded[:offset], count
 			}
 		}
 	}
-	return encoded
+	return encoded, count
 }

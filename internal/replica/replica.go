@@ -173,6 +173,7 @@ func (r *Replica) newCopySet() *storecopy.Set {
 		Address: clusterpb.NewPeerAddress(config.Group, config.NodeID, config.Address),
 		FS:      config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging,
 		Pool: config.Pool, Budget: config.Budget, Logger: config.Logger, MaxChunkBytes: config.MaxChunkBytes,
+		MaxQueuedBytes: config.Resources.ApplyQueueBytes,
 	}, r)
 }
 

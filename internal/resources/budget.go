@@ -123,12 +123,14 @@ func (b *Budget) divideDescriptors(existingStoreCount int) {
 
 // GetHeapLimit returns the soft limit of the Go runtime. A seventh of the memory beside the block cache is
 // left for the executable, the kernel's buffers and the allocation that happens during a collection.
-func (b *Budget) GetHeapLimit(isPebbleInHeap bool) int64 {
+func (b *Budget) GetHeapLimit(isPebbleInHeap bool, mallocBytes int64) int64 {
 	limitBytes := b.MemoryBytes - (b.MemoryBytes-b.CacheBytes)/7
 	if isPebbleInHeap {
 		return limitBytes
 	}
-	return limitBytes - b.CacheBytes - b.MemtableBytes - int64(b.ReadCount)*bulkmoverpb.MaxValueBytes
+	// Fragmentation and large blocks can take mallocBytes past Pebble's shares. The heap yields up to half of its own.
+	heapBytes := limitBytes - b.CacheBytes - b.MemtableBytes - int64(b.ReadCount)*bulkmoverpb.MaxValueBytes
+	return min(heapBytes, max(limitBytes-mallocBytes, heapBytes/2))
 }
 
 // SelectCacheSize returns the capacity, at most CacheBytes, of a block cache that holds usedBytes. It keeps a

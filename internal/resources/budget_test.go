@@ -66,3 +66,13 @@ func TestCachesOfManyNodesLeaveTheMachineMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestHeapLimitLeavesRoomForMalloc(t *testing.T) {
+	b := NewBudget(Limits{MemoryBytes: MinMemoryBytes})
+	for mallocBytes := int64(0); mallocBytes <= MinMemoryBytes/2; mallocBytes += 32 << 20 {
+		heapBytes := b.GetHeapLimit(false, mallocBytes)
+		if heapBytes+max(mallocBytes, b.CacheBytes+b.MemtableBytes) > MinMemoryBytes*9/10 || heapBytes < MinMemoryBytes/4 {
+			t.Errorf("with %d bytes from malloc the heap may have %d", mallocBytes, heapBytes)
+		}
+	}
+}

@@ -1,13 +1,15 @@
 package storecopy
 
 import (
+	"cmp"
+
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 const (
 	// Past these limits a queue keeps only a command's index, and reads it from the log again.
-	maxQueuedBytes        = 128 << 20
+	defaultMaxQueuedBytes = 128 << 20
 	maxLaggingQueuedBytes = 8 << 20
 )
 
@@ -25,7 +27,8 @@ func (c *Copy) withMachine(use func(machine *storemachine.Machine)) {
 
 func (c *Copy) enqueueEntry(entry storemachine.Entry) {
 	c.withMachine(func(machine *storemachine.Machine) {
-		if c.set.queuedBytes.Load() > maxQueuedBytes || c.IsLagging() && machine.GetQueuedBytes() > maxLaggingQueuedBytes {
+		if c.set.queuedBytes.Load() > cmp.Or(c.set.config.MaxQueuedBytes, defaultMaxQueuedBytes) ||
+			c.IsLagging() && machine.GetQueuedBytes() > maxLaggingQueuedBytes {
 			entry.Command = nil
 		}
 		var durableIndex uint64

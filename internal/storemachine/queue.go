@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
@@ -38,7 +39,8 @@ func (e *Entry) getMemoryBytes() int64 {
 	if e.Command == nil {
 		return 0
 	}
-	return int64(e.SizeBytes) + entryOverheadBytes
+	mutationCount := len(e.Command.GetWrite().GetMutations())
+	return int64(e.SizeBytes) + entryOverheadBytes + int64(mutationCount)*bulkmoverpb.DecodedElementBytes
 }
 
 // Enqueue appends the store's next command. durableIndex is the store's, or 0 if it is not usable.

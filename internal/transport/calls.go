@@ -147,7 +147,12 @@ func (s *limitedStream) RecvMsg(message any) error {
 		s.reserved.connection.beginTransit()
 		defer s.reserved.connection.endTransit()
 	}
-	return receiveBody(reader, length, message)
+	body, err := receiveBody(reader, length)
+	if err != nil {
+		return err
+	}
+	defer body.Free()
+	return decodeRequest(body, message)
 }
 
 // ReserveResponse returns a refusal unless the response of the call that has ctx may grow to totalBytes.
@@ -193,7 +198,20 @@ func receiveOnlyRequest(ctx context.Context, request any, reserved *reservation)
 	if err := reserved.tryGrow(int64(length) + requestOverheadBytes); err != nil {
 		return err
 	}
-	if err := receiveBody(reader, length, request); err != nil {
+	body, err := receiveBody(reader, length)
+	if err != nil {
+		return err
+	}
+	defer body.Free()
+	// A batch of short records is many times larger once it is decoded. The larger size counts, because the sum
+	// of both would not admit the largest batch on the smallest node.
+	elementBytes := bulkmoverpb.CountElements(body.ReadOnlyData(), request) * bulkmoverpb.DecodedElementBytes
+	if elementBytes > length {
+		if err := reserved.tryGrow(int64(elementBytes) + requestOverheadBytes); err != nil {
+			return err
+		}
+	}
+	if err := decodeRequest(body, request); err != nil {
 		return err
 	}
 	if _, err = receiveLength(reader); err == nil {
@@ -222,13 +240,18 @@ func receiveLength(reader messageReader) (int, error) {
 	}
 }
 
-func receiveBody(reader messageReader, length int, message any) error {
+// receiveBody returns the message in one buffer, which the caller must free.
+func receiveBody(reader messageReader, length int) (mem.Buffer, error) {
 	data, err := reader.Read(length)
 	defer data.Free()
 	if err != nil {
-		return bulkmoverpb.NewUnavailable("receive the request: %v", err)
+		return nil, bulkmoverpb.NewUnavailable("receive the request: %v", err)
 	}
-	if err := (codec{}).Unmarshal(data, message); err != nil {
+	return data.MaterializeToBuffer(buffers), nil
+}
+
+func decodeRequest(body mem.Buffer, message any) error {
+	if err := (codec{}).Unmarshal(mem.BufferSlice{body}, message); err != nil {
 		return bulkmoverpb.NewInvalid("decode the request: %v", err)
 	}
 	return nil
