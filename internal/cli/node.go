@@ -2,7 +2,9 @@ package cli
 
 import (
 	"log/slog"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -47,6 +49,8 @@ disk needs the same command line and no other step: it catches up before it vote
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
+			// By default, a log line that is written after the reader of standard error has exited ends the process.
+			signal.Ignore(syscall.SIGPIPE)
 			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})).With("node", config.ID)
 			slog.SetDefault(config.Logger)
 			return node.Run(cmd.Context(), config)
