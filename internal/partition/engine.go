@@ -31,7 +31,7 @@ type EngineConfig struct {
 	FS vfs.FS
 	// CacheBytes sizes the block cache, which also uses the unused part of MemtableBytes.
 	CacheBytes int64
-	// MemtableBytes is the target for the memtables of all stores; see reclaimMemtables.
+	// MemtableBytes is the target for the memtables of all stores; see memtables.go.
 	MemtableBytes int64
 	// OpenTableCount sizes the table cache, each entry of which holds a descriptor.
 	OpenTableCount int
@@ -63,6 +63,10 @@ type Engine struct {
 
 	retainedChangeIndexBytes uint64
 
+	reclaimerWakeup chan struct{}
+	// exiting is closed by PrepareExit.
+	exiting chan struct{}
+
 	stopWorkers context.CancelFunc
 	workers     sync.WaitGroup
 	// opening counts the Open calls in progress.
@@ -92,6 +96,8 @@ func NewEngine(config EngineConfig) *Engine {
 		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8), compactionPacer),
 		stores:             make(map[*Store]struct{}),
 		releaseUnusedCache: func() {},
+		reclaimerWakeup:    make(chan struct{}, 1),
+		exiting:            make(chan struct{}),
 	}
 	// Pebble subtracts every memtable from the capacity of the block cache.
 	e.blockCache = pebble.NewCache(cmp.Or(config.CacheBytes, defaultCacheBytes) + e.memtableLimitBytes + maxStoreCount*baseMemtableBytes)

@@ -17,25 +17,35 @@ func (s *Store) Flush() error {
 func (s *Store) flushDatabase() error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
+	if state := s.GetState(); s.sequence.Load() == s.flushedSequence {
+		s.durableIndex.Store(state.AppliedIndex)
+		return nil
+	}
+	return s.flushLocked(func() error { return nil })
+}
+
+// flushLocked calls prepare, flushes the memtables even if they are empty, and waits for that.
+func (s *Store) flushLocked(prepare func() error) error {
 	// The state is read first, so sequence accounts for the update that published it.
 	state := s.GetState()
 	sequence := s.sequence.Load()
-	if sequence != s.flushedSequence {
-		// Each request adds a memtable, so none is made while an earlier one keeps failing.
-		s.discardFlushError()
-		err := s.waitForFlush()
-		if err == nil {
-			s.discardFlushError()
-			s.pendingFlush, err = s.database.AsyncFlush()
-		}
-		if err == nil {
-			err = s.waitForFlush()
-		}
-		if err != nil {
-			return fmt.Errorf("flush store %s: %w", s.directory, err)
-		}
-		s.flushedSequence = sequence &^ 1
+	// Each request adds a memtable, so none is made while an earlier one keeps failing.
+	s.discardFlushError()
+	err := s.waitForFlush()
+	if err == nil {
+		err = prepare()
 	}
+	if err == nil {
+		s.discardFlushError()
+		s.pendingFlush, err = s.database.AsyncFlush()
+	}
+	if err == nil {
+		err = s.waitForFlush()
+	}
+	if err != nil {
+		return fmt.Errorf("flush store %s: %w", s.directory, err)
+	}
+	s.flushedSequence = sequence &^ 1
 	s.durableIndex.Store(state.AppliedIndex)
 	return nil
 }

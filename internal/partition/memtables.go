@@ -5,26 +5,41 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
+// The memtables of all stores share one limit. Above it, the reclaimer shrinks those of the stores that were written
+// least recently. Above twice the limit, a store whose memtables grow shrinks them before its write returns, so that
+// writes cannot outrun the reclaimer. Reads wait for neither. See journal/memtable-shrinking.md.
 const (
 	reclaimInterval = time.Second
-	// idleIntervalCount is the number of intervals without a mutation that make a store idle.
-	idleIntervalCount = 3
-	// baseMemtableBytes is what Pebble allocates for a store that it has just opened. It cannot be
-	// freed, so it counts against no limit.
+	// maxConcurrentShrinks is a disk queue depth: each shrink mostly waits for the syncs of its flush.
+	maxConcurrentShrinks = 8
+	// baseMemtableBytes is what a store holds once it is opened or shrunk. It counts against no limit.
 	baseMemtableBytes = 256 << 10
 	// maxStoreCount is the number of stores above which their base memtables shrink the block cache.
 	maxStoreCount = 4096
 )
 
-// memtableUsage is the reclaimer's record of one store. Only the reclaimer accesses it.
+// memtableUsage describes the memtables of one store.
 type memtableUsage struct {
-	// sizeBytes excludes baseMemtableBytes.
-	sizeBytes         int64
-	sequence          uint64
-	idleIntervalCount int
+	// allocatedBytes is the database's own counter.
+	allocatedBytes *atomic.Int64
+	// bytesAfterLastWrite is what getExcessBytes returned then. Only the mutator accesses it.
+	bytesAfterLastWrite int64
+	lastWriteUnixNano   atomic.Int64
+	// isReclaiming is set while the reclaimer shrinks the memtables.
+	isReclaiming atomic.Bool
+}
+
+// getExcessBytes returns the bytes that count against the limit.
+func (u *memtableUsage) getExcessBytes() int64 {
+	return max(u.allocatedBytes.Load()-baseMemtableBytes, 0)
 }
 
 // reserveUnusedCacheLocked withholds the cache capacity that is meant for the base memtables of
@@ -34,82 +49,96 @@ func (e *Engine) reserveUnusedCacheLocked() {
 	e.releaseUnusedCache = e.blockCache.Reserve(max(maxStoreCount-len(e.stores), 0) * baseMemtableBytes)
 }
 
+func (e *Engine) sumExcessMemtableBytes() (totalBytes int64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for store := range e.stores {
+		totalBytes += store.memtables.getExcessBytes()
+	}
+	return totalBytes
+}
+
+// limitMemtables follows each mutation. Only the mutator may call it.
+func (s *Store) limitMemtables() {
+	usage, engine := &s.memtables, s.engine
+	usage.lastWriteUnixNano.Store(time.Now().UnixNano())
+	if usage.getExcessBytes() > usage.bytesAfterLastWrite {
+		totalBytes := engine.sumExcessMemtableBytes()
+		if totalBytes > engine.memtableLimitBytes {
+			notify.Wake(engine.reclaimerWakeup)
+		}
+		if totalBytes > 2*engine.memtableLimitBytes {
+			s.freeMemtables()
+		}
+	}
+	usage.bytesAfterLastWrite = usage.getExcessBytes()
+}
+
+// runMemtableReclaimer also runs periodically, because a flush allocates too, and a view delays the end of a shrink.
 func (e *Engine) runMemtableReclaimer(ctx context.Context) {
 	ticker := time.NewTicker(reclaimInterval)
 	defer ticker.Stop()
+	// A round does not wait for the previous round's shrinks, so a store whose flush hangs delays no other.
+	var shrinks errgroup.Group
+	shrinks.SetLimit(maxConcurrentShrinks)
 	for {
 		select {
 		case <-ctx.Done():
+			_ = shrinks.Wait() // No shrink returns an error.
 			return
 		case <-ticker.C:
-			e.reclaimMemtables()
+		case <-e.reclaimerWakeup:
+		}
+		for _, store := range e.selectStoresToShrink() {
+			store.memtables.isReclaiming.Store(true)
+			shrinks.Go(func() error {
+				defer store.memtables.isReclaiming.Store(false)
+				store.freeMemtables()
+				return nil
+			})
 		}
 	}
 }
 
-// reclaimMemtables enforces the node-wide memtable limit. Pebble never shrinks the memtables of a
-// database, even when they are empty, so the only way to free them is to reopen it. Idle stores
-// are reopened above the limit; a store that is being written only above twice the limit.
-func (e *Engine) reclaimMemtables() {
-	stores := e.listStores()
+// selectStoresToShrink returns the least recently written stores without whose memtables the rest are within the limit.
+func (e *Engine) selectStoresToShrink() (selected []*Store) {
+	type candidate struct {
+		store                          *Store
+		excessBytes, lastWriteUnixNano int64
+	}
+	var candidates []candidate
 	var totalBytes int64
-	for _, store := range stores {
-		store.updateMemtableUsage()
-		totalBytes += store.memtables.sizeBytes
+	for _, store := range e.listStores() {
+		usage := &store.memtables
+		if excessBytes := usage.getExcessBytes(); excessBytes > 0 && !usage.isReclaiming.Load() {
+			candidates = append(candidates, candidate{store, excessBytes, usage.lastWriteUnixNano.Load()})
+			totalBytes += excessBytes
+		}
 	}
-	slices.SortFunc(stores, func(a, b *Store) int {
-		return cmp.Or(cmp.Compare(b.memtables.idleIntervalCount, a.memtables.idleIntervalCount),
-			cmp.Compare(b.memtables.sizeBytes, a.memtables.sizeBytes))
-	})
-	for _, store := range stores {
-		usage, limitBytes := &store.memtables, e.memtableLimitBytes
-		if usage.idleIntervalCount < idleIntervalCount {
-			limitBytes *= 2
-		}
-		if totalBytes <= limitBytes || usage.sizeBytes == 0 {
-			continue
-		}
-		isReopened, err := store.tryReopen()
-		if err != nil && !errors.Is(err, ErrClosed) {
-			store.logger.Warn("freeing memtables failed", "error", err)
-		}
-		if isReopened {
-			totalBytes -= usage.sizeBytes
-			usage.sizeBytes = 0
-		}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.lastWriteUnixNano, b.lastWriteUnixNano) })
+	for ; totalBytes > e.memtableLimitBytes; candidates = candidates[1:] {
+		selected = append(selected, candidates[0].store)
+		totalBytes -= candidates[0].excessBytes
+	}
+	return selected
+}
+
+// freeMemtables only logs a failure, because the store then keeps its data and retries the flush by itself.
+func (s *Store) freeMemtables() {
+	if err := s.shrinkMemtables(); err != nil && !errors.Is(err, ErrClosed) {
+		s.logger.Warn("freeing memtables failed", "error", err)
 	}
 }
 
-func (s *Store) updateMemtableUsage() {
-	usage := &s.memtables
-	if sequence := s.sequence.Load(); sequence != usage.sequence {
-		usage.sequence, usage.idleIntervalCount = sequence, 0
-	} else {
-		usage.idleIntervalCount++
-	}
-	// Metrics takes the database mutex, so it is not called for stores that cannot have grown.
-	if usage.idleIntervalCount > idleIntervalCount || usage.sequence == 0 || s.acquire() != nil {
-		return
+// shrinkMemtables flushes the store and reduces its memtables to baseMemtableBytes. They grow again as it is written.
+// If a view pins an old memtable, that one is freed by the first flush after the view's end.
+func (s *Store) shrinkMemtables() error {
+	if err := s.acquire(); err != nil {
+		return err
 	}
 	defer s.release()
-	memtables := s.database.Metrics().MemTable
-	usage.sizeBytes = max(int64(memtables.Size+memtables.ZombieSize)-baseMemtableBytes, 0)
-}
-
-// tryReopen flushes, closes and opens the database, unless it is in use or compacting.
-func (s *Store) tryReopen() (isReopened bool, err error) {
-	if err := s.Flush(); err != nil {
-		return false, err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.database == nil || s.referenceCount > 0 || s.database.Metrics().Compact.NumInProgress > 0 {
-		return false, nil
-	}
-	if err := s.flushDatabase(); err != nil {
-		return false, err
-	}
-	closeErr := s.database.Close()
-	s.database = nil // If openDatabase fails, the next acquire retries it.
-	return true, errors.Join(closeErr, s.openDatabase())
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	// A database keeps its last flushed memtable for reuse, so it holds two.
+	return s.flushLocked(func() error { return rotateMemtable(s.database, baseMemtableBytes/2) })
 }

@@ -60,8 +60,7 @@ func (s *testStore) disturb(random *rand.Rand) {
 	case 1:
 		s.compactAll()
 	case 2:
-		_, err := s.tryReopen()
-		requireNoError(s.t, err)
+		requireNoError(s.t, s.shrinkMemtables())
 	case 3:
 		requireNoError(s.t, s.Flush())
 		clone := s.cloneAfterPowerLoss()
@@ -256,7 +255,7 @@ func TestIncrementalRepairMatchesModel(t *testing.T) {
 	})
 }
 
-func TestViewsAreConsistentDuringWritesAndReopens(t *testing.T) {
+func TestViewsAreConsistentDuringWritesAndShrinks(t *testing.T) {
 	store, random := newSource(t), newRandom(1)
 	var readers sync.WaitGroup
 	done := make(chan struct{})
@@ -284,8 +283,7 @@ func TestViewsAreConsistentDuringWritesAndReopens(t *testing.T) {
 	for step := range 3000 {
 		store.write(newPut(formatKey(random.IntN(8)), generateBytes(random, 8)))
 		if step%100 == 0 {
-			_, err := store.tryReopen()
-			requireNoError(t, err)
+			requireNoError(t, store.shrinkMemtables())
 		}
 	}
 }

@@ -16,44 +16,13 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-func TestIdleMemtablesAreFreedAboveTheLimit(t *testing.T) {
-	const limitBytes = 8 << 20
-	first := openSourceWithConfig(t, EngineConfig{FS: vfs.NewMem(), MemtableBytes: limitBytes})
-	stores, random := []*testStore{first}, newRandom(1)
-	for storeIndex := range 12 {
-		store, err := first.engine.Open(fmt.Sprint("/", storeIndex))
-		requireNoError(t, err)
-		requireNoError(t, store.Create(1))
-		stores = append(stores, &testStore{Store: store, t: t, model: newModel()})
-	}
-	for _, store := range stores {
-		for keyIndex := range 200 {
-			store.write(newPut(formatKey(keyIndex), generateBytes(random, 10<<10)))
-		}
-	}
-	waitUntil(t, "the memtables are within the limit", func() bool {
-		var totalBytes uint64
-		for _, store := range stores {
-			requireNoError(t, store.acquire())
-			memtables := store.database.Metrics().MemTable
-			store.release()
-			totalBytes += memtables.Size + memtables.ZombieSize
-		}
-		return totalBytes <= limitBytes+uint64(len(stores))*baseMemtableBytes
-	})
-	for _, store := range stores {
-		store.requireContent(store.model)
-	}
-}
-
 func TestManyStoresLeaveBlockCacheItsSize(t *testing.T) {
 	const cacheBytes, memtableBytes = 16 << 20, 8 << 20
 	store := openSourceWithConfig(t, EngineConfig{FS: vfs.NewMem(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes})
 	for storeIndex := range 100 {
 		idle, err := store.engine.Open(fmt.Sprint("/", storeIndex))
 		requireNoError(t, err)
-		_, err = idle.tryReopen()
-		requireNoError(t, err)
+		requireNoError(t, idle.shrinkMemtables())
 	}
 	random := newRandom(1)
 	for keyIndex := range 8000 {

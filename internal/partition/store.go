@@ -50,7 +50,7 @@ type Store struct {
 
 	mutex      sync.Mutex
 	isReleased *sync.Cond
-	// database changes only while referenceCount is 0. It is nil after Close or a failed reopen.
+	// database is open until Close, which waits for a referenceCount of 0 and sets it to nil.
 	database       *pebble.DB
 	referenceCount int
 }
@@ -94,7 +94,7 @@ func (s *Store) openDatabase() error {
 		}
 		return s.classifyError(err)
 	}
-	s.database = database
+	s.database, s.memtables.allocatedBytes = database, getMemtableCounter(database)
 	return nil
 }
 
@@ -124,11 +124,6 @@ func (s *Store) acquire() error {
 	if s.isClosed.Load() {
 		return ErrClosed
 	}
-	if s.database == nil {
-		if err := s.openDatabase(); err != nil {
-			return fmt.Errorf("reopen store %s: %w", s.directory, err)
-		}
-	}
 	s.referenceCount++
 	return nil
 }
@@ -155,7 +150,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.database = nil
-	return database.Close()
+	return s.engine.closeDatabase(database)
 }
 
 // GetState returns the current state, which the caller must not modify.
@@ -242,5 +237,6 @@ func (s *Store) runMutation(mutate func(state *clusterpb.StoreState) error) erro
 		return err
 	}
 	defer s.release()
+	defer s.limitMemtables()
 	return s.classifyError(mutate(CopyState(s.GetState())))
 }
