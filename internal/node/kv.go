@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -19,10 +18,6 @@ import (
 )
 
 const (
-	// A page ends once it has maxPageBytes, each record counted with recordOverheadBytes. That is
-	// within the 4 MiB that gRPC clients accept by default, unless one record is larger.
-	maxPageBytes        = 2 << 20
-	recordOverheadBytes = 32
 	// The latency of a larger request says more about its size than about the node.
 	maxSampledRequestBytes = 64 << 10
 )
@@ -113,32 +108,8 @@ func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetReq
 
 func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
 	response := &bulkmoverpb.ScanResponse{}
-	start := request.StartKey
-	if bytes.Compare(request.Prefix, start) > 0 {
-		start = request.Prefix
-	}
-	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
-		response.Version = view.GetState().Summary.GetVersion()
-		var refusal error
-		err := view.Scan(start, request.EndKey, func(key, value []byte) bool {
-			if !bytes.HasPrefix(key, request.Prefix) {
-				return false
-			}
-			count := len(response.Records)
-			pageBytes := byteCount + len(key) + len(value) + count*recordOverheadBytes
-			if count > 0 && (uint32(count) == request.Limit || pageBytes > maxPageBytes) {
-				response.NextKey = bytes.Clone(key)
-				return false
-			}
-			if refusal = transport.ReserveResponse(ctx, pageBytes); refusal != nil {
-				return false
-			}
-			record := slices.Concat(key, value)
-			response.Records = append(response.Records, &bulkmoverpb.Record{Key: record[:len(key)], Value: record[len(key):]})
-			byteCount += len(record)
-			return true
-		})
-		return byteCount, cmp.Or(err, refusal)
+	return response, s.readView(ctx, request.Partition, func(view *partition.View) (int, error) {
+		return readPage(ctx, view, request, response)
 	})
 }
 

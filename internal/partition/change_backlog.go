@@ -60,7 +60,7 @@ type changeSample struct {
 // sampleChangeRecords reads the records after log index from, until it has more than sampleBytes of them or
 // ChangeIndexAddedBytes passes endBytes.
 func (v *View) sampleChangeRecords(from, endBytes, sampleBytes uint64) (sample changeSample, err error) {
-	err = v.scanBounds(newChangeBounds(from, v.state.AppliedIndex), func(key, value []byte) (bool, error) {
+	err = v.scanBounds(newChangeBounds(from, v.state.AppliedIndex), nil, func(key, value []byte) (bool, error) {
 		record, decodeError := decodeChangeRecord(key, value)
 		if decodeError != nil || record.addedBytes > endBytes {
 			return false, decodeError

@@ -112,7 +112,7 @@ func (v *View) omitRewrittenKeys(keys *changedKeys, through uint64, allowanceByt
 
 // scanChangeRecords visits the change records in (from, through] until visit returns false.
 func (v *View) scanChangeRecords(from, through uint64, meter *pacingMeter, visit func(changeRecord) (bool, error)) error {
-	return v.scanBounds(newChangeBounds(from, through), func(key, value []byte) (bool, error) {
+	return v.scanBounds(newChangeBounds(from, through), nil, func(key, value []byte) (bool, error) {
 		record, err := decodeChangeRecord(key, value)
 		if err == nil {
 			err = meter.addBytes(len(key) + len(value))

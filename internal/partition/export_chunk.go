@@ -61,7 +61,7 @@ func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, 
 	// sizeBound is an upper bound on the table's size, refreshed only when it reaches maxBytes.
 	sizeBound := 0
 	var lastKey []byte
-	err = v.scanUncached(newDataBounds(keyRange.Start, keyRange.End), func(dataKey, value []byte) (bool, error) {
+	err = v.scanUncached(newDataBounds(keyRange.Start, keyRange.End), meter, func(dataKey, value []byte) (bool, error) {
 		recordBytes := len(dataKey) + len(value)
 		if sizeBound += recordBytes + recordOverheadBytes; sizeBound > maxBytes && recordCount > 0 {
 			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + recordOverheadBytes
@@ -70,7 +70,7 @@ func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, 
 				return false, nil
 			}
 		}
-		if err := meter.addBytes(recordBytes); err != nil {
+		if err := meter.addBytes(len(value)); err != nil {
 			return false, err
 		}
 		recordCount++

@@ -16,7 +16,7 @@ const (
 	// minScanKeys is the key count from which a scan that finds them sparse adds little to the reads.
 	minScanKeys = 64
 	// A scan may skip scanBytesPerKey for each key that it resolves, which costs about as much as a
-	// point read. A skipped record counts as its size plus skippedRecordOverheadBytes.
+	// point read. A skipped record or tombstone counts as its size plus skippedRecordOverheadBytes.
 	scanBytesPerKey            = 4 << 10
 	skippedRecordOverheadBytes = 64
 )
@@ -69,7 +69,7 @@ func (s *Store) prefetchRecords(records []trackedRecord, isComplete bool) error 
 	return workers.Wait()
 }
 
-// scanDenseRecords reads sorted records with one iterator while few stored records lie between them,
+// scanDenseRecords reads sorted records with one iterator while few records or tombstones lie between them,
 // as in a load in key order, even if its batches are reordered. It returns the records that are left.
 func (s *Store) scanDenseRecords(records []trackedRecord) ([]trackedRecord, error) {
 	view, err := s.NewView()
@@ -80,17 +80,24 @@ func (s *Store) scanDenseRecords(records []trackedRecord) ([]trackedRecord, erro
 	hasher := hasherPool.Get().(*recordHasher)
 	defer hasherPool.Put(hasher)
 	budgetBytes := scanBytesPerKey
-	err = view.Scan(records[0].key, append(bytes.Clone(records[len(records)-1].key), 0), func(key, value []byte) bool {
-		for len(records) > 0 && bytes.Compare(records[0].key, key) < 0 {
+	admitKey := func(key []byte) bool {
+		for bytes.Compare(records[0].key, key) < 0 {
 			records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
 		}
-		if len(records) > 0 && bytes.Equal(records[0].key, key) {
+		if !bytes.Equal(records[0].key, key) {
+			budgetBytes -= len(key) + skippedRecordOverheadBytes
+		}
+		return budgetBytes > 0
+	}
+	// The scan ends at the last record's key, so admitKey never removes that record.
+	err = view.ScanGated(records[0].key, append(bytes.Clone(records[len(records)-1].key), 0), admitKey, func(key, value []byte) bool {
+		if bytes.Equal(records[0].key, key) {
 			records[0].setStoredValue(hasher, value)
 			records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
 		} else {
-			budgetBytes -= len(key) + len(value) + skippedRecordOverheadBytes
+			budgetBytes -= len(value)
 		}
-		return budgetBytes > 0
+		return budgetBytes > 0 && len(records) > 0
 	})
 	if budgetBytes > 0 {
 		return nil, err // The scan reached the last key, so the records that are left are absent.

@@ -170,7 +170,7 @@ func TestChangeIndexIsTrimmedAndRefusesIndexesBelowItsFloor(t *testing.T) {
 	state, view := source.GetState(), source.openView()
 	defer view.Close()
 	var storedBytes uint64
-	requireNoError(t, view.scanBounds(newChangeBounds(0, state.AppliedIndex), func(key, value []byte) (bool, error) {
+	requireNoError(t, view.scanBounds(newChangeBounds(0, state.AppliedIndex), nil, func(key, value []byte) (bool, error) {
 		storedBytes += uint64(len(key) + len(value))
 		return true, nil
 	}))

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"reflect"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,15 +12,20 @@ import (
 const scanBufferCount = 3 * (bottomLevel + 1)
 
 // scanUncached is scanBounds for bulk work: it uses the blocks that are cached, and adds none.
-// The bounds must not be empty.
+// The bounds must not be empty. It charges every key to meter, deleted ones too; visit must charge the values.
 //
 // Pebble reads that way if the ReadEnv has a BufferPool, but sets one only for compactions. This wraps
 // the private function with which an iterator opens tables. TestBulkScansDoNotFillBlockCache fails if
 // another version of Pebble changes it. journal/export-speed.md has the alternatives.
-func (v *View) scanUncached(bounds *pebble.IterOptions, visit func(storedKey, value []byte) (bool, error)) error {
+func (v *View) scanUncached(bounds *pebble.IterOptions, meter *pacingMeter, visit func(storedKey, value []byte) (bool, error)) error {
 	if v.iterator == nil {
 		return ErrClosed
 	}
+	var pacingError error
+	gate := newKeyGate(bounds, func(storedKey []byte) bool {
+		pacingError = meter.addBytes(len(storedKey))
+		return pacingError == nil
+	})
 	var pool sstable.BufferPool
 	pool.Init(scanBufferCount)
 	field := getPrivateField(reflect.ValueOf(v.iterator).Elem(), "newIters")
@@ -38,9 +44,9 @@ func (v *View) scanUncached(bounds *pebble.IterOptions, visit func(storedKey, va
 	if err != nil {
 		return err
 	}
-	err = v.drainIterator(iterator, visit)
+	err = v.drainIterator(iterator, gate, visit)
 	pool.Release() // Not deferred: it panics unless the iterator is closed.
-	return err
+	return cmp.Or(err, pacingError)
 }
 
 // getPrivateField returns a settable value for a field of an addressable struct.

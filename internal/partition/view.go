@@ -116,13 +116,13 @@ func (v *View) seekRecord(key []byte) (value []byte, found bool, err error) {
 // Scan visits the records in [start, end) in key order until visit returns false. An empty end is
 // no bound. The key and value are valid only during the call.
 func (v *View) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	return v.scanBounds(newDataBounds(start, end), func(dataKey, value []byte) (bool, error) {
+	return v.scanBounds(newDataBounds(start, end), nil, func(dataKey, value []byte) (bool, error) {
 		return visit(decodeDataKey(dataKey), value), nil
 	})
 }
 
-// scanBounds visits the stored keys within bounds until visit returns false or an error.
-func (v *View) scanBounds(bounds *pebble.IterOptions, visit func(storedKey, value []byte) (bool, error)) error {
+// scanBounds visits the stored keys within bounds until gate closes, or visit returns false or an error.
+func (v *View) scanBounds(bounds *pebble.IterOptions, gate keyGate, visit func(storedKey, value []byte) (bool, error)) error {
 	if v.iterator == nil {
 		return ErrClosed
 	}
@@ -133,12 +133,14 @@ func (v *View) scanBounds(bounds *pebble.IterOptions, visit func(storedKey, valu
 	if err != nil {
 		return err
 	}
-	return v.drainIterator(iterator, visit)
+	return v.drainIterator(iterator, gate, visit)
 }
 
-// drainIterator visits the keys of iterator until visit returns false or an error, and closes it.
-func (v *View) drainIterator(iterator *pebble.Iterator, visit func(storedKey, value []byte) (bool, error)) (err error) {
-	for hasMore := iterator.First(); hasMore; hasMore = hasMore && err == nil && iterator.Next() {
+// drainIterator visits the keys of iterator as scanBounds does, and closes it.
+func (v *View) drainIterator(iterator *pebble.Iterator, gate keyGate, visit func(storedKey, value []byte) (bool, error)) (err error) {
+	isValid := func(position pebble.IterValidityState) bool { return position == pebble.IterValid && gate.isOpen() }
+	hasMore := isValid(iterator.SeekGEWithLimit(nil, gate))
+	for ; hasMore; hasMore = hasMore && err == nil && isValid(iterator.NextWithLimit(gate)) {
 		var value []byte
 		if value, err = iterator.ValueAndErr(); err == nil {
 			hasMore, err = visit(iterator.Key(), value)
@@ -156,9 +158,9 @@ func (v *View) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*cluster
 	summary := &clusterpb.Summary{Version: v.state.Summary.Version}
 	meter := pacingMeter{ctx: ctx, pacer: pacer}
 	var hasher recordHasher
-	err := v.scanUncached(newDataBounds(nil, nil), func(dataKey, value []byte) (bool, error) {
+	err := v.scanUncached(newDataBounds(nil, nil), &meter, func(dataKey, value []byte) (bool, error) {
 		hasher.computeDigest(decodeDataKey(dataKey), value).addTo(summary)
-		return true, meter.addBytes(len(dataKey) + len(value))
+		return true, meter.addBytes(len(value))
 	})
 	if err == nil {
 		err = meter.chargeRemainder()

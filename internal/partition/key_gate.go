@@ -1,0 +1,37 @@
+package partition
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// keyGate lets a scan count, pace or end its work on deleted keys. Each one remains as a tombstone until a compaction
+// removes it, and one step of an iterator passes any number of them.
+//
+// Pebble calls SkipPoint for every key, tombstones included, and compares every key with the limit of SeekGEWithLimit
+// or NextWithLimit. The gate is such a limit: it starts above all stored keys, and closes by falling below them.
+type keyGate []byte
+
+// newKeyGate makes an iterator with bounds call admit for each key, and closes the gate once that returns false.
+func newKeyGate(bounds *pebble.IterOptions, admit func(storedKey []byte) bool) keyGate {
+	gate := keyGate{0xff}
+	bounds.SkipPoint = func(storedKey []byte) bool {
+		if !admit(storedKey) {
+			gate[0] = 0
+		}
+		return false
+	}
+	return gate
+}
+
+// isOpen is always true for a nil gate.
+func (g keyGate) isOpen() bool { return g == nil || g[0] != 0 }
+
+// ScanGated is Scan, but first calls admit with each key, also with a deleted key that still takes time to pass.
+// The scan ends before the first key for which admit returns false.
+func (v *View) ScanGated(start, end []byte, admit func(key []byte) bool, visit func(key, value []byte) bool) error {
+	bounds := newDataBounds(start, end)
+	gate := newKeyGate(bounds, func(dataKey []byte) bool { return admit(decodeDataKey(dataKey)) })
+	return v.scanBounds(bounds, gate, func(dataKey, value []byte) (bool, error) {
+		return visit(decodeDataKey(dataKey), value), nil
+	})
+}
