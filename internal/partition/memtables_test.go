@@ -139,6 +139,7 @@ func TestExitDoesNotWaitForTableStatistics(t *testing.T) {
 		}
 	}})
 	requireNoError(t, store.Create(1))
+	store.write(newDelete("key")) // The statistics of a new table without deletions are known without loading.
 	requireNoError(t, store.Flush())
 	waitUntil(t, "the flushed table is opened", isLoading.Load)
 	store.engine.PrepareExit()
