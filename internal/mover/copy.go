@@ -9,7 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
-	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
@@ -62,7 +62,7 @@ func (m *Mover) stepCopy() {
 	}
 	state := m.destination.state
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
-	if !hasChunksLeft && partition.IsComparable(state.Move) && !state.Summary.HasSameRecords(state.Move.ExporterSummary) {
+	if !hasChunksLeft && storemachine.IsComparable(state.Move) && !state.Summary.HasSameRecords(state.Move.ExporterSummary) {
 		m.recoverFromMismatch(state.Move.ExporterSummary, state.Summary)
 		return
 	}
@@ -120,7 +120,7 @@ func (m *Mover) stepWindow() bool {
 		}
 	}
 	position := transfer.Position{
-		Coverage: state.Coverage, ChangesThrough: state.Move.GetChangesThrough(), SnapshotBounds: partition.ListRequestBounds(state.Coverage, state.Move),
+		Coverage: state.Coverage, ChangesThrough: state.Move.GetChangesThrough(), SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move),
 	}
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
 	if !hasChunksLeft || m.isBacklogOverThreshold() {

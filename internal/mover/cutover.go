@@ -6,7 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
-	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
@@ -99,7 +99,7 @@ func (c *cutoverState) abortAttempt(now time.Time) {
 // latest change batch.
 func (m *Mover) isCaughtUp() bool {
 	state := m.destination.state
-	return keyrange.IsFull(state.GetCoverage()) && partition.IsComparable(state.Move) && state.Summary.HasSameRecords(state.Move.ExporterSummary)
+	return keyrange.IsFull(state.GetCoverage()) && storemachine.IsComparable(state.Move) && state.Summary.HasSameRecords(state.Move.ExporterSummary)
 }
 
 // stepCatchUp sends change batches until the next one is predicted to be short, and then freezes.
@@ -218,7 +218,7 @@ func (m *Mover) startFinalChanges(current *attempt) {
 func (m *Mover) commitIfPrepared(current *attempt) {
 	isPrepared := func(replica *transfer.WatchedReplica) bool {
 		state := m.destination.getState(replica)
-		if state.GetAppliedIndex() < current.prepareIndex || state.Move.ChangesThrough < current.lastWriteIndex || !partition.IsComparable(state.Move) {
+		if state.GetAppliedIndex() < current.prepareIndex || state.Move.ChangesThrough < current.lastWriteIndex || !storemachine.IsComparable(state.Move) {
 			return false
 		}
 		if !state.Summary.HasSameRecords(current.summary) {

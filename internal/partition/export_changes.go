@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 const (
@@ -50,14 +51,14 @@ func (c *changedKeys) removeKey(key []byte) {
 func (v *View) ExportChanges(
 	ctx context.Context, request *clusterpb.ExportRequest_Changes, maxBytes int, pacer pacing.Pacer,
 ) (*clusterpb.ChangeBatch, *Buffer, error) {
-	state, from, maxThrough, bounds := v.state, request.From, request.MaxThrough, SnapshotBounds(request.SnapshotBounds)
+	state, from, maxThrough, bounds := v.state, request.From, request.MaxThrough, storemachine.SnapshotBounds(request.SnapshotBounds)
 	batch := &clusterpb.ChangeBatch{From: from, Through: state.AppliedIndex, SnapshotIndex: state.AppliedIndex, ExporterSummary: state.Summary}
 	if maxThrough != 0 {
 		batch.Through = min(maxThrough, state.AppliedIndex)
 	}
 	switch {
 	case state.Repair != nil:
-		return nil, nil, fmt.Errorf("export changes: %w", ErrUnderRepair)
+		return nil, nil, fmt.Errorf("export changes: %w", storemachine.ErrUnderRepair)
 	case from < state.ChangeIndexFloor:
 		return nil, nil, fmt.Errorf("export changes after index %d with floor %d: %w", from, state.ChangeIndexFloor, ErrBelowFloor)
 	case from > batch.Through:

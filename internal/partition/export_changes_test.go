@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // The chunks come from different snapshots, so the batches also omit writes for their bounds.
@@ -28,7 +29,7 @@ func TestBacklogOfOverwritesSendsEachKeyOnce(t *testing.T) {
 		var sentBytes uint64
 		for state := destination.GetState(); state.Move.ChangesThrough < source.getIndex(); state = destination.GetState() {
 			part := source.exportRequestedChanges(&clusterpb.ExportRequest_Changes{
-				From: state.Move.ChangesThrough, SnapshotBounds: ListRequestBounds(state.Coverage, state.Move),
+				From: state.Move.ChangesThrough, SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move),
 			}, 16*valueBytes)
 			sentBytes += part.transfer.Changes.File.GetSize()
 			destination.receive(part)

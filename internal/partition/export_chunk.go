@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // recordOverheadBytes is an upper estimate of what a table adds to the key and value of a record.
@@ -25,10 +26,10 @@ func (v *View) ExportChunk(
 ) (*clusterpb.Chunk, *Buffer, error) {
 	keyRange = &clusterpb.KeyRange{Start: keyRange.GetStart(), End: keyRange.GetEnd()}
 	if v.state.Repair != nil {
-		return nil, nil, fmt.Errorf("export chunk: %w", ErrUnderRepair)
+		return nil, nil, fmt.Errorf("export chunk: %w", storemachine.ErrUnderRepair)
 	}
 	if keyrange.IsEmpty(keyRange) || !keyrange.Contains(v.state.Coverage, keyRange) {
-		return nil, nil, fmt.Errorf("export [%q, %q) at index %d: %w", keyRange.Start, keyRange.End, v.state.AppliedIndex, ErrNotCovered)
+		return nil, nil, fmt.Errorf("export [%q, %q) at index %d: %w", keyRange.Start, keyRange.End, v.state.AppliedIndex, storemachine.ErrNotCovered)
 	}
 	builder := v.store.engine.newTableBuilder()
 	defer builder.discard()
@@ -36,7 +37,10 @@ func (v *View) ExportChunk(
 	if err != nil {
 		return nil, nil, err
 	}
-	chunk := &clusterpb.Chunk{Range: keyRange, SnapshotIndex: v.state.AppliedIndex, Summary: &clusterpb.Summary{}, AddsSnapshotBound: true}
+	chunk := &clusterpb.Chunk{
+		Range: keyRange, SnapshotIndex: v.state.AppliedIndex, Summary: &clusterpb.Summary{},
+		AddsSnapshotBound: true, SnapshotBoundLimit: storemachine.NewSnapshotBoundLimit(),
+	}
 	if recordCount == 0 {
 		return chunk, nil, nil
 	}

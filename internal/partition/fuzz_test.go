@@ -14,6 +14,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 func FuzzDecodeChangeRecord(f *testing.F) {
@@ -73,7 +74,7 @@ func FuzzReadState(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		store := openTestStore(t, vfs.NewMem())
 		requireNoError(t, store.database.Set(stateKey, encoded, pebble.NoSync))
-		if store.loadState() == nil && CopyState(store.GetState()).FormatVersion != formatVersion {
+		if store.loadState() == nil && storemachine.CopyState(store.GetState()).FormatVersion != formatVersion {
 			t.Errorf("state %v was accepted", store.GetState())
 		}
 	})

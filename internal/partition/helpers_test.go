@@ -21,6 +21,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 var unpaced = pacing.Unlimited{}
@@ -305,8 +306,8 @@ func (s *testStore) catchUp(source *testStore) {
 		}
 		s.receive(source.exportChunk(missing[0], 64<<10))
 	}
-	for isDone := false; !isDone; isDone = GetCheckpoint(s.GetState()).ChangesThrough == source.getIndex() {
-		s.receive(source.exportChanges(GetCheckpoint(s.GetState()).ChangesThrough, 0, 1<<20))
+	for isDone := false; !isDone; isDone = storemachine.GetCheckpoint(s.GetState()).ChangesThrough == source.getIndex() {
+		s.receive(source.exportChanges(storemachine.GetCheckpoint(s.GetState()).ChangesThrough, 0, 1<<20))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // generateWrite returns a write that has no condition, a true one or an arbitrary one.
@@ -219,7 +220,7 @@ func TestTransferMatchesModel(t *testing.T) {
 		receiver.catchUp(source)
 		if isRepair {
 			requireNoError(t, receiver.FinishRepair(source.GetState()))
-		} else if !IsComparable(receiver.GetState().Move) {
+		} else if !storemachine.IsComparable(receiver.GetState().Move) {
 			t.Errorf("checkpoint %v is not comparable after catching up", receiver.GetState().Move)
 		}
 		receiver.requireContent(source.model)

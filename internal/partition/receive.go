@@ -67,7 +67,7 @@ func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
 // change batch.
 func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
 	s.deferral.renewAt(time.Now())
-	accepted, state := PlanTransfer(state, transfer)
+	accepted, state := storemachine.PlanTransfer(state, transfer)
 	mutations, err := s.readMutations(accepted.Changes.GetFile(), state.Coverage, path)
 	if err != nil {
 		return err
@@ -84,7 +84,7 @@ func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfe
 		return err
 	}
 	if accepted.Changes != nil {
-		return s.applyChanges(CopyState(state), index, accepted.Changes, mutations)
+		return s.applyChanges(storemachine.CopyState(state), index, accepted.Changes, mutations)
 	}
 	if isIngested {
 		return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // errRangeReplaced ends an export view, whose snapshot lacks the records that a restore has removed since.
@@ -138,7 +139,7 @@ func (r *Restore) Apply() error {
 	s := r.store
 	return s.runMutation(func(state *clusterpb.StoreState) error {
 		if state.Repair != nil {
-			return fmt.Errorf("restore a key range: %w", ErrUnderRepair)
+			return fmt.Errorf("restore a key range: %w", storemachine.ErrUnderRepair)
 		}
 		if err := r.collectChangedKeys(); err != nil {
 			return err

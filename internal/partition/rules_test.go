@@ -9,6 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 func requireError(t testing.TB, err, expected error) {
@@ -118,9 +119,9 @@ func TestExportRequiresCoverage(t *testing.T) {
 	destination := newDestination(source)
 	destination.receive(source.exportChunk(newRange("", "m"), 1<<20))
 	requireNoError(t, destination.tryExportChunk(newRange("", "m")))
-	requireError(t, destination.tryExportChunk(newRange("", "n")), ErrNotCovered)
+	requireError(t, destination.tryExportChunk(newRange("", "n")), storemachine.ErrNotCovered)
 	_, err := destination.ApplyWrites([]IndexedWrite{{9, &clusterpb.Write{}}})
-	requireError(t, err, ErrNotCovered)
+	requireError(t, err, storemachine.ErrNotCovered)
 }
 
 func TestExportReadsOneSnapshot(t *testing.T) {
@@ -187,7 +188,7 @@ func TestCheckpointBehindExportIndexIsNotComparable(t *testing.T) {
 	destination, olderChanges := newDestination(source), source.exportChanges(1, 0, 1<<20)
 	source.write(newPut("a", nil))
 	destination.receive(mergeExports(source.exportChunk(newRange("", ""), 1<<20), olderChanges))
-	if checkpoint := destination.GetState().Move; checkpoint.ExporterSummary == nil || IsComparable(checkpoint) {
+	if checkpoint := destination.GetState().Move; checkpoint.ExporterSummary == nil || storemachine.IsComparable(checkpoint) {
 		t.Errorf("checkpoint %v has no summary or is comparable, although the store has data from index 2", checkpoint)
 	}
 }
@@ -201,11 +202,11 @@ func TestRepairCannotFinishBehindItsData(t *testing.T) {
 	peer.write(newPut("a", nil))
 	requireNoError(t, follower.BeginRepair(1))
 	follower.receive(peer.exportChanges(1, olderState.AppliedIndex, 1<<20))
-	requireError(t, follower.FinishRepair(olderState), ErrNotConverged)
-	requireError(t, follower.FinishRepair(peer.GetState()), ErrNotConverged)
-	requireError(t, follower.tryExportChanges(1), ErrUnderRepair)
-	requireError(t, follower.tryExportChunk(newRange("", "")), ErrUnderRepair)
-	requireError(t, follower.Advance(9), ErrUnderRepair)
+	requireError(t, follower.FinishRepair(olderState), storemachine.ErrNotConverged)
+	requireError(t, follower.FinishRepair(peer.GetState()), storemachine.ErrNotConverged)
+	requireError(t, follower.tryExportChanges(1), storemachine.ErrUnderRepair)
+	requireError(t, follower.tryExportChunk(newRange("", "")), storemachine.ErrUnderRepair)
+	requireError(t, follower.Advance(9), storemachine.ErrUnderRepair)
 }
 
 func TestRepairRequiresEqualCoverageAndDigest(t *testing.T) {
@@ -213,10 +214,10 @@ func TestRepairRequiresEqualCoverageAndDigest(t *testing.T) {
 	peer.write(newPut("a", []byte("peer")))
 	follower.write(newPut("a", []byte("diverged")))
 	requireNoError(t, follower.BeginRepair(2))
-	requireError(t, follower.FinishRepair(peer.GetState()), ErrDigestMismatch)
-	partial := CopyState(follower.GetState())
+	requireError(t, follower.FinishRepair(peer.GetState()), storemachine.ErrDigestMismatch)
+	partial := storemachine.CopyState(follower.GetState())
 	partial.Repair, partial.Coverage = nil, keyrange.Set{newRange("", "m")}
-	requireError(t, follower.FinishRepair(partial), ErrNotConverged)
+	requireError(t, follower.FinishRepair(partial), storemachine.ErrNotConverged)
 }
 
 func TestRepairAdoptsPeerStateAndRaisesFloor(t *testing.T) {

@@ -13,12 +13,13 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // exportChangesFor exports the batch that a mover would request for a receiver in state.
 func (s *testStore) exportChangesFor(state *clusterpb.StoreState, maxThrough uint64) exported {
 	s.t.Helper()
-	request := &clusterpb.ExportRequest_Changes{From: state.Move.ChangesThrough, MaxThrough: maxThrough, SnapshotBounds: ListRequestBounds(state.Coverage, state.Move)}
+	request := &clusterpb.ExportRequest_Changes{From: state.Move.ChangesThrough, MaxThrough: maxThrough, SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move)}
 	return s.exportRequestedChanges(request, 1<<20)
 }
 
@@ -62,7 +63,7 @@ func TestSnapshotBoundsAreLimitedInBytes(t *testing.T) {
 		destination.receive(source.exportChunk(newRange(start, end), 1<<20))
 		start = end
 	}
-	if sizeBytes := proto.Size(destination.GetState().Move); sizeBytes > int(NewSnapshotBoundLimit().MaxBytes)+bulkmoverpb.MaxKeyBytes {
+	if sizeBytes := proto.Size(destination.GetState().Move); sizeBytes > int(storemachine.NewSnapshotBoundLimit().MaxBytes)+bulkmoverpb.MaxKeyBytes {
 		t.Errorf("the checkpoint is %d bytes", sizeBytes)
 	}
 	part := source.exportChangesFor(destination.GetState(), 0)
@@ -85,7 +86,7 @@ func TestChunkDecidesTheLimitOnBounds(t *testing.T) {
 		var start []byte
 		for index := range uint64(100) {
 			end := fmt.Appendf(nil, "%01000d", index)
-			_, state = PlanTransfer(state, &clusterpb.Transfer{Chunks: []*clusterpb.Chunk{{
+			_, state = storemachine.PlanTransfer(state, &clusterpb.Transfer{Chunks: []*clusterpb.Chunk{{
 				Range: &clusterpb.KeyRange{Start: start, End: end}, SnapshotIndex: index + 1,
 				AddsSnapshotBound: true, SnapshotBoundLimit: limit,
 			}}})

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // Store is one replica of one partition.
@@ -238,5 +239,5 @@ func (s *Store) runMutation(mutate func(state *clusterpb.StoreState) error) erro
 	}
 	defer s.release()
 	defer s.limitMemtables()
-	return s.classifyError(mutate(CopyState(s.GetState())))
+	return s.classifyError(mutate(storemachine.CopyState(s.GetState())))
 }

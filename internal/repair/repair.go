@@ -13,7 +13,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
-	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
@@ -91,7 +91,7 @@ func getPosition(local Local) transfer.Position {
 	return transfer.Position{
 		Coverage:       local.State.GetCoverage(),
 		ChangesThrough: checkpoint.ChangesThrough,
-		SnapshotBounds: partition.ListRequestBounds(local.State.GetCoverage(), checkpoint),
+		SnapshotBounds: storemachine.ListRequestBounds(local.State.GetCoverage(), checkpoint),
 		MinIndex:       max(local.RequiredIndex, checkpoint.MaxExportIndex, checkpoint.ChangesThrough),
 	}
 }
@@ -175,7 +175,7 @@ func (r *Repair) needsRestart(local Local, exporters []clusterpb.PeerAddress) bo
 
 func (r *Repair) canFinish(local Local) bool {
 	checkpoint, peer := local.State.GetRepair(), r.finishState
-	return peer != nil && checkpoint != nil && partition.IsComparable(checkpoint) && checkpoint.ChangesThrough == peer.AppliedIndex &&
+	return peer != nil && checkpoint != nil && storemachine.IsComparable(checkpoint) && checkpoint.ChangesThrough == peer.AppliedIndex &&
 		keyrange.Contains(local.State.Coverage, peer.Coverage...)
 }
 

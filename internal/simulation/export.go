@@ -8,6 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
@@ -84,10 +85,13 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 	}
 	if keyrange.IsEmpty(request.GetRange()) || !keyrange.Contains(s.state.Coverage, request.GetRange()) {
 		s.counts["export outside the coverage"]++
-		return nil, fmt.Errorf("export {%v}: %w", request, partition.ErrNotCovered)
+		return nil, fmt.Errorf("export {%v}: %w", request, storemachine.ErrNotCovered)
 	}
 	records, covered := s.readRecords(request.GetRange(), min(cmp.Or(request.MaxChunkBytes, transfer.MaxChunkFileBytes), transfer.MaxChunkFileBytes))
-	chunk := &clusterpb.Chunk{Range: covered, SnapshotIndex: s.state.AppliedIndex, Summary: &clusterpb.Summary{}, File: s.buildFile(records), AddsSnapshotBound: true}
+	chunk := &clusterpb.Chunk{
+		Range: covered, SnapshotIndex: s.state.AppliedIndex, Summary: &clusterpb.Summary{}, File: s.buildFile(records),
+		AddsSnapshotBound: true, SnapshotBoundLimit: storemachine.NewSnapshotBoundLimit(),
+	}
 	for _, member := range records {
 		s.updateSummary(chunk.Summary, member, partition.AddRecord)
 	}
@@ -95,7 +99,7 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 	return response, nil
 }
 
-func (s *store) exportChanges(from, through uint64, bounds partition.SnapshotBounds) *clusterpb.ChangeBatch {
+func (s *store) exportChanges(from, through uint64, bounds storemachine.SnapshotBounds) *clusterpb.ChangeBatch {
 	batch := &clusterpb.ChangeBatch{From: from, Through: through, SnapshotIndex: s.state.AppliedIndex, ExporterSummary: s.state.Summary}
 	keys, sizeBytes := map[int]bool{}, uint64(0)
 	first := sort.Search(len(s.changeIndex), func(position int) bool { return s.changeIndex[position].index > from })

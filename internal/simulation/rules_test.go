@@ -11,7 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
-	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
@@ -183,7 +183,7 @@ func TestDigestsAreComparedOnlyAtTheNewestExport(t *testing.T) {
 		s.interceptCall = nil
 		deliverCalls(*held)
 		s.waitUntil("the coverage is full", time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().Coverage) })
-		if state := move.getIncomingState(); state.Move.ExporterSummary == nil || state.Summary.HasSameRecords(state.Move.ExporterSummary) || partition.IsComparable(state.Move) {
+		if state := move.getIncomingState(); state.Move.ExporterSummary == nil || state.Summary.HasSameRecords(state.Move.ExporterSummary) || storemachine.IsComparable(state.Move) {
 			s.failf("expected an exporter's summary that differs and is not comparable in {%v}", state)
 		}
 		s.waitForCommit(move, time.Minute)

@@ -71,7 +71,7 @@ func (c *Copy) executeRepairCall(ctx context.Context, call transfer.Call) (proto
 		return transfer.NewPeerExecutor(c.set.config.Pool)(ctx, call)
 	}
 	err := c.applyRepair(request)
-	if errors.Is(err, partition.ErrDamaged) || errors.Is(err, partition.ErrDigestMismatch) {
+	if errors.Is(err, partition.ErrDamaged) || errors.Is(err, storemachine.ErrDigestMismatch) {
 		c.isDamaged.Store(true)
 	}
 	if err != nil {
