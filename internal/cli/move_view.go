@@ -206,5 +206,7 @@ func (v moveView) writeOutcome(table *textTable) {
 	if v.SourceRetained && v.KeepSourceMs > 0 {
 		table.addRow("Source copy:", fmt.Sprintf("kept until %s; see 'move reverse' and 'move finalize'",
 			time.UnixMilli(v.EndedUnixMs+int64(v.KeepSourceMs)).Format("2006-01-02 15:04:05 MST")))
+	} else if v.SourceRetained {
+		table.addRow("Source copy:", fmt.Sprintf("kept until every node of group %d has read the partition back", v.DestinationGroup))
 	}
 }

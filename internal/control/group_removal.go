@@ -194,7 +194,7 @@ func (s *session) newGroupInUseError(id uint64, record *clusterpb.MoveRecord) er
 	default:
 		return bulkmoverpb.NewInvalid(
 			"group %d has not released the source copy of move %d; that needs its leader, "+
-				"and every node of group %d to be current",
+				"and every node of group %d to have read the partition back; 'bulkmover status' shows what remains",
 			move.SourceGroup,
 			move.Id,
 			move.DestinationGroup,
