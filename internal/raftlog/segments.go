@@ -28,9 +28,23 @@ var errReleased = errors.New("offset is in a released segment")
 // segment is a file that holds the stream offsets [start, end), both multiples of blockBytes.
 type segment struct {
 	start, end uint64
-	file       vfs.File
-	// users counts operations on file. It rises only while the segment is in segmentSet.segments.
+	// file is open from the first write until the whole segment is synced, and each read opens the file itself.
+	// A log of any length therefore holds few descriptors. fileMutex guards the field, not the file's use.
+	fileMutex sync.Mutex
+	file      vfs.File
+	// users counts operations on the segment. It rises only while the segment is in segmentSet.segments.
 	users sync.WaitGroup
+}
+
+// closeFile must not run during a write or a sync of the segment.
+func (s *segment) closeFile() error {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	file := s.file
+	if s.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
 }
 
 // segmentSet maps stream offsets to files. It keeps already written files mapped ahead of the
@@ -54,7 +68,7 @@ type segmentSet struct {
 	endOffset uint64
 }
 
-// openSegments opens the segments from startOffset on and removes the earlier ones.
+// openSegments maps the segments from startOffset on and removes the earlier ones.
 func (s *segmentSet) openSegments(startOffset uint64) error {
 	names, err := s.fs.List(s.directory)
 	if err != nil {
@@ -76,11 +90,7 @@ func (s *segmentSet) openSegments(startOffset uint64) error {
 		if start > s.endOffset || start < s.endOffset && len(s.segments) > 0 {
 			return fmt.Errorf("%w: found segment %s, expected one at offset %#x", ErrCorrupt, name, s.endOffset)
 		}
-		file, err := s.fs.OpenReadWrite(s.getPath(start, end), writeCategory)
-		if err != nil {
-			return err
-		}
-		s.segments = append(s.segments, &segment{start: start, end: end, file: file})
+		s.segments = append(s.segments, &segment{start: start, end: end})
 		s.endOffset = end
 	}
 	if s.endOffset%blockBytes != 0 {
@@ -158,11 +168,30 @@ func (s *segmentSet) visitRange(start, end uint64, visit func(current *segment, 
 	return nil
 }
 
+// getWritableFile returns the file of current, which it opens if necessary.
+func (s *segmentSet) getWritableFile(current *segment) (vfs.File, error) {
+	current.fileMutex.Lock()
+	defer current.fileMutex.Unlock()
+	if current.file == nil {
+		file, err := s.fs.OpenReadWrite(s.getPath(current.start, current.end), writeCategory)
+		if err != nil {
+			return nil, err
+		}
+		current.file = file
+	}
+	return current.file, nil
+}
+
 // readAt fills data from offset. Offsets past the end of a segment's file read as zeros.
 func (s *segmentSet) readAt(data []byte, offset uint64) error {
 	return s.visitRange(offset, offset+uint64(len(data)), func(current *segment, from, to uint64) error {
+		file, err := s.fs.Open(s.getPath(current.start, current.end))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
 		part := data[from-offset : to-offset]
-		byteCount, err := current.file.ReadAt(part, int64(from-current.start))
+		byteCount, err := file.ReadAt(part, int64(from-current.start))
 		if errors.Is(err, io.EOF) {
 			clear(part[byteCount:])
 			return nil
@@ -180,15 +209,22 @@ func (s *segmentSet) writeAt(data []byte, offset uint64) error {
 		if uint64(len(data)) > sizeBytes {
 			sizeBytes = s.limits.maxSegmentBytes
 		}
-		err := s.addSegment(sizeBytes, func(path string) (vfs.File, error) {
-			return s.fs.Create(path, writeCategory)
+		err := s.addSegment(sizeBytes, func(path string) error {
+			file, err := s.fs.Create(path, writeCategory)
+			if err != nil {
+				return err
+			}
+			return file.Close()
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return s.visitRange(offset, end, func(current *segment, from, to uint64) error {
-		_, err := current.file.WriteAt(data[from-offset:to-offset], int64(from-current.start))
+		file, err := s.getWritableFile(current)
+		if err == nil {
+			_, err = file.WriteAt(data[from-offset:to-offset], int64(from-current.start))
+		}
 		return err
 	})
 }
@@ -198,7 +234,7 @@ func (s *segmentSet) syncRange(start, end uint64) error {
 	var earlierSyncs errgroup.Group
 	err := s.visitRange(start, end, func(current *segment, from, to uint64) error {
 		if to == end {
-			return current.file.SyncData()
+			return s.syncSegment(current, to)
 		}
 		earlierSyncs.Go(func() error { return s.syncRange(from, to) })
 		return nil
@@ -206,38 +242,49 @@ func (s *segmentSet) syncRange(start, end uint64) error {
 	return errors.Join(err, earlierSyncs.Wait())
 }
 
+// syncSegment syncs current, which has been written up to offset. A full segment is never written again.
+func (s *segmentSet) syncSegment(current *segment, offset uint64) error {
+	file, err := s.getWritableFile(current)
+	if err != nil {
+		return err
+	}
+	if err := file.SyncData(); err != nil || offset < current.end {
+		return err
+	}
+	return current.closeFile()
+}
+
 // addSegment appends a segment of sizeBytes, whose file createFile must put at path.
-func (s *segmentSet) addSegment(sizeBytes uint64, createFile func(path string) (vfs.File, error)) error {
+func (s *segmentSet) addSegment(sizeBytes uint64, createFile func(path string) error) error {
 	s.extendMutex.Lock()
 	defer s.extendMutex.Unlock()
 	if err := s.getFailure(); err != nil {
 		return err
 	}
 	start := s.getEndOffset()
-	file, err := createFile(s.getPath(start, start+sizeBytes))
-	if err != nil {
+	if err := createFile(s.getPath(start, start+sizeBytes)); err != nil {
 		return fmt.Errorf("add segment at offset %#x: %w", start, err)
 	}
 	if err := s.syncDirectory(); err != nil {
-		return errors.Join(err, file.Close())
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.endOffset += sizeBytes
-	s.segments = append(s.segments, &segment{start: start, end: s.endOffset, file: file})
+	s.segments = append(s.segments, &segment{start: start, end: s.endOffset})
 	return nil
 }
 
-// addExistingFile appends the open file at oldPath as a segment. On failure it closes the file.
-func (s *segmentSet) addExistingFile(file vfs.File, oldPath string, sizeBytes uint64) error {
+// addExistingFile appends the file at oldPath as a segment. If it cannot be renamed, it is removed.
+func (s *segmentSet) addExistingFile(oldPath string, sizeBytes uint64) error {
 	isRenamed := false
-	err := s.addSegment(sizeBytes, func(path string) (vfs.File, error) {
+	err := s.addSegment(sizeBytes, func(path string) error {
 		err := s.fs.Rename(oldPath, path)
 		isRenamed = err == nil
-		return file, err
+		return err
 	})
 	if !isRenamed {
-		return errors.Join(err, file.Close(), s.fs.Remove(oldPath))
+		return errors.Join(err, s.fs.Remove(oldPath))
 	}
 	return err
 }
@@ -270,10 +317,10 @@ func (s *segmentSet) addZeroFilledSegment(writeOffset uint64) error {
 			err = errors.Join(file.SyncData(), s.getFailure())
 		}
 	}
-	if err != nil {
-		return errors.Join(err, file.Close(), s.fs.Remove(path))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, s.fs.Remove(path))
 	}
-	return s.addExistingFile(file, path, sizeBytes)
+	return s.addExistingFile(path, sizeBytes)
 }
 
 // releaseBefore recycles or removes the segments that end at or before offset. No durable manifest
@@ -285,11 +332,11 @@ func (s *segmentSet) releaseBefore(offset, writeOffset uint64) error {
 			return nil
 		}
 		path, sizeBytes := s.getPath(released.start, released.end), released.end-released.start
-		var err error
+		err := released.closeFile()
 		if s.getEndOffset()+sizeBytes <= writeOffset+s.limits.recycledBytes {
-			err = s.addExistingFile(released.file, path, sizeBytes)
+			err = errors.Join(err, s.addExistingFile(path, sizeBytes))
 		} else {
-			err = errors.Join(released.file.Close(), s.fs.Remove(path))
+			err = errors.Join(err, s.fs.Remove(path))
 		}
 		if err != nil {
 			return fmt.Errorf("release segment %s: %w", path, err)
@@ -318,6 +365,6 @@ func (s *segmentSet) closeSegments() error {
 		if detached == nil {
 			return err
 		}
-		err = errors.Join(err, detached.file.Close())
+		err = errors.Join(err, detached.closeFile())
 	}
 }

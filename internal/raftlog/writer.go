@@ -69,6 +69,13 @@ func startWriter(segments *segmentSet, seed, offset uint64) (*writer, error) {
 			return nil, fmt.Errorf("prepare a segment: %w", err)
 		}
 	}
+	// A log that cannot be written then fails to open, instead of failing at its first entry.
+	if err := segments.visitRange(offset, offset+1, func(current *segment, _, _ uint64) error {
+		_, err := segments.getWritableFile(current)
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	w.zeroFiller.Go(w.runZeroFiller)
 	return w, nil
 }

@@ -19,8 +19,9 @@ const (
 	MinDescriptorCount = 256
 
 	minCacheBytes = 96 << 20
-	// descriptorsPerStore is what an open Pebble database holds apart from its tables.
-	descriptorsPerStore = 10
+	// descriptorsPerStore is the 10 that an open Pebble database holds apart from its tables, the output of a
+	// flush, and a read of the Raft log.
+	descriptorsPerStore = 12
 	// fixedDescriptorCount covers the listeners, the Raft log, the group's connections and compaction outputs.
 	fixedDescriptorCount = 96
 )
