@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 		case errors.Is(err, replica.ErrRemoved):
 			config.Logger.Info("this node was removed from its group; its data directory can be deleted")
 			return nil
-		case !errors.Is(err, replica.ErrRejoined):
+		case !errors.Is(err, replica.ErrReopen):
 			return err
 		}
 	}
@@ -143,17 +143,21 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		CompactionPacer: n.budget.NewCompactionPacer(),
 	})
 	defer n.engine.Close()
-	n.replica, err = replica.Open(replica.Config{
+	replicaConfig := replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
 		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Pool: n.pool, Budget: n.budget, Logger: n.logger,
 		Resources:       resourceBudget,
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes, MaxChunkBytes: config.MaxChunkBytes,
-	})
+	}
+	if config.Group != controlGroupID {
+		replicaConfig.GetGroupProgress = n.getGroupProgress
+	}
+	n.replica, err = replica.Open(replicaConfig)
 	if err != nil {
 		return err
 	}
 	defer func() {
-		if closeErr := n.replica.Close(); closeErr != nil && (err == nil || errors.Is(err, replica.ErrRejoined)) {
+		if closeErr := n.replica.Close(); closeErr != nil && (err == nil || errors.Is(err, replica.ErrReopen)) {
 			err = closeErr
 		}
 	}()

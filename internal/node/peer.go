@@ -47,7 +47,8 @@ func (s peerServer) GetGroupStatus(ctx context.Context, request *clusterpb.GetGr
 		return nil, err
 	}
 	total, loads := s.load.getLoads()
-	status := &bulkmoverpb.GroupStatus{Id: s.config.Group, LeaderNodeId: s.config.ID, Nodes: s.replica.ListNodeStatuses(), Load: total}
+	status := s.replica.DescribeGroup()
+	status.LeaderNodeId, status.Load = s.config.ID, total
 	partitions := s.listOwnedPartitions()
 	status.PartitionCount, status.LogicalBytes = uint64(len(partitions)), s.sumLogicalBytes(partitions)
 	for _, name := range sortByRequestRate(loads) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/control"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/replica"
 	"github.com/porchester-graph/bulkmover/internal/transport"
@@ -34,6 +35,9 @@ func (n *node) newPeerServer(config transport.Config) *grpc.Server {
 
 func (n *node) registerPeerServices(server *grpc.Server) {
 	clusterpb.RegisterPeerServer(server, peerServer{node: n})
+	if n.control != nil {
+		clusterpb.RegisterControlWitnessServer(server, control.WitnessServer{Service: n.control})
+	}
 	transport.RegisterRaftReceiver(server, n.replica.Deliver)
 	transport.RegisterFileSource(server, n.sendFile)
 }
@@ -100,7 +104,7 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	isShutdown := false
 	select {
 	case <-ctx.Done():
-		if cause := context.Cause(ctx); !errors.Is(cause, replica.ErrRejoined) {
+		if cause := context.Cause(ctx); !errors.Is(cause, replica.ErrReopen) {
 			n.beginShutdown(cause)
 		}
 	case <-shutdown.Done():

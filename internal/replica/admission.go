@@ -27,14 +27,19 @@ const (
 // newReplicaID returns a Raft ID that the node has not had before.
 func newReplicaID(nodeID uint64) uint64 { return nodeID<<32 | uint64(rand.Uint32()) }
 
-// waitForAdmission returns once the replica may take part in Raft: its peers have no evidence of an
+// waitForAdmission returns once the replica may take part in Raft: its witnesses have no evidence of an
 // old disk, and it has a log, has formed a new group, or has been added as a learner.
 func (r *Replica) waitForAdmission(ctx context.Context) error {
 	loggedAt := time.Now()
 	for {
 		waitReason, err := r.tryAdmission(ctx)
-		if waitReason == "" || err != nil {
+		if err != nil {
 			return err
+		}
+		if waitReason == "" {
+			r.control.fenceReason.Store(nil)
+			// An unchecked start and a raised term must be durable before the replica sends a Raft message.
+			return r.saveMetadata()
 		}
 		if time.Since(loggedAt) > waitLogInterval {
 			loggedAt = time.Now()
@@ -46,31 +51,66 @@ func (r *Replica) waitForAdmission(ctx context.Context) error {
 	}
 }
 
-func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err error) {
-	members := r.peers.getMembers()
-	var initialMembers []*clusterpb.Member
+// peerAnswers summarizes the latest exchange of status with each other member.
+type peerAnswers struct {
+	// pendingNodeID is a member whose first exchange has not ended, or that has yet to adopt a restore; 0 if none.
+	pendingNodeID uint64
+	// absentNodeID is a voter that does not answer, or has lost its log; 0 if none.
+	absentNodeID uint64
+	// hasMajority counts this replica too.
+	hasMajority, hasLeader bool
+	// lastIndex is the end of the longest log among the answers.
+	lastIndex      uint64
+	initialMembers []*clusterpb.Member
+}
+
+func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAnswers) {
+	hasAnswered := map[uint64]bool{p.nodeID: true}
 	for _, member := range members {
-		known := r.peers.getPeer(member.NodeId)
-		if member.NodeId != r.config.NodeID && !known.hasEnded {
-			return fmt.Sprintf("node %d has not answered", member.NodeId), nil
+		if member.NodeId == p.nodeID {
+			continue
+		}
+		known := p.getPeer(member.NodeId)
+		if !known.hasEnded || known.isLive && known.status.RestoreCount < p.restoreCount {
+			answers.pendingNodeID = member.NodeId
 		}
 		if len(known.status.GetInitialMembers()) > 0 {
-			initialMembers = known.status.InitialMembers
+			answers.initialMembers = known.status.InitialMembers
 		}
+		if known.isLive && known.status.ReplicaId == member.ReplicaId {
+			hasAnswered[member.NodeId] = true
+			answers.hasLeader = answers.hasLeader || known.status.LeaderNodeId == member.NodeId
+			answers.lastIndex = max(answers.lastIndex, known.status.LastLogIndex)
+		} else if member.Voter {
+			answers.absentNodeID = member.NodeId
+		}
+	}
+	answers.hasMajority = catalog.HasMajority(members, func(member *clusterpb.Member) bool { return hasAnswered[member.NodeId] })
+	return answers
+}
+
+func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err error) {
+	members := r.peers.getMembers()
+	// The answers are read before the check, so that it includes their evidence.
+	answers, hasControlCallEnded := r.peers.summarizeAnswers(members), r.control.hasCallEnded.Load()
+	if answers.pendingNodeID != 0 {
+		return fmt.Sprintf("node %d has not answered", answers.pendingNodeID), r.peers.checkRestoreCount()
 	}
 	if err := r.checkLostState(); err != nil {
 		return "", err
 	}
-	hasMajority := catalog.HasMajority(members, func(member *clusterpb.Member) bool {
-		return member.NodeId == r.config.NodeID || r.peers.getStatus(member) != nil
-	})
+	isChecked, initialMembers := r.control.isChecked.Load(), answers.initialMembers
 	switch {
+	case !isChecked && !hasControlCallEnded:
+		return "the control group has not answered", nil
+	case !isChecked && answers.absentNodeID != 0:
+		return fmt.Sprintf("neither the control group nor node %d answers, so an old disk could go unnoticed", answers.absentNodeID), nil
 	case r.getAppliedIndex() == 0 && initialMembers == nil:
 		return r.formGroup(members)
-	case !hasMajority:
+	case !answers.hasMajority:
 		return "no majority of the group answers", nil
 	case r.getAppliedIndex() > 0:
-		return "", nil
+		return r.resumeLog(answers)
 	case catalog.FindMember(initialMembers, r.config.NodeID).GetReplicaId() == r.peers.getReplicaID():
 		return "", r.bootstrap(initialMembers)
 	}
@@ -80,6 +120,31 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 	}
 	if err := r.requestJoin(ctx); err != nil {
 		return "the group has not admitted this node: " + err.Error(), notify.Sleep(ctx, joinInterval)
+	}
+	return "", nil
+}
+
+// resumeLog is the last step of admission for a replica that has a log, once a majority of its group answers.
+func (r *Replica) resumeLog(answers peerAnswers) (waitReason string, err error) {
+	if answers.hasLeader {
+		return "", nil
+	}
+	lastIndex, err := r.log.LastIndex()
+	if err != nil {
+		return "", err
+	}
+	// Every majority holds each committed entry, unless some of its disks are old.
+	if lastIndex, committedIndex := max(lastIndex, answers.lastIndex), r.getWitnessedCommitIndex(); lastIndex < committedIndex {
+		waitReason = fmt.Sprintf("a disk of the group is old: the control group saw index %d committed, and the logs end at %d",
+			committedIndex, lastIndex)
+		r.control.fenceReason.Store(&waitReason)
+		return waitReason, nil
+	}
+	r.catalogMutex.RLock()
+	isRestoring := r.isRestoringLocked()
+	r.catalogMutex.RUnlock()
+	if answers.absentNodeID != 0 || isRestoring {
+		return "", r.skipToUnusedTerm()
 	}
 	return "", nil
 }
@@ -133,23 +198,49 @@ func (r *Replica) requestJoin(ctx context.Context) error {
 	return err
 }
 
+// runFenced handles the error that ended the replica's part in Raft, and returns the result of Run.
+func (r *Replica) runFenced(ctx context.Context, cause error) error {
+	switch {
+	case errors.Is(cause, errLostState):
+		r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", cause)
+		r.control.fenceReason.Store(new(cause.Error()))
+		cause = r.rejoin(ctx)
+	case errors.Is(cause, errDiverged):
+		r.logger.Error("this replica may not vote or answer; see docs/lost-quorum.md", "cause", cause)
+		r.control.fenceReason.Store(new(cause.Error()))
+		cause = notify.RunPeriodically(ctx, exchangeInterval, r.peers.checkRestoreCount)
+	}
+	if errors.Is(cause, errRestoreAccepted) {
+		return r.adoptRestore()
+	}
+	return cause
+}
+
 // rejoin asks for a new replica ID, and discards the log only once the group has granted it, which
 // proves that a quorum exists without this log. The stores stay: each is exact at its applied
 // index, so their repair is incremental.
 func (r *Replica) rejoin(ctx context.Context) error {
+	oldReplicaID := r.peers.getReplicaID()
 	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = newReplicaID(r.config.NodeID) })
 	for {
-		err := r.requestJoin(ctx)
-		if err == nil {
-			break
+		if r.canTrustLeader() {
+			err := r.requestJoin(ctx)
+			if err == nil {
+				break
+			}
+			if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+				return ErrRemoved
+			}
 		}
-		if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
-			return ErrRemoved
+		if err := r.peers.checkRestoreCount(); err != nil {
+			r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = oldReplicaID })
+			return err
 		}
 		if err := notify.Sleep(ctx, joinInterval); err != nil {
 			return err
 		}
 	}
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.UncheckedStart = nil })
 	r.isLogObsolete = true
-	return ErrRejoined
+	return ErrReopen
 }

@@ -166,6 +166,9 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 		l.raw.ReportSnapshot(message.GetFrom(), raft.SnapshotFailure)
 		return nil
 	case raftpb.MsgApp, raftpb.MsgSnap:
+		if isChecked, err := l.checkDivergence(message); err != nil || !isChecked {
+			return err
+		}
 		if l.appender.isFull() || l.lacksSpaceToAppend(message) {
 			return nil
 		}

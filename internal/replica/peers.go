@@ -51,8 +51,12 @@ type peerSet struct {
 	pool          *transport.Pool
 	budget        *pacing.Budget
 	logger        *slog.Logger
+	// restoreCount is that of metadata. It is constant: a replica adopts a higher one by being opened again.
+	restoreCount uint64
 
 	mutex sync.RWMutex
+	// highestRestoreCount is the highest that a peer or the control group has reported.
+	highestRestoreCount uint64
 	// metadata is what the replica stores with its log. Its members are the newest heard of, or the seeds.
 	metadata *clusterpb.ReplicaMetadata
 	// membersIndex is the highest catalog index known to have those members; 0 for the seeds.
@@ -68,7 +72,8 @@ func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
 	}
 	p := &peerSet{
 		nodeID: config.NodeID, group: config.Group, pool: config.Pool, budget: config.Budget, logger: config.Logger,
-		metadata: metadata, addresses: map[uint64]clusterpb.PeerAddress{}, peers: map[uint64]*peer{},
+		restoreCount: metadata.RestoreCount,
+		metadata:     metadata, addresses: map[uint64]clusterpb.PeerAddress{}, peers: map[uint64]*peer{},
 	}
 	var seeds []*clusterpb.Member
 	for _, seed := range config.Seeds {
@@ -104,6 +109,12 @@ func (p *peerSet) getMembers() []*clusterpb.Member {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return p.metadata.Members
+}
+
+func (p *peerSet) getMembersIndex() uint64 {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.membersIndex
 }
 
 func (p *peerSet) listNodes() []*bulkmoverpb.NodeAddress {
@@ -232,6 +243,16 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 	if other.Group != p.group {
 		return bulkmoverpb.NewInvalid("node %d is in group %d and node %d is in group %d", other.NodeId, other.Group, p.nodeID, p.group)
+	}
+	p.mutex.RLock()
+	incarnation, otherIncarnation := getIncarnation(p.metadata.InitialMembers), getIncarnation(other.InitialMembers)
+	p.mutex.RUnlock()
+	if incarnation != 0 && otherIncarnation != 0 && incarnation != otherIncarnation {
+		return bulkmoverpb.NewInvalid("the disk of node %d or %d is from before a rebuild of group %d", other.NodeId, p.nodeID, p.group)
+	}
+	// What a replica knew before an accepted restore is void after it.
+	if p.observeRestoreCount(other.RestoreCount); other.RestoreCount != p.restoreCount {
+		return nil
 	}
 	p.observeMembers(other.Members, other.AppliedIndex)
 	p.budget.ObservePeer(other.NodeId, other.LeaderNodeId == other.NodeId, other.Pacing)

@@ -103,6 +103,9 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (Resu
 func (r *Replica) admitRequest(leader Leadership, name string, resolve func(*catalog.Catalog, string) (catalog.Ownership, error)) (catalog.Ownership, error) {
 	r.catalogMutex.RLock()
 	owned, err := resolve(r.catalog, name)
+	if r.isRestoringLocked() {
+		err = bulkmoverpb.NewUnavailable("group %d was restored from old disks, and has not fenced its stale epochs yet", r.config.Group)
+	}
 	local := r.copies.Get(owned.StoreID)
 	r.catalogMutex.RUnlock()
 	switch {

@@ -35,9 +35,9 @@ import (
 )
 
 var (
-	// ErrRejoined means that the replica's log was out of date, and that the group has admitted a
-	// new replica ID. The caller closes the replica, which discards the log, and opens it again.
-	ErrRejoined = errors.New("the replica discarded its old log and rejoined its group")
+	// ErrReopen means that the caller must close the replica and open it again: the group has admitted a new
+	// replica ID in place of an outdated log, or an operator has accepted a restore of the group.
+	ErrReopen = errors.New("the replica must be opened again")
 	// ErrRemoved means that the node is no longer a member of its group.
 	ErrRemoved = errors.New("the node was removed from its group")
 )
@@ -58,6 +58,8 @@ type Config struct {
 	// Resources is nil for the budget of defaultLimits.
 	Resources *resources.Budget
 	Logger    *slog.Logger
+	// GetGroupProgress calls the control group. It is nil in that group, whose replicas have only each other as witnesses.
+	GetGroupProgress func(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
 	// An election starts after a time drawn from [ElectionTimeout, 2*ElectionTimeout).
 	ElectionTimeout time.Duration
 	// LogRetentionBytes is how much log is kept for a lagging follower. Writes are refused at
@@ -83,11 +85,12 @@ type Replica struct {
 	config Config
 	logger *slog.Logger
 	log    *raftlog.Log
-	// isLogObsolete is set when Run returns ErrRejoined. Close then discards the log.
+	// isLogObsolete is set once the group has admitted a new replica ID. Close then discards the log.
 	isLogObsolete bool
 	copies        *storecopy.Set
 	scrubber      *storecopy.Scrubber
 	peers         *peerSet
+	control       controlWitness
 	sender        *transport.RaftSender
 
 	// stopped is closed when the Raft loop has ended or will never start.
@@ -194,11 +197,15 @@ func (r *Replica) Close() error {
 // Run takes part in the group until ctx ends or the replica cannot continue, as after a failed log
 // sync.
 func (r *Replica) Run(ctx context.Context) error {
+	if err := r.recordStart(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
 	defer cancel()
 	exchanges.Go(func() { r.peers.run(ctx, r.GetStatus) })
+	exchanges.Go(func() { r.runControlCalls(ctx) })
 
 	err := r.waitForAdmission(ctx)
 	if err == nil {
@@ -208,11 +215,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	r.leadership.Store(&Leadership{})
 	r.stopped.Close()
 	r.changed.Broadcast()
-	if errors.Is(err, errLostState) {
-		r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", err)
-		return r.rejoin(ctx)
-	}
-	return err
+	return r.runFenced(ctx, err)
 }
 
 func (r *Replica) runAdmitted(ctx context.Context) error {

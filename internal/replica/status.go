@@ -19,7 +19,8 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	r.catalogMutex.RUnlock()
 	metadata, copies, disk := r.peers.getMetadata(), r.copies.GetStatus(appliedIndex), r.disk.Load()
 	status := &clusterpb.ReplicaStatus{
-		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, InitialMembers: metadata.InitialMembers, AcknowledgedStates: metadata.AcknowledgedStates,
+		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, RestoreCount: metadata.RestoreCount,
+		InitialMembers: metadata.InitialMembers, AcknowledgedStates: metadata.AcknowledgedStates,
 		Members: members, LeaderNodeId: r.GetLeadership().NodeID, AppliedIndex: appliedIndex,
 		DurableIndex: copies.DurableIndex, TruncatedIndex: r.truncatedIndex.Load(), LaggingStoreIds: copies.LaggingIDs, Pacing: r.config.Budget.GetReport(),
 		Node: &bulkmoverpb.NodeStatus{
@@ -30,6 +31,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 		},
 	}
 	status.Node.Scrub = r.scrubber.GetStatus()
+	status.Node.SyncedTerm, status.Node.SyncedIndex = r.getSyncedState(metadata)
 	cache := r.config.Engine.GetCacheMetrics()
 	status.Node.CacheBytes, status.Node.CacheHitCount, status.Node.CacheMissCount = uint64(cache.Size), uint64(cache.Hits), uint64(cache.Misses)
 	status.Node.NetworkSentBytes, status.Node.NetworkReceivedBytes = transport.GetMessageBytes()
@@ -47,14 +49,28 @@ func (r *Replica) isCurrent(member *clusterpb.Member) bool {
 	return r.peers.getStatus(member) != nil && r.peers.getPeer(member.NodeId).isCurrent
 }
 
+// DescribeGroup returns the part of the group's status that concerns its log and its members.
+func (r *Replica) DescribeGroup() *bulkmoverpb.GroupStatus {
+	group := &bulkmoverpb.GroupStatus{Id: r.config.Group}
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { group.RestoreCount = current.GetRestoreCount() })
+	own := r.GetStatus()
+	group.Nodes, group.CommittedIndex = r.describeMembers(own), own.AppliedIndex
+	group.Incarnation = getIncarnation(own.InitialMembers)
+	return group
+}
+
 // ListNodeStatuses describes each member as this replica sees it.
 func (r *Replica) ListNodeStatuses() []*bulkmoverpb.NodeStatus {
-	own := r.GetStatus()
+	return r.describeMembers(r.GetStatus())
+}
+
+func (r *Replica) describeMembers(own *clusterpb.ReplicaStatus) []*bulkmoverpb.NodeStatus {
 	var nodes []*bulkmoverpb.NodeStatus
 	for _, member := range own.Members {
 		status := r.newStatusGetter(own)(member)
 		node := &bulkmoverpb.NodeStatus{Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: status != nil, Current: r.isCurrent(member)}
 		proto.Merge(node, status.GetNode())
+		node.ReplicaId = member.ReplicaId
 		nodes = append(nodes, node)
 	}
 	return nodes

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// An old disk whose witnesses are all unavailable can form a majority with a lagging replica, and commit other entries
+// than the group did before. Raft assumes that this never happens: it identifies an entry by its index and term, and
+// does not compare committed entries at all. So a replica that might have such a disk starts in a term that the
+// lost entries cannot have, and each replica compares a leader's entries with those that it has applied.
+
+// errDiverged means that this log and the leader's have committed different entries. Each can hold acknowledged
+// writes that the other lacks, so only an operator may discard one.
+var errDiverged = errors.New("the log has diverged from the leader's, which descends from an old disk")
+
+// skipToUnusedTerm raises the log's term to the Unix time in milliseconds. Elections are far less frequent than that,
+// so the group has not used this term, whatever the log has forgotten. Any higher term is valid in Raft, so a wrong
+// clock cannot cause a wrong answer.
+func (r *Replica) skipToUnusedTerm() error {
+	hardState, _, err := r.log.InitialState()
+	if err != nil {
+		return err
+	}
+	term := max(hardState.GetTerm()+1, uint64(max(0, time.Now().UnixMilli())))
+	return r.log.Append(&raftpb.HardState{Term: &term, Commit: hardState.Commit}, nil)
+}
+
+// checkDivergence returns errDiverged if a leader's message contradicts an applied entry. isChecked is false if the
+// message must be dropped, because raft would accept it on the strength of committed entries that are not applied yet.
+func (l *loop) checkDivergence(message *raftpb.Message) (isChecked bool, err error) {
+	index, term := message.GetIndex(), message.GetLogTerm()
+	if snapshot := message.GetSnapshot().GetMetadata(); message.GetType() == raftpb.MsgSnap {
+		index, term = snapshot.GetIndex(), snapshot.GetTerm()
+	}
+	status := l.raw.BasicStatus()
+	// A deposed leader can hold uncommitted entries that a later one has replaced. raft ignores it.
+	if message.GetTerm() < status.GetTerm() {
+		return true, nil
+	}
+	err = l.checkAppliedTerm(index, term)
+	for _, entry := range message.GetEntries() {
+		if err != nil || entry.GetIndex() > l.appliedIndex {
+			break
+		}
+		err = l.checkAppliedTerm(entry.GetIndex(), entry.GetTerm())
+	}
+	isAcceptedUncompared := index < status.GetCommit() && l.appliedIndex < status.GetCommit()
+	return !isAcceptedUncompared || message.GetTerm() == l.appliedTerm, err
+}
+
+// checkAppliedTerm returns errDiverged if the replica has applied an entry at index whose term is not leaderTerm.
+func (l *loop) checkAppliedTerm(index, leaderTerm uint64) error {
+	if index > l.appliedIndex {
+		return nil
+	}
+	// Terms never fall along a log, which also bounds the term of a truncated entry.
+	if term, err := l.log.Term(index); leaderTerm > l.appliedTerm || err == nil && term != leaderTerm {
+		return fmt.Errorf("%w: the leader's entry %d has term %d, and this node has applied another", errDiverged, index, leaderTerm)
+	}
+	return nil
+}
