@@ -5,11 +5,11 @@
 Dead nodes were handled. A node that is healthy but unreachable over one link was not, and three directed tests on commit 4000748
 showed it:
 
-| Failed link | Result |
-| --- | --- |
-| The source leader's connection to its own address, stalled during a freeze | Writes were refused for 15 s, until the keepalive closed it. |
-| The destination leader's links to the source group, cut during the commit | Writes were refused for 6 s, until the mover had replaced that leader. |
-| Control leader to source leader | A cancelled move committed 49 s later. |
+| Failed link | Result | With this design, in two runs on a shared machine |
+| --- | --- | --- |
+| The source leader's connection to its own address, stalled during a freeze | Writes were refused for 15 s, until the keepalive closed it. | 176 and 194 ms |
+| The destination leader's links to the source group, cut during the commit | Writes were refused for 6 s, until the mover had replaced that leader. | 339 and 364 ms |
+| Control leader to source leader | A cancelled move committed 49 s later. | It aborted within a second. |
 
 ## A node's calls to itself
 
@@ -18,6 +18,9 @@ showed it:
 | Call the handlers directly | Not built. Each caller needs a second path, requests and responses would be shared instead of copied, and the interceptors would be skipped. |
 | Dial loopback | Not built. A node may listen on one external address only. |
 | An in-memory listener on the same gRPC server | Chosen. Only the dial function differs. It also serves the router's client. |
+
+The first process test of this passed without the fix, because the fault injector exempted a node's connection to itself. Running
+each new test against a build without its fix found that; the exemption is gone.
 
 ## Calls to another group's leader
 

@@ -25,9 +25,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/localcluster"
 	"github.com/porchester-graph/bulkmover/internal/security"
+	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
 // permittedRoles has one method of each service.
@@ -99,9 +101,12 @@ func openConnection(t *testing.T, address string, transportCredentials credentia
 
 // callMethod sends an empty request with a peer's headers. isSent is false if no connection was established.
 func (c *testCluster) callMethod(t *testing.T, connection *grpc.ClientConn, method string) (isSent bool, err error) {
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(newStepContext(t), "bulkmover-protocol", "2", "bulkmover-cluster-bin", c.GetClusterID()))
+	nodes := c.GetNodes()
+	node := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return connection.Target() == "passthrough:///"+node.Address })]
+	target := transport.Config{ClusterID: c.GetClusterID()}.NewTarget(clusterpb.NewPeerAddress(node.Group, node.ID, node.Address))
+	ctx, cancel := context.WithCancel(newStepContext(t))
 	defer cancel()
-	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.PerRPCCredentials(target))
 	if err != nil {
 		return false, err
 	}

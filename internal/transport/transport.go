@@ -101,9 +101,6 @@ func getRequiredRole(method string) security.Role {
 }
 
 func (c Config) checkCaller(ctx context.Context, method string) error {
-	if err := c.checkCallTarget(ctx, method); err != nil {
-		return err
-	}
 	if c.Credentials != nil {
 		if err := security.GetCaller(ctx).CheckRole(getRequiredRole(method)); err != nil {
 			// The detail tells a client that the call had no effect.
@@ -112,5 +109,5 @@ func (c Config) checkCaller(ctx context.Context, method string) error {
 			return status.ErrorProto(denial)
 		}
 	}
-	return nil
+	return c.checkCallTarget(ctx, method)
 }
