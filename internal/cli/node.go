@@ -77,6 +77,7 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.IntVar(&config.MaxMovesPerGroup, "max-moves-per-group", 2, "control nodes: the moves that run at once out of, and into, one group")
 	flags.IntVar(&config.MaxMoves, "max-moves", 128, "control nodes: the moves that run at once in the cluster")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.Var(newSizeValue(&config.ChangeIndexBytes), "change-index-size", "the limit on the list of written keys that a partition keeps for a move or its reversal (default 4GiB)")
 	flags.Var(newSizeValue(&config.MaxChunkBytes), "chunk-size", "for tests: a lower limit on the size of a transfer's files")
 	flags.Var(newSizeValue(&config.FixedBulkRate), "fixed-bulk-rate", "for benchmarks: a constant rate in place of the pacing controller")
 	flags.IntVar(&config.LogChunkCount, "log-chunks", 0, "for benchmarks: move data through the Raft log, with this many 1 MiB chunks in flight (1 to 8)")

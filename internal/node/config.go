@@ -28,6 +28,7 @@ const (
 	maxMemoryBytes       uint64 = 1 << 50
 	minCacheBytes               = 1 << 20
 	minLogRetentionBytes        = 256 << 10
+	minChangeIndexBytes         = 256 << 10
 	minChunkBytes               = 16 << 10
 	minElectionTimeout          = 50 * time.Millisecond
 )
@@ -53,6 +54,8 @@ type Config struct {
 	MemoryLimitBytes, CacheBytes uint64
 	LogRetentionBytes            uint64
 	ElectionTimeout              time.Duration
+	// ChangeIndexBytes is partition.EngineConfig.RetainedChangeIndexBytes.
+	ChangeIndexBytes uint64
 	// MaxChunkBytes lowers the size of a transfer's files; 0 leaves it.
 	MaxChunkBytes uint64
 	// LogChunkCount is mover.Config.LogChunkCount.
@@ -90,6 +93,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--cache-size is %d bytes; the minimum is %d", c.CacheBytes, minCacheBytes)
 	case c.LogRetentionBytes < minLogRetentionBytes:
 		return fmt.Errorf("--log-retention is %d bytes; the minimum is %d", c.LogRetentionBytes, minLogRetentionBytes)
+	case c.ChangeIndexBytes != 0 && c.ChangeIndexBytes < minChangeIndexBytes:
+		return fmt.Errorf("--change-index-size is %d bytes; the minimum is %d", c.ChangeIndexBytes, minChangeIndexBytes)
 	case c.MaxChunkBytes != 0 && c.MaxChunkBytes < minChunkBytes:
 		return fmt.Errorf("--chunk-size is %d bytes; the minimum is %d", c.MaxChunkBytes, minChunkBytes)
 	case c.LogChunkCount < 0 || c.LogChunkCount > transfer.WindowChunks:

@@ -138,7 +138,8 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		return err
 	}
 	n.engine = partition.NewEngine(partition.EngineConfig{
-		FS: fs, Logger: n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
+		RetainedChangeIndexBytes: config.ChangeIndexBytes,
+		FS:                       fs, Logger: n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
 		OpenTableCount: resourceBudget.OpenTableCount, ReadCount: resourceBudget.ReadCount, StoreCount: resourceBudget.StoreCount,
 		CompactionPacer: n.budget.NewCompactionPacer(),
 	})
