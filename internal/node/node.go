@@ -158,6 +158,9 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		return err
 	}
 	defer func() {
+		if !errors.Is(err, replica.ErrReopen) {
+			n.engine.PrepareExit()
+		}
 		if closeErr := n.replica.Close(); closeErr != nil && (err == nil || errors.Is(err, replica.ErrReopen)) {
 			err = closeErr
 		}
