@@ -14,10 +14,16 @@ such a node catches up before it votes or answers, with no operator step beyond 
 | Keep the Raft ID and let the leader refill the log | The node votes before it is refilled. raft also never lowers a follower's match index, and panics on a heartbeat whose commit index is past the log. |
 | Make the operator remove and add the node | An operator step, and nobody knows that a disk is old. |
 | Rejoin as a learner after every restart | Safe, but a group that restarts as a whole has no quorum to admit anyone. |
-| A counter outside the disk, in the control group | Puts the control group on the start of every node, and cannot cover each acknowledgement. |
-| **A replica ID for each log, and witnesses among the peers** | Chosen. It costs a status message every 200 ms and a log record every second, and has the limit below. |
+| Only a counter outside the disk, in the control group | Puts the control group on the start of every node, and cannot cover each acknowledgement. |
+| A replica ID for each log, and witnesses among the peers | The first release. It costs a status message every 200 ms and a log record every second, and failed as described below. |
+| The same, but a node waits for every peer | Two nodes that lost power could not recover without the third. |
+| **Peers and the control group as witnesses; a node needs all of the former or the latter** | Chosen. |
 
-None of the others was built, so there are no figures for them.
+Only the first release's option and the chosen one were built, so there are no figures for the others.
+
+Two directed tests broke the first release. In one, a disk was restored while the only peer that knew better was paused. The
+other two nodes served without five acknowledged writes, and afterwards all three reported `current` with different data. In the
+other, a whole group was restored, and served a partition that had moved away. The release had documented both as limits.
 
 ## Replica IDs
 
@@ -25,11 +31,68 @@ A replica ID is the node ID in the upper 32 bits and a random number in the lowe
 is lost with it. A node without a log, or with one that fails its checksums, draws a new ID. Messages to the old ID
 are dropped, so the node cannot vote or acknowledge in its name. A discarded log is kept as `log.discarded`.
 
-## Witnesses
+## Acknowledged states
 
-A witness is a lower bound on what a replica has made durable: a term, the vote in that term, and a committed index
-that it acknowledged. A replica records one from each `MsgAppResp` and `MsgVoteResp`, and a leader from its match
-indexes at each tick. Members exchange all witnesses every 200 ms, and store them in the log at most once a second.
+An acknowledged state is a lower bound on what a replica has made durable: a term, the vote in that term, and a committed
+index. A node that holds one for another is that node's witness. A replica records one from each `MsgAppResp` and
+`MsgVoteResp`, and a leader from its match indexes at each tick. Members exchange them every 200 ms, and store them in the log
+at most once a second.
+
+## The control group as a witness (`control/witness.go`, `replica/control_witness.go`)
+
+Each replica puts its synced term and applied index in its status. Its leader passes them on in the answer to the poll that the
+control leader already sends each second. The control leader stores the records that changed in one write a second.
+
+| Way to report | Cost at 1,000 nodes |
+| --- | --- |
+| Each replica calls the control leader | 1,000 calls a second, and 1,000 connections to one node. Not built. |
+| Each leader calls it | 333 calls a second and 333 connections. Not built. |
+| **In the existing poll** | No call or connection. One write a second of at most 37 KB (the encoded records of 333 busy groups), and none when idle. |
+
+The record is up to 1.2 s behind in the leader's memory, from which it answers, and 1 s more on disk. Four details matter.
+
+- **The comparison uses the log as it was at the start.** A node that starts without the control group runs on, and its log soon
+  passes the record. So it stores its start state until it has been checked, across restarts too, and reports nothing until then.
+  A poll answered by an unchecked leader is ignored.
+- **A change of ownership cannot wait for a poll.** A small move completes in under a second. The control leader therefore notes
+  the source's committed index before it acknowledges a move, a creation or a drop. A minority may lack that index legitimately,
+  so it is a bound on the group: without a leader, some answering log must reach it.
+- **A rebuilt group is another incarnation.** `docs/lost-quorum.md` forms a new group under the old ID, with indexes from 1. The
+  incarnation is the first initial member's replica ID. A new one replaces the record, and disks of an earlier one are fenced.
+- **An exposed replica rejoins only under a checked leader.** I had missed this. In the test of a late check, the first node to
+  reach the control group rejoined within 50 ms through its two equally old peers, and so shed its record.
+
+With all three nodes killed and two started again, the first write succeeded after 0.42-0.60 s, against 0.41-0.73 s in the first
+release (six runs each, on a busy machine). Without the control group, a start takes 2 s longer, the timeout of the first call.
+
+## A restored group (`control/restore.go`, `catalog/restore.go`)
+
+If every disk is old, every node is fenced, and the group serves nothing. Fencing only the partitions that have moved would keep
+the others available, but they too can lack acknowledged writes. Whether to lose those is the operator's decision.
+
+Export and import would have been an override without new code, but takes hours for terabytes. `group accept-restore` raises
+the group's restore count instead, which voids all acknowledged states. Each replica that learns of it reopens, and refuses
+requests until the catalog has applied `FenceStaleEpochs` with that count. That command carries the directory's view, and the
+catalog gives up everything else. I first meant to drop what the group listed as owned, but that misses a prepared incoming
+copy, which would activate later at a stale epoch. The command took 4.4 s in one run, mostly the end of a `Join` attempt.
+
+## Divergent logs (`replica/divergence.go`)
+
+An undetected old disk lets two majorities commit different entries. Raft does not notice: a follower answers an append below
+its commit index without comparing anything, and the second history can even reuse the first one's term.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| A hash chain over the log | A new snapshot format, and replicas that upgrade at different snapshots have no common start. Not built. |
+| Only compare the stores' digests | Misses the catalog, and cannot tell divergence from damage, whose repair discards the evidence. |
+| **Unique terms, and a comparison with the applied entries** | Chosen. One term lookup for an append at or below the applied index. Terms become large numbers. |
+
+A replica that starts while a voter is absent and no peer leads raises its term to the Unix time in milliseconds. A random jump
+would also be unique, but a disk that is restored twice could land below the first jump. The replica that contradicts its leader
+stops and keeps its data, because it holds acknowledged writes that the others lack.
+
+My first test of this saw no divergence. The holder was killed before its commit index was on disk, so Raft replaced the entry as
+an uncommitted one. That loses the write, within the limit below, but leaves the replicas equal.
 
 ## Admission (`replica/admission.go`)
 
@@ -37,16 +100,17 @@ A starting node takes no part in Raft until these steps have passed.
 
 1. A status exchange with every other member has been answered or has failed (timeout 1 s). `--peers` is only a seed:
    the newest membership in any status, sent or received, replaces it.
-2. `checkWitness` finds no witness above the log, and the newest membership still lists the replica ID.
-3. A majority of the voters answers, the node included.
-4. A node with a log starts. One without asks the leader to `Join`.
+2. `checkLostState` finds no acknowledged state above the log, and the newest membership still lists the replica ID.
+3. For a data node, the control group has answered, or else every voter has. A replica ID that was just drawn needs neither.
+4. A majority of the voters answers, the node included.
+5. A node with a log starts. One without asks the leader to `Join`.
 
-A new group forms only if every seed is up and none has ever had a log. The lowest node ID then fixes the founders'
-replica IDs, and the others adopt them. A node that holds stores refuses to form a group, since that would delete them.
+A new group forms only if every seed is up and none has ever had a log. The lowest node ID then fixes the initial
+members' replica IDs, and the others adopt them. A node that holds stores refuses to form a group, since that would delete them.
 
 Four checks continue afterwards, because a witness can be late or a little behind.
 
-- `checkWitness` repeats every 200 ms.
+- `checkLostState` repeats every 200 ms.
 - A heartbeat whose commit index is past the log is proof of lost state. It is caught before `Step`.
 - Until it has followed a leader, a replica supports no candidate, itself included, whose log is behind that of a live
   voter (`isVoteSafe`). That covers a disk that is older by less than the witnesses' delay.
@@ -68,13 +132,12 @@ and is repaired from a peer. The damaged copy is deleted only once a peer is kno
 
 ## Limits
 
-- **An old disk whose witnesses are all unreachable is not detected in time.** If A is old, B is down or does not answer
-  within 1 s, and C was cut off while A and B committed, then A and C form a majority and lose those writes. The same
-  holds for the last 200 ms before B failed, of which C has no witness yet, if C also lacks those entries. This is two
-  failures in a group of three. Restore a backup only while the other members are up, or wipe the disk instead: an empty
-  disk is safe whatever the others do.
+- **An old disk whose witnesses are all unavailable is not detected in time.** If A is old, B is down, C was cut off while A and B
+  committed, and the control group recorded none of those entries, then A and C form a majority and lose them. For a control node
+  the last condition always holds. When B returns, it is fenced as divergent, or its evidence fences A, or Raft replaces its last entries.
 - A log that has lost its end without a trace, such as a deleted last segment, is an old disk and has the same limit.
-- If every disk of a group is rolled back, the witnesses are too.
+- A group that is restored as a whole while the control group is down serves until that group answers.
+- If the control group is restored together with a data group, so is its record.
 - A rejoin needs both other members of a group of three. From the retirement to the promotion the group has two voters,
   and stops if either fails.
 - A replica that holds a promotion without knowing that it is committed still uses the old voters. If the only replica
@@ -85,5 +148,10 @@ and is repaired from a peer. The damaged copy is deleted only once a peer is kno
 
 ## Tests
 
-`replica_test.go` covers each check by itself. `internal/scenario` has directed tests with processes. `bulkmover fault-test`
+A process kill keeps the page cache, so the test of a power loss runs the nodes on an in-memory file system, and writes only its
+synced part back (`faultinject/power.go`). Four deliberate faults each failed a test in `scenario/old_disk_test.go`: an ignored
+record, a forgotten start state, no comparison of entries, and no sync of the log. Without the bound on the group's committed index
+those tests passed, since they had other evidence; unit tests in `replica` and `control` cover that bound.
+
+`replica_test.go` and `control_witness_test.go` cover each check by itself. `internal/scenario` has directed tests with processes. `bulkmover fault-test`
 wipes, rolls back and damages disks at random, and kills nodes during their recovery; see [fault-tests.md](fault-tests.md).

@@ -211,7 +211,7 @@ func (n *fakeNode) GetOutgoingMove(_ context.Context, request *clusterpb.GetOutg
 	case move.Spec.Options.GetPaused():
 		progress.State = statePaused
 	}
-	return &clusterpb.GetOutgoingMoveResponse{Move: move, Progress: progress}, nil
+	return &clusterpb.GetOutgoingMoveResponse{Move: move, Progress: progress, AppliedIndex: n.index}, nil
 }
 
 func (n *fakeNode) WatchStore(_ context.Context, request *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error) {

@@ -60,3 +60,32 @@ func TestWitnessStoresOnlyChangedGroups(t *testing.T) {
 	w.raiseCommittedIndex(3, index+1)
 	requireEqual(t, "the number of unsaved records", len(w.listUnsavedProgress()), 2)
 }
+
+// The fake groups' polls carry no progress, so only the operations themselves raise the record.
+func TestOwnershipChangeIsRecordedBeforeItsAcknowledgement(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, Config{})
+	w, source := c.waitForSession().session.Load().witness, c.groups[1]
+	w.recordStatus(newProgressStatus(1, 1))
+	requireRecorded := func() {
+		t.Helper()
+		var index uint64
+		source.runLocked(func() { index = source.index })
+		requireEqual(t, "the recorded commit index", w.getProgress(1).CommittedIndex, index)
+	}
+	c.createPartition("moved", 1)
+	c.createPartition("dropped", 1)
+	mustCall(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "dropped"})
+	requireRecorded()
+	c.completeMove(c.startMove("moved", 2, nil))
+	requireRecorded()
+}
+
+func TestRestoreNeedsFencedGroupWithoutLeader(t *testing.T) {
+	t.Parallel()
+	c, request := startCluster(t, 1, Config{}), &bulkmoverpb.AcceptRestoreRequest{Group: 1}
+	requireRefusal(c, (*Service).AcceptRestore, &bulkmoverpb.AcceptRestoreRequest{}, reasonInvalid, "control group")
+	requireRefusal(c, (*Service).AcceptRestore, request, reasonInvalid, "has a leader")
+	c.groups[1].setLeader(0)
+	requireRefusal(c, (*Service).AcceptRestore, request, reasonInvalid, "no running node")
+}
