@@ -111,7 +111,7 @@ func (b *Budget) divideDescriptors(existingStoreCount int) {
 		return int(min(int64(count), b.MemoryBytes/limitBytesPerItem))
 	}
 	remaining := b.DescriptorCount - fixedDescriptorCount
-	b.StoreCount = max(limitByMemory(remaining/2/descriptorsPerStore, 4<<20), existingStoreCount)
+	b.StoreCount = max(limitByMemory(remaining*2/3/descriptorsPerStore, 4<<20), existingStoreCount)
 	remaining -= b.StoreCount * descriptorsPerStore
 	bulkCount := max(remaining/16, 32)
 	b.BulkDescriptors = semaphore.NewWeighted(int64(bulkCount))
