@@ -31,12 +31,8 @@ One group on a busy machine, with 128 concurrent calls of 16 MB each. Each peak 
 | The same, forwarded by a follower | 6.0 GB, 128 held | 0.8 GB, 9 held |
 | `import` of 413 MB, alternating runs | 195, 168, 161 MB/s | 198, 137, 160 MB/s |
 
-## Not bounded
+## Later changes
 
-- A value's size is known only once it is read, so each running read holds one value before its refusal. A forwarded response
-  counts only once it has arrived.
-- A message is counted once, but is briefly held in several encodings.
-- A node accepts 1,024 `Multiplex` streams, and their running calls and unsent results each share a budget. What a stream is still
-  receiving counts against neither: gRPC can hold a window of 16 MiB and one message of 40 MiB for each (`inFlow.maybeAdjust`), 56 GiB in all.
-  The Go client's messages are about 256 KiB. The window is one setting of the whole server, which Raft's appends share, so a smaller one needs a
-  second server. A check of each length prefix would still leave 16 GiB. Neither was built.
+This design left three things unbounded: the value that a read held before its refusal, the receive buffers of `Multiplex` streams (56 GiB), and
+the time for which one client could hold the response budget. [resource-budget.md](resource-budget.md) bounds them. `UnaryLimiter` is now
+`CallLimiter`, and its limits derive from the node's memory.
