@@ -74,7 +74,7 @@ Export and import would have been an override without new code, but takes hours 
 the group's restore count instead, which voids all acknowledged states. Each replica that learns of it reopens, and refuses
 requests until the catalog has applied `FenceStaleEpochs` with that count. That command carries the directory's view, and the
 catalog gives up everything else. I first meant to drop what the group listed as owned, but that misses a prepared incoming
-copy, which would activate later at a stale epoch. The command took 4.4 s in one run, mostly the end of a `Join` attempt.
+copy, which would activate later at a stale epoch. The command took 4.4 s in one run, which includes the 3 s poll that finds no leader.
 
 ## Divergent logs (`replica/divergence.go`)
 
@@ -152,6 +152,8 @@ A process kill keeps the page cache, so the test of a power loss runs the nodes 
 synced part back (`faultinject/power.go`). Four deliberate faults each failed a test in `scenario/old_disk_test.go`: an ignored
 record, a forgotten start state, no comparison of entries, and no sync of the log. Without the bound on the group's committed index
 those tests passed, since they had other evidence; unit tests in `replica` and `control` cover that bound.
+
+One run of `bulkmover fault-test` with 50 moves (seed 21) had no violation, and fenced no replica as divergent.
 
 `replica_test.go` and `control_witness_test.go` cover each check by itself. `internal/scenario` has directed tests with processes. `bulkmover fault-test`
 wipes, rolls back and damages disks at random, and kills nodes during their recovery; see [fault-tests.md](fault-tests.md).

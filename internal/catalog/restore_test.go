@@ -29,7 +29,9 @@ func TestFenceRemovesOnlyStaleEpochs(t *testing.T) {
 		begin := &clusterpb.BeginIncoming{Partition: name, MoveId: id, Epoch: 2}
 		applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}})
 	}
-	applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_PutMove{PutMove: &clusterpb.MoveSpec{Id: 7, Partition: "moving"}}})
+	applyCommand(
+		&clusterpb.Command{Kind: &clusterpb.Command_PutMove{PutMove: &clusterpb.MoveSpec{Id: 7, Partition: "moving"}}},
+	)
 
 	fence := &clusterpb.Command{Kind: &clusterpb.Command_FenceStaleEpochs{FenceStaleEpochs: &clusterpb.FenceStaleEpochs{
 		RestoreCount: 1, LastId: 20, Epochs: map[string]uint64{"resident": 1, "returned": 3}, IncomingMoveIds: []uint64{5},
@@ -42,10 +44,21 @@ func TestFenceRemovesOnlyStaleEpochs(t *testing.T) {
 		removedIDs = append(removedIDs, applyCommand(fence).RemovedStoreID)
 	}
 	if expected := []uint64{1, 2, 6, 0}; !slices.Equal(removedIDs, expected) || restored.GetRestoreCount() != 1 {
-		t.Errorf("the fence removed stores %v, and the restore count is %d; expected %v and 1", removedIDs, restored.GetRestoreCount(), expected)
+		t.Errorf(
+			"the fence removed stores %v, and the restore count is %d; expected %v and 1",
+			removedIDs,
+			restored.GetRestoreCount(),
+			expected,
+		)
 	}
-	if epoch, decision := restored.GetPartition("returned").Epoch, restored.GetMove(7).Decision; epoch != 3 || decision != Aborted {
-		t.Errorf("the returned partition has epoch %d, and the stale move is %v; expected 3 and %v", epoch, decision, Aborted)
+	if epoch, decision := restored.GetPartition("returned").Epoch, restored.GetMove(7).Decision; epoch != 3 ||
+		decision != Aborted {
+		t.Errorf(
+			"the returned partition has epoch %d, and the stale move is %v; expected 3 and %v",
+			epoch,
+			decision,
+			Aborted,
+		)
 	}
 	fence.GetFenceStaleEpochs().Epochs = nil
 	if effect := applyCommand(fence); effect != (Effect{}) {

@@ -76,10 +76,11 @@ func (s *session) checkRestorable(ctx context.Context, target *group) error {
 	for move, destination := range destinations {
 		_, err := destination.describePartition(ctx, move.Partition)
 		if err == nil {
-			return bulkmoverpb.NewInvalid("group %d already serves partition %q through move %d, which group %d may have "+
-				"forgotten; see docs/lost-quorum.md", destination.id, move.Partition, move.Id, target.id)
+			return bulkmoverpb.NewInvalid("group %d serves partition %q through move %d, which group %d may not know",
+				destination.id, move.Partition, move.Id, target.id)
 		}
-		if reason := getReason(err); reason != bulkmoverpb.Refusal_REASON_MOVED && reason != bulkmoverpb.Refusal_REASON_CUTOVER {
+		reason := getReason(err)
+		if reason != bulkmoverpb.Refusal_REASON_MOVED && reason != bulkmoverpb.Refusal_REASON_CUTOVER {
 			return convertReadError(destination.id, err)
 		}
 	}
@@ -103,12 +104,18 @@ func (s *session) beginRestore(groupID uint64) error {
 	case len(incarnations) == 0:
 		return bulkmoverpb.NewInvalid("no running node of group %d reports an old disk", groupID)
 	case len(incarnations) > 1:
-		return bulkmoverpb.NewInvalid("the disks of group %d are from before and after a rebuild; use only one set", groupID)
+		return bulkmoverpb.NewInvalid(
+			"the disks of group %d are from before and after a rebuild; use only one set",
+			groupID,
+		)
 	}
 	resetProgress(progress, slices.Collect(maps.Keys(incarnations))[0], restoreCount+1)
 	if err := s.saveProgress(progress); err != nil {
 		s.cancel()
-		return newOutcomeUnknown("the control group did not confirm the request, which may still take effect: %s", getMessage(err))
+		return newOutcomeUnknown(
+			"the control group did not confirm the request, which may still take effect: %s",
+			getMessage(err),
+		)
 	}
 	s.witness.mutex.Lock()
 	defer s.witness.mutex.Unlock()
@@ -120,7 +127,8 @@ func (s *session) beginRestore(groupID uint64) error {
 // reads and writes until then.
 func (s *session) fenceStaleEpochs(target *group, status *bulkmoverpb.GroupStatus) error {
 	progress := s.witness.getProgress(target.id)
-	if !hasCheckedLeader(status) || status.Incarnation != progress.Incarnation || status.RestoreCount >= progress.RestoreCount {
+	isPending := status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount
+	if !isPending || !hasCheckedLeader(status) {
 		return nil
 	}
 	fence := s.newStaleEpochFence(target.id, progress.RestoreCount)

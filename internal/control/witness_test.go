@@ -11,7 +11,12 @@ import (
 
 // newProgressStatus returns the answer of a group whose three nodes have synced index.
 func newProgressStatus(groupID, index uint64) *bulkmoverpb.GroupStatus {
-	status := &bulkmoverpb.GroupStatus{Id: groupID, LeaderNodeId: 3*groupID + 1, Incarnation: groupID << 32, CommittedIndex: index}
+	status := &bulkmoverpb.GroupStatus{
+		Id:             groupID,
+		LeaderNodeId:   3*groupID + 1,
+		Incarnation:    groupID << 32,
+		CommittedIndex: index,
+	}
 	for nodeID := 3*groupID + 1; nodeID <= 3*groupID+3; nodeID++ {
 		node := &bulkmoverpb.NodeStatus{Id: nodeID, ReplicaId: nodeID << 32, SyncedTerm: 2, SyncedIndex: index}
 		status.Nodes = append(status.Nodes, node)

@@ -33,7 +33,8 @@ func (r *Replica) getLogState() (*clusterpb.LogState, error) {
 
 // checkLogState returns errLostState if state lacks something that witness saw the replica acknowledge.
 func checkLogState(state *clusterpb.LogState, acknowledged *clusterpb.AcknowledgedState, witness string) error {
-	hasLostVote := state.Term == acknowledged.GetTerm() && acknowledged.GetVote() != 0 && state.Vote != acknowledged.GetVote()
+	hasLostVote := state.Term == acknowledged.GetTerm() && acknowledged.GetVote() != 0 &&
+		state.Vote != acknowledged.GetVote()
 	if state.Term < acknowledged.GetTerm() || state.LastIndex < acknowledged.GetMatchIndex() || hasLostVote {
 		return fmt.Errorf("%w: its log has term %d and index %d, and %s saw term %d and index %d",
 			errLostState, state.Term, state.LastIndex, witness, acknowledged.GetTerm(), acknowledged.GetMatchIndex())
@@ -70,7 +71,8 @@ func (r *Replica) runLostStateChecks(ctx context.Context) error {
 	var saved *clusterpb.ReplicaMetadata
 	var savedAt time.Time
 	return notify.RunPeriodically(ctx, exchangeInterval, func() error {
-		if metadata := r.peers.getMetadata(); time.Since(savedAt) >= metadataSaveInterval && !proto.Equal(metadata, saved) {
+		metadata := r.peers.getMetadata()
+		if time.Since(savedAt) >= metadataSaveInterval && !proto.Equal(metadata, saved) {
 			if err := r.saveMetadata(); err != nil {
 				return fmt.Errorf("write the Raft log: %w", err)
 			}

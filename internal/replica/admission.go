@@ -85,7 +85,10 @@ func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAns
 			answers.absentNodeID = member.NodeId
 		}
 	}
-	answers.hasMajority = catalog.HasMajority(members, func(member *clusterpb.Member) bool { return hasAnswered[member.NodeId] })
+	answers.hasMajority = catalog.HasMajority(
+		members,
+		func(member *clusterpb.Member) bool { return hasAnswered[member.NodeId] },
+	)
 	return answers
 }
 
@@ -104,7 +107,10 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 	case !isChecked && !hasControlCallEnded:
 		return "the control group has not answered", nil
 	case !isChecked && answers.absentNodeID != 0:
-		return fmt.Sprintf("neither the control group nor node %d answers, so an old disk could go unnoticed", answers.absentNodeID), nil
+		return fmt.Sprintf(
+			"neither the control group nor node %d answers, so an old disk could go unnoticed",
+			answers.absentNodeID,
+		), nil
 	case r.getAppliedIndex() == 0 && initialMembers == nil:
 		return r.formGroup(members)
 	case !answers.hasMajority:
@@ -134,9 +140,13 @@ func (r *Replica) resumeLog(answers peerAnswers) (waitReason string, err error) 
 		return "", err
 	}
 	// Every majority holds each committed entry, unless some of its disks are old.
-	if lastIndex, committedIndex := max(lastIndex, answers.lastIndex), r.getWitnessedCommitIndex(); lastIndex < committedIndex {
-		waitReason = fmt.Sprintf("a disk of the group is old: the control group saw index %d committed, and the logs end at %d",
-			committedIndex, lastIndex)
+	lastIndex = max(lastIndex, answers.lastIndex)
+	if committedIndex := r.getWitnessedCommitIndex(); lastIndex < committedIndex {
+		waitReason = fmt.Sprintf(
+			"a disk of the group is old: the control group saw index %d committed, and the logs end at %d",
+			committedIndex,
+			lastIndex,
+		)
 		r.control.fenceReason.Store(&waitReason)
 		return waitReason, nil
 	}
@@ -160,11 +170,17 @@ func (r *Replica) formGroup(seeds []*clusterpb.Member) (waitReason string, err e
 		replicaID := r.peers.getReplicaID()
 		if known := r.peers.getPeer(seed.NodeId); seed.NodeId != r.config.NodeID {
 			if !known.isLive || seed.NodeId < r.config.NodeID {
-				return fmt.Sprintf("a new group forms once all of its nodes are up; waiting for node %d", seed.NodeId), nil
+				return fmt.Sprintf(
+					"a new group forms once all of its nodes are up; waiting for node %d",
+					seed.NodeId,
+				), nil
 			}
 			replicaID = known.status.ReplicaId
 		}
-		initialMembers = append(initialMembers, &clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true})
+		initialMembers = append(
+			initialMembers,
+			&clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true},
+		)
 	}
 	slices.SortFunc(initialMembers, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
 	return "", r.bootstrap(initialMembers)
@@ -173,8 +189,11 @@ func (r *Replica) formGroup(seeds []*clusterpb.Member) (waitReason string, err e
 // bootstrap gives the log the first snapshot of a new group.
 func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
 	if names, err := r.config.FS.List(r.getStoresDirectory()); err != nil || len(names) > 0 {
-		return errors.Join(err, fmt.Errorf("%s holds %d stores and no node of group %d has a log; a new group would delete them",
-			r.getStoresDirectory(), len(names), r.config.Group))
+		return errors.Join(
+			err,
+			fmt.Errorf("%s holds %d stores and no node of group %d has a log; a new group would delete them",
+				r.getStoresDirectory(), len(names), r.config.Group),
+		)
 	}
 	snapshot, err := newSnapshot(catalog.New(initialMembers), 1, 1)
 	if err != nil {
@@ -221,7 +240,9 @@ func (r *Replica) runFenced(ctx context.Context, cause error) error {
 // index, so their repair is incremental.
 func (r *Replica) rejoin(ctx context.Context) error {
 	oldReplicaID := r.peers.getReplicaID()
-	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = newReplicaID(r.config.NodeID) })
+	r.peers.updateMetadata(
+		func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = newReplicaID(r.config.NodeID) },
+	)
 	for {
 		if r.canTrustLeader() {
 			err := r.requestJoin(ctx)

@@ -40,8 +40,7 @@ func getIncarnation(initialMembers []*clusterpb.Member) uint64 {
 	return initialMembers[0].ReplicaId
 }
 
-// GetIncarnation returns the GroupStatus.incarnation of the replica's group.
-func (r *Replica) GetIncarnation() uint64 {
+func (r *Replica) getIncarnation() uint64 {
 	return getIncarnation(r.peers.getMetadata().InitialMembers)
 }
 
@@ -66,7 +65,7 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			return nil
 		}
 		request := &clusterpb.GetGroupProgressRequest{
-			Group: r.config.Group, NodeId: r.config.NodeID, Incarnation: r.GetIncarnation(), RestoreCount: r.peers.restoreCount,
+			Group: r.config.Group, NodeId: r.config.NodeID, Incarnation: r.getIncarnation(), RestoreCount: r.peers.restoreCount,
 		}
 		if fenceReason != nil {
 			request.FenceReason = *fenceReason
@@ -121,7 +120,11 @@ func checkStart(metadata *clusterpb.ReplicaMetadata, progress *clusterpb.GroupPr
 	case isMember:
 		return checkLogState(start, acknowledged, "the control group")
 	case progress.Incarnation == incarnation && start.MembersIndex > 0 && start.MembersIndex <= progress.MembersIndex:
-		return fmt.Errorf("%w: the control group knows that replica %x is no longer a member", errLostState, metadata.ReplicaId)
+		return fmt.Errorf(
+			"%w: the control group knows that replica %x is no longer a member",
+			errLostState,
+			metadata.ReplicaId,
+		)
 	}
 	return nil
 }
@@ -142,7 +145,7 @@ func (r *Replica) canTrustLeader() bool {
 // getWitnessedCommitIndex returns the highest index that the control group knows to be committed, or 0.
 func (r *Replica) getWitnessedCommitIndex() uint64 {
 	progress := r.control.progress.Load()
-	if progress.GetIncarnation() != r.GetIncarnation() || progress.GetRestoreCount() != r.peers.restoreCount {
+	if progress.GetIncarnation() != r.getIncarnation() || progress.GetRestoreCount() != r.peers.restoreCount {
 		return 0
 	}
 	return progress.GetCommittedIndex()

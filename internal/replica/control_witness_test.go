@@ -104,7 +104,13 @@ func TestLeaderIsComparedWithAppliedEntries(t *testing.T) {
 	raftLoop, err := newLoop(r)
 	requireNoError(t, err)
 	newAppend := func(term, index, logTerm uint64, entries ...*raftpb.Entry) *raftpb.Message {
-		return &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: &term, Index: &index, LogTerm: &logTerm, Entries: entries}
+		return &raftpb.Message{
+			Type:    raftpb.MsgApp.Enum(),
+			Term:    &term,
+			Index:   &index,
+			LogTerm: &logTerm,
+			Entries: entries,
+		}
 	}
 	snapshot := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), Term: new(uint64(9)), Snapshot: &raftpb.Snapshot{
 		Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(3)), Term: new(uint64(9))},

@@ -44,9 +44,15 @@ func (c *testCluster) waitUntilRecorded(ids ...uint64) {
 		status := c.getReplicaStatus(id)
 		c.waitUntil(func() error {
 			witness := clusterpb.NewControlWitnessClient(c.getConnection(c.getLeader(controlGroup)))
-			progress, err := witness.GetGroupProgress(c.newContext(), &clusterpb.GetGroupProgressRequest{Group: status.Group})
+			progress, err := witness.GetGroupProgress(
+				c.newContext(),
+				&clusterpb.GetGroupProgressRequest{Group: status.Group},
+			)
 			index := progress.GetAcknowledgedStates()[status.ReplicaId].GetMatchIndex()
-			return errors.Join(err, checkCondition(index >= status.AppliedIndex, "node %d has the record %v", id, progress))
+			return errors.Join(
+				err,
+				checkCondition(index >= status.AppliedIndex, "node %d has the record %v", id, progress),
+			)
 		})
 	}
 }
@@ -76,7 +82,15 @@ func (c *testCluster) waitUntilFenced(expectedText string, ids ...uint64) {
 			}
 		}
 		for _, id := range ids {
-			err = errors.Join(err, checkCondition(strings.Contains(reasons[id], expectedText), "node %d has the reason %q", id, reasons[id]))
+			err = errors.Join(
+				err,
+				checkCondition(
+					strings.Contains(reasons[id], expectedText),
+					"node %d has the reason %q",
+					id,
+					reasons[id],
+				),
+			)
 		}
 		return err
 	})
@@ -98,7 +112,8 @@ func (c *testCluster) readDirectly(id uint64, partition string) (*bulkmoverpb.Ge
 	ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
 	defer cancel()
 	ctx = metadata.AppendToOutgoingContext(ctx, client.DirectHeader, "1")
-	return bulkmoverpb.NewKVClient(c.getConnection(id)).Get(ctx, &bulkmoverpb.GetRequest{Partition: partition, Key: []byte("key")})
+	return bulkmoverpb.NewKVClient(c.getConnection(id)).
+		Get(ctx, &bulkmoverpb.GetRequest{Partition: partition, Key: []byte("key")})
 }
 
 // The roles of the source group's nodes after writeOnTwoNodes.
@@ -130,7 +145,11 @@ func TestControlGroupExposesOldDisk(t *testing.T) {
 	records := c.newRecordSet("resident", sourceGroup)
 	loseWrite := c.writeOnTwoNodes(records, func() {})
 	c.waitUntil(func() error {
-		return checkCondition(c.getReplicaStatus(restoredID).AppliedIndex >= c.getReplicaStatus(holderID).AppliedIndex, "node %d lags", restoredID)
+		return checkCondition(
+			c.getReplicaStatus(restoredID).AppliedIndex >= c.getReplicaStatus(holderID).AppliedIndex,
+			"node %d lags",
+			restoredID,
+		)
 	})
 	c.waitUntilRecorded(restoredID)
 	loseWrite()
