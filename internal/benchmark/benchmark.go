@@ -6,6 +6,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func (b *benchmark) definePartitions() error {
 	for _, group := range b.GroupIDs {
 		for i := 0; i < otherPartitionCount && b.OtherSize > 0; i++ {
 			name := fmt.Sprintf("group-%d-other-%d", group, i+1)
-			b.others = append(b.others, define(name, group, workload.ShapeSmall, b.OtherSize/otherPartitionCount))
+			b.others = append(b.others, define(name, group, cmp.Or(b.OtherShape, workload.ShapeSmall), b.OtherSize/otherPartitionCount))
 		}
 	}
 	return errors.Join(errs...)

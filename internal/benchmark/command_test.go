@@ -24,7 +24,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/localcluster"
 )
 
-const tinyBenchArguments = "bench --seed 1 --size 4MB --other-size 200kB --warmup 0s --baseline 1s --after 1s " +
+const tinyBenchArguments = "bench --seed 1 --size 4MB --other-size 200kB --warmup 0s --baseline 1s --after 1s --cleanup-timeout 0s " +
 	"--reads 100 --writes 50 --moving-reads 100 --moving-writes 50"
 
 var (
@@ -141,7 +141,7 @@ func TestLocalBenchMovesBackAndForthAndRestartsAFollower(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	stdout, _ := executeCommand(t, directory, tinyBenchArguments+
-		" --runs 2 --settle-timeout 0s --kill destination-follower --kill-at 0 --restart-after 1s --output results -- --chunk-size 1MiB")
+		" --runs 2 --settle-timeout 0s --cleanup-timeout 2s --hot-reads 50 --kill destination-follower --kill-at 0 --restart-after 1s --output results -- --chunk-size 1MiB")
 	if !regexp.MustCompile(`\nscore [0-9.]+ MB/s\n$`).MatchString(stdout) {
 		t.Errorf("the last line is not the score:\n%s", stdout)
 	}

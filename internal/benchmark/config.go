@@ -56,6 +56,8 @@ type Rates struct {
 type Config struct {
 	ClusterConfig
 	Shape workload.Shape `json:"shape"`
+	// OtherShape is that of the partitions that do not move. Empty means workload.ShapeSmall.
+	OtherShape workload.Shape `json:"other_shape,omitempty"`
 	// Size is the logical size of each moving partition, and OtherSize that of a group's other partitions.
 	Size      uint64 `json:"size_bytes"`
 	OtherSize uint64 `json:"other_size_bytes"`
@@ -69,6 +71,9 @@ type Config struct {
 	Warmup   time.Duration `json:"warmup_ns"`
 	Baseline time.Duration `json:"baseline_ns"`
 	After    time.Duration `json:"after_ns"`
+	// CleanupTimeout, unless it is 0, extends the traffic after the moves until their read-back, deletion and
+	// compactions have ended, or until this long after the moves.
+	CleanupTimeout time.Duration `json:"cleanup_timeout_ns"`
 
 	// OtherRates are the mean over the groups' other partitions; the share of the Nth group is
 	// proportional to N^-Skew. MovingRates are shared by the partitions that leave one group.
@@ -77,6 +82,9 @@ type Config struct {
 	MovingRates Rates   `json:"moving_rates"`
 	// OverwriteRate adds uniform writes of this many bytes per second to each moving partition.
 	OverwriteRate uint64 `json:"overwrite_rate"`
+	// HotReads adds this many reads per second, over a hot set of HotSetSize bytes, to each moving partition.
+	HotReads   float64 `json:"hot_reads"`
+	HotSetSize uint64  `json:"hot_set_bytes"`
 	// IsIdle turns off all traffic, including the probe and the history.
 	IsIdle bool `json:"idle"`
 
@@ -90,6 +98,8 @@ type Config struct {
 	Kill         KillTarget    `json:"kill,omitempty"`
 	KillFraction float64       `json:"kill_fraction"`
 	RestartAfter time.Duration `json:"restart_after_ns"`
+	// DownNodeIDs are the nodes that the operator takes down. A move does not wait for them while they are down.
+	DownNodeIDs []uint64 `json:"down_node_ids,omitempty"`
 
 	// SkipPreparation omits the restart, the wait for compactions, the page cache eviction and the
 	// roofline. It makes a run quick, and its figures unrepresentative.
@@ -111,7 +121,7 @@ func (c *ClusterConfig) isLocal() bool { return len(c.Endpoints) == 0 }
 
 func (c *ClusterConfig) validate(minGroupCount int) error {
 	if _, isLimited := profileLimits[c.Profile]; !isLimited && c.Profile != profileNative {
-		return fmt.Errorf("profile %q is not one of native, reference or slow", c.Profile)
+		return fmt.Errorf("profile %q is not one of native, reference, cold or slow", c.Profile)
 	}
 	distinct := slices.Compact(slices.Sorted(slices.Values(c.GroupIDs)))
 	switch {
@@ -175,6 +185,13 @@ func (c *Config) Validate() error {
 	}
 	if c.Size == 0 || c.MoveCount < 1 {
 		errs = append(errs, fmt.Errorf("size %d and move count %d must be positive", c.Size, c.MoveCount))
+	}
+	if c.OtherShape != "" {
+		errs = append(errs, c.OtherShape.Validate())
+	}
+	if !(c.HotReads >= 0 && c.HotReads <= 1e7) || c.HotReads > 0 && c.HotSetSize == 0 {
+		errs = append(errs, fmt.Errorf("hot reads are %v/s on %d bytes; the rate must be 0 to 10,000,000 and the size positive",
+			c.HotReads, c.HotSetSize))
 	}
 	if c.RunCount < 0 || c.RunCount == 0 && !c.KeepData {
 		errs = append(errs, fmt.Errorf("run count is %d; it must be positive, or 0 to load data that is kept", c.RunCount))

@@ -74,9 +74,13 @@ func (e *environment) newClient(options ...client.Option) (*client.Client, error
 }
 
 func (e *environment) startLocalCluster(ctx context.Context, profile string) (err error) {
+	nodeArguments := e.config.NodeArguments
+	if profile == ProfileCold {
+		nodeArguments = slices.Concat([]string{"--memory-limit", "4GiB"}, nodeArguments)
+	}
 	e.local, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: e.config.Binary, Directory: e.directory, GroupCount: len(e.config.GroupIDs),
-		Profile: profile, TLS: e.config.TLS, NodeArguments: e.config.NodeArguments,
+		Profile: profile, TLS: e.config.TLS, NodeArguments: nodeArguments,
 		OnNodeExit: func(_ uint64, err error) { e.printf("%v", err) },
 	})
 	if err == nil {

@@ -59,6 +59,8 @@ type nodeSample struct {
 type snapshot struct {
 	time  time.Time
 	nodes map[uint64]nodeSample
+	// machineCPU is zero unless the cluster is local.
+	machineCPU procfs.CPUStat
 }
 
 // monitor samples the data nodes: their status, and for a local cluster their processes.
@@ -134,12 +136,25 @@ func (m *monitor) takeSnapshot() snapshot {
 	m.sampleProcesses()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	taken := snapshot{time.Now(), maps.Clone(m.nodes)}
+	taken := snapshot{time: time.Now(), nodes: maps.Clone(m.nodes)}
+	if proc, err := procfs.NewDefaultFS(); err == nil && m.environment.local != nil {
+		stat, _ := proc.Stat() // After an error the steal time is unknown.
+		taken.machineCPU = stat.CPUTotal
+	}
 	for id, sample := range m.nodes {
 		sample.peakResidentBytes = 0
 		m.nodes[id] = sample
 	}
 	return taken
+}
+
+// computeStealPercent returns the share of the machine's CPU time that its hypervisor withheld, or NaN if unknown.
+func computeStealPercent(start, end snapshot) Number {
+	sumSeconds := func(c procfs.CPUStat) float64 {
+		return c.User + c.Nice + c.System + c.Idle + c.Iowait + c.IRQ + c.SoftIRQ + c.Steal
+	}
+	stolenSeconds := end.machineCPU.Steal - start.machineCPU.Steal
+	return Number(100 * stolenSeconds / (sumSeconds(end.machineCPU) - sumSeconds(start.machineCPU)))
 }
 
 // usagePeriods holds the snapshots around the second baseline, the moves and the period after.

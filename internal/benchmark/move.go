@@ -130,9 +130,7 @@ func (r *run) waitUntilReplicated(ctx context.Context, result *MoveResult) error
 		if err != nil {
 			return err
 		}
-		replicas := move.GetProgress().GetReplicas()
-		if !move.GetProgress().GetSourceRetained() || slices.ContainsFunc(replicas, (*bulkmoverpb.MoveProgress_Replica).GetCurrent) &&
-			!slices.ContainsFunc(replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging) {
+		if isReplicated(move.GetProgress(), r.isTakenDown) {
 			return nil
 		}
 		if err := r.waitForNextPoll(ctx); err != nil {
@@ -140,6 +138,21 @@ func (r *run) waitUntilReplicated(ctx context.Context, result *MoveResult) error
 		}
 	}
 	return fmt.Errorf("a live destination replica is not complete after %v", catchUpTimeout)
+}
+
+// isReplicated reports whether every destination replica holds a completed move. A replica that misses a
+// poll still counts, unless it was taken down on purpose.
+func isReplicated(progress *bulkmoverpb.MoveProgress, isTakenDown func(nodeID uint64) bool) bool {
+	isIncomplete := func(replica *bulkmoverpb.MoveProgress_Replica) bool {
+		return !replica.Current && (replica.Live || !isTakenDown(replica.NodeId))
+	}
+	return !progress.GetSourceRetained() ||
+		slices.ContainsFunc(progress.Replicas, (*bulkmoverpb.MoveProgress_Replica).GetCurrent) &&
+			!slices.ContainsFunc(progress.Replicas, isIncomplete)
+}
+
+func (r *run) isTakenDown(nodeID uint64) bool {
+	return nodeID == r.killedNodeID.Load() || slices.Contains(r.DownNodeIDs, nodeID)
 }
 
 // waitForNextPoll keeps the total rate of polls about the same for any number of moves.
@@ -156,6 +169,7 @@ func (r *run) killAndRestartNode(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	r.killedNodeID.Store(nodeID)
 	if err := r.local.KillNode(nodeID); err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ type plot struct {
 func (r *Report) RenderPlot(run *RunResult) []byte {
 	p := &plot{start: -2 * int64(r.Config.Baseline/time.Second), moveEnd: run.MoveEndSecond - run.MoveStartSecond}
 	_, repairEnd := run.getRepairSeconds()
-	p.end = max(p.moveEnd+int64(r.Config.After/time.Second), repairEnd-run.MoveStartSecond)
+	p.end = max(run.MoveEndSecond, run.EndSecond, repairEnd) - run.MoveStartSecond
 	p.addElement(`<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="12">`, plotWidth, plotMargin+3*panelStride)
 	p.addElement(`<rect width="100%%" height="100%%" fill="white"/>`)
 	p.addText(panelLeft, 22, "start", "black", fmt.Sprintf("Profile %s, shape %s, run %d: %.1f MB/s, score %.1f. The move is shaded.",

@@ -63,6 +63,14 @@ type RunResult struct {
 	// The Unix seconds in [MoveStartSecond, MoveEndSecond) contain the moves.
 	MoveStartSecond int64 `json:"move_start_unix_second"`
 	MoveEndSecond   int64 `json:"move_end_unix_second"`
+	// EndSecond is the end of the traffic.
+	EndSecond int64 `json:"end_unix_second"`
+	// CleanupSeconds runs from the end of the moves until their read-back, deletion and compactions have ended.
+	// It is infinite after Config.CleanupTimeout, and has no value if that is 0.
+	CleanupSeconds Number `json:"cleanup_seconds"`
+	// The machine's steal time during the second baseline and the moves. It has a value for a local cluster.
+	BaselineStealPercent Number `json:"baseline_steal_percent"`
+	MoveStealPercent     Number `json:"move_steal_percent"`
 
 	Latencies       []LatencyResult         `json:"latencies"`
 	Kill            *KillResult             `json:"kill,omitempty"`
@@ -95,8 +103,31 @@ type MoveResult struct {
 	KeysPerSecond       float64 `json:"keys_per_second"`
 	CutoverMs           float64 `json:"cutover_ms"`
 	// WriteGapMs covers the move and the period after. It is 0 for an idle run.
-	WriteGapMs float64      `json:"write_gap_ms"`
-	Samples    []MoveSample `json:"samples"`
+	WriteGapMs float64 `json:"write_gap_ms"`
+	// CutoverLatencies describe the destination just after this move's cutover.
+	CutoverLatencies []CutoverLatency `json:"cutover_latencies"`
+	Samples          []MoveSample     `json:"samples"`
+}
+
+// CutoverLatency compares the 10 s that start with the second of a cutover with the last 20 s of the traffic.
+type CutoverLatency struct {
+	// Partitions is "moved", or "other" for the destination's other partitions.
+	Partitions       string `json:"partitions"`
+	Operation        string `json:"operation"`
+	P99Ms            Number `json:"p99_ms"`
+	WorstSecondP99Ms Number `json:"worst_second_p99_ms"`
+	SteadyP99Ms      Number `json:"steady_p99_ms"`
+	Ratio            Number `json:"ratio"`
+}
+
+// GoodputResult describes the successful requests. Under overload, where over 1% fail, it replaces the p99.
+type GoodputResult struct {
+	BaselineRate  Number `json:"baseline_successes_per_second"`
+	MoveRate      Number `json:"move_successes_per_second"`
+	RateRatio     Number `json:"rate_ratio"`
+	BaselineP99Ms Number `json:"baseline_successful_p99_ms"`
+	MoveP99Ms     Number `json:"move_successful_p99_ms"`
+	P99Ratio      Number `json:"p99_ratio"`
 }
 
 // MoveSample is a move's reported progress, Seconds after the command.
@@ -130,6 +161,14 @@ type LatencyResult struct {
 	JumpRatio Number `json:"jump_ratio"`
 	// RepairRatio covers the time from the restart of a killed node until it is current.
 	RepairRatio Number `json:"repair_ratio"`
+	// WorstSecondRatio is that of the worst 1-second window from the start of the moves to the end of the traffic,
+	// and WorstSecond is its start, in seconds from the move command.
+	WorstSecondRatio Number `json:"worst_second_ratio"`
+	WorstSecond      int64  `json:"worst_second"`
+	// WorstMinuteRatio is that of the worst 60-second window from the end of the moves to the end of the traffic.
+	WorstMinuteRatio Number `json:"worst_minute_ratio"`
+
+	Goodput GoodputResult `json:"goodput"`
 
 	MoveRequestCount uint64 `json:"move_request_count"`
 	MoveFailureCount uint64 `json:"move_failure_count"`

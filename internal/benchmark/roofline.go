@@ -13,6 +13,8 @@ import (
 
 const (
 	profileNative = "native"
+	// ProfileCold is the reference profile with little memory, few disk reads and a large hot set.
+	ProfileCold = "cold"
 
 	copyBlockBytes   = 4 << 20
 	copyConcurrency  = 4
@@ -23,6 +25,7 @@ const (
 // profileLimits holds each limited profile's bytes per second, per node and direction.
 var profileLimits = map[string]struct{ disk, network float64 }{
 	"reference": {250 << 20, 2.5e9 / 8},
+	ProfileCold: {250 << 20, 2.5e9 / 8},
 	"slow":      {125 << 20, 1e9 / 8},
 }
 

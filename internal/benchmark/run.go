@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,8 @@ type run struct {
 	result *RunResult
 	// moveStart is a whole Unix second, and is fixed before the traffic starts.
 	moveStart time.Time
+	// killedNodeID is 0 until this run kills a node.
+	killedNodeID atomic.Uint64
 }
 
 func formatGroupStream(group uint64) string { return fmt.Sprintf("group-%d", group) }
@@ -107,6 +110,8 @@ func (r *run) startTraffic(traffic *generator) error {
 		outgoing, _ := r.result.listMovesOfGroup(r.result.Moves[moveIndex].SourceGroup)
 		template := workload.Stream{Store: movingStore, Model: p.Model, GetRateFactor: getRampFactor}
 		traffic.addReadsAndWrites(name, template, r.MovingRates.scale(1/float64(len(outgoing))))
+		template.Rate, template.HotSetBytes = r.HotReads, r.HotSetSize
+		traffic.addStream(name+"/"+operationRead, template)
 		traffic.addStream(name+"/probe", workload.NewProbe(movingStore, p.Model, 0))
 		traffic.addStream(name+"/overwrite", workload.Stream{
 			Store: overwriteStore, Model: p.Model, IsWrite: true, IsUniform: true, Rate: float64(r.OverwriteRate) / r.Shape.GetMeanRecordBytes(),
@@ -137,10 +142,13 @@ func (r *run) measurePeriods(ctx context.Context) error {
 	}
 	var usage usagePeriods
 	usage.beforeBaseline = monitor.takeSnapshot()
+	activity := startActivityTracker(ctx, r.environment)
+	defer activity.stop()
 	if err := sleepUntil(ctx, r.moveStart); err != nil {
 		return err
 	}
 	usage.beforeMove = monitor.takeSnapshot()
+	activity.endBaseline()
 
 	var faults errgroup.Group
 	faultContext, cancelFaults := context.WithCancel(ctx)
@@ -155,6 +163,7 @@ func (r *run) measurePeriods(ctx context.Context) error {
 	moveEnd := getNextSecond()
 	r.result.MoveStartSecond, r.result.MoveEndSecond = r.moveStart.Unix(), moveEnd.Unix()
 
+	cleanup := r.startCleanupWatch(faultContext, activity)
 	r.printf("Sending traffic for another %v", r.After)
 	if err := sleepUntil(ctx, moveEnd.Add(r.After)); err != nil {
 		return err
@@ -172,7 +181,11 @@ func (r *run) measurePeriods(ctx context.Context) error {
 	monitor.sampleStatus(ctx)
 	usage.atEnd = monitor.takeSnapshot()
 	r.result.Nodes = usage.summarizeNodes(r.result)
-	return nil
+	r.result.BaselineStealPercent = computeStealPercent(usage.beforeBaseline, usage.beforeMove)
+	r.result.MoveStealPercent = computeStealPercent(usage.beforeMove, usage.afterMove)
+	r.result.CleanupSeconds = <-cleanup
+	r.result.EndSecond = time.Now().Unix()
+	return context.Cause(ctx)
 }
 
 // checkAnswers checks the history, every key and digest, and the replicas of the moved partitions.

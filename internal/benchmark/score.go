@@ -50,6 +50,7 @@ func (r *RunResult) listMovesOfGroup(group uint64) (outgoing, incoming []int) {
 // computeScore derives the latencies, the rate and the score from the moves and the streams.
 func (r *RunResult) computeScore(config *Config, roofline *Roofline) {
 	r.computeLatencies(config)
+	r.computeCutoverLatencies()
 	r.SendDelayP99Ms = computeSendDelayP99(r.Streams)
 	r.Rate, r.ZeroScoreReasons = math.Inf(1), []string{}
 	if r.CheckFailure != "" {
@@ -117,6 +118,8 @@ func (r *RunResult) computeLatencies(config *Config) {
 			if len(latency.timeline) > 0 {
 				latency.computeRatios(config, r.MoveStartSecond, r.MoveEndSecond)
 				latency.RepairRatio = latency.computeP99(r.getRepairSeconds()) / latency.BaselineP99Ms
+				latency.computeWorstWindows(r)
+				latency.computeGoodput(config, r)
 				r.Latencies = append(r.Latencies, latency)
 			}
 		}

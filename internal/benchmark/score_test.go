@@ -37,7 +37,7 @@ func setLatency(run *RunResult, name string, start, end int64, microseconds uint
 // newTestRun returns a move in the seconds [20, 220), where every request takes 1 ms.
 func newTestRun() *RunResult {
 	run := &RunResult{
-		MoveStartSecond: 20, MoveEndSecond: 220, Streams: map[string]*workload.StreamResult{},
+		MoveStartSecond: 20, MoveEndSecond: 220, EndSecond: 230, Streams: map[string]*workload.StreamResult{},
 		Moves: []*MoveResult{{
 			SourceGroup: 1, DestinationGroup: 2, Rate: 90, LogicalBytes: 200, StoredBytes: 100,
 			Samples: []MoveSample{{Seconds: 0.1}, {Seconds: 199, CopiedBytes: 2e9, LimitedBy: "node 7: log sync"}},

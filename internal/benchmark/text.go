@@ -64,8 +64,12 @@ func (r *Report) FormatText() string {
 			b.addLine("score is 0 because %s", reason)
 		}
 		b.addLine("the moves ran in Unix seconds %v", Interval{run.MoveStartSecond, run.MoveEndSecond})
+		b.addLine("clean-up took %v s; steal time was %v%% in the baseline and %v%% in the moves",
+			run.CleanupSeconds, run.BaselineStealPercent, run.MoveStealPercent)
 		b.addMoves(run)
 		b.addLatencies(run)
+		b.addWindows(run)
+		b.addGoodput(run)
 		b.addNodes(run)
 	}
 	b.addLine("\nmedian rate %.1f MB/s; scores of the runs: %s", r.MedianRate, strings.Join(scores, ", "))
@@ -109,6 +113,37 @@ func (b *textBuilder) addLatencies(run *RunResult) {
 	}
 	b.addLine("generator send delay p99 %v ms; history outcomes %v", run.SendDelayP99Ms, run.HistoryOutcomes)
 	b.addStreamErrors(run.Streams)
+}
+
+func (b *textBuilder) addWindows(run *RunResult) {
+	if len(run.Latencies) == 0 {
+		return
+	}
+	b.addLine("\np99\tworst 1 s ratio\tat second\tworst minute after ratio")
+	for _, l := range run.Latencies {
+		b.addLine("group %d %s %ss\t%v\t%d\t%v", l.Group, l.Role, l.Operation, l.WorstSecondRatio, l.WorstSecond, l.WorstMinuteRatio)
+	}
+	b.addLine("\np99 at the destination\t10 s after cutover ms\tworst 1 s ms\tsteady ms\tcutover ratio")
+	for _, move := range run.Moves {
+		for _, l := range move.CutoverLatencies {
+			b.addLine("move %d, %s %ss\t%v\t%v\t%v\t%v", move.ID, l.Partitions, l.Operation,
+				l.P99Ms, l.WorstSecondP99Ms, l.SteadyP99Ms, l.Ratio)
+		}
+	}
+}
+
+// addGoodput adds its table only if the failures of some stream have made a p99 infinite.
+func (b *textBuilder) addGoodput(run *RunResult) {
+	isOverloaded := func(l LatencyResult) bool { return math.IsInf(float64(l.BaselineP99Ms+l.MoveP99Ms), 1) }
+	if !slices.ContainsFunc(run.Latencies, isOverloaded) {
+		return
+	}
+	b.addLine("\nsuccessful requests\tbaseline per s\tmove per s\tratio\tbaseline p99 ms\tmove p99 ms\tratio")
+	for _, l := range run.Latencies {
+		g := l.Goodput
+		b.addLine("group %d %s %ss\t%.0f\t%.0f\t%v\t%v\t%v\t%v", l.Group, l.Role, l.Operation,
+			g.BaselineRate, g.MoveRate, g.RateRatio, g.BaselineP99Ms, g.MoveP99Ms, g.P99Ratio)
+	}
 }
 
 func (b *textBuilder) addNodes(run *RunResult) {

@@ -33,7 +33,7 @@ func addBenchClusterFlags(cmd *cobra.Command, config *benchmark.ClusterConfig, d
 	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "use the existing cluster at `HOST:PORT,...` instead of a local one")
 	addCertificatesFlag(cmd, &config.CertificateDirectory)
 	flags.BoolVar(&config.TLS, "tls", false, "use mutual TLS in a local cluster, which ignores --certs")
-	flags.StringVar(&config.Profile, "profile", "native", "the limits of a local cluster's nodes: native, reference or slow")
+	flags.StringVar(&config.Profile, "profile", "native", "the limits of a local cluster's nodes: native, reference, cold or slow")
 	flags.IntVar(&f.groupCount, "groups", defaultGroupCount, "use data groups 1 to `N`")
 	flags.UintSliceVar(&f.groupIDs, "group-ids", nil, "use the data groups `G,...` of an existing cluster")
 	flags.StringVar(&config.ParentDirectory, "dir", "", "create a local cluster's directory in `DIR` (default: the temporary directory)")
@@ -77,9 +77,10 @@ func (f *benchClusterFlags) completeConfig(cmd *cobra.Command, arguments []strin
 func drawBenchSeed() uint64 { return rand.Uint64N(1e9) }
 
 func newBenchCommand() *cobra.Command {
-	config := benchmark.Config{Size: 5e9, OtherSize: 2e9}
+	config := benchmark.Config{Size: 5e9, OtherSize: 2e9, HotSetSize: 1.5e9}
 	var outputDirectory string
 	var totalRates benchmark.Rates
+	var downNodeIDs []uint
 	cmd := &cobra.Command{
 		Use:   "bench [flags] [-- NODE_FLAGS...]",
 		Short: "Measure moves under foreground traffic, and check every answer",
@@ -102,7 +103,8 @@ node. It ignores $` + endpointsVariable + `.`,
 	cluster := addBenchClusterFlags(cmd, &config.ClusterConfig, 2)
 	flags := cmd.Flags()
 	flags.StringVar(&outputDirectory, "output", "", "write report.json and a plot of each run, run-N.svg, into `DIR`")
-	flags.StringVar((*string)(&config.Shape), "shape", "blobs", "the moving records: blobs, edges, mixed, small (200 B) or large (16 KiB)")
+	flags.StringVar((*string)(&config.Shape), "shape", "blobs", "the moving records: blobs, edges, mixed, small (200 B), large (16 KiB) or huge (128 KiB)")
+	flags.StringVar((*string)(&config.OtherShape), "other-shape", "small", "the records of the other partitions, as for --shape")
 	flags.Var(newSizeValue(&config.Size), "size", "the logical size of each moving partition")
 	flags.Var(newSizeValue(&config.OtherSize), "other-size", "the logical size of each group's other partitions; 0 omits them and their traffic")
 	flags.IntVar(&config.MoveCount, "moves", 1, "the number of concurrent moves; they share groups only if there are too few")
@@ -112,6 +114,8 @@ node. It ignores $` + endpointsVariable + `.`,
 	flags.DurationVar(&config.Warmup, "warmup", 5*time.Second, "the traffic before the baselines")
 	flags.DurationVar(&config.Baseline, "baseline", 15*time.Second, "the length of each of the two baselines")
 	flags.DurationVar(&config.After, "after", time.Minute, "the traffic after the moves")
+	flags.DurationVar(&config.CleanupTimeout, "cleanup-timeout", 5*time.Minute,
+		"extend that traffic until read-back, deletion and compactions end, to at most this long; 0 does not")
 	flags.Float64Var(&config.OtherRates.Reads, "reads", 5000, "the mean reads/s of a group's other partitions")
 	flags.Float64Var(&config.OtherRates.Writes, "writes", 750, "the mean writes/s of a group's other partitions")
 	flags.Float64Var(&totalRates.Reads, "total-reads", 0, "--reads as a sum over all groups")
@@ -120,6 +124,8 @@ node. It ignores $` + endpointsVariable + `.`,
 	flags.Float64Var(&config.MovingRates.Reads, "moving-reads", 5000, "the reads/s of the partitions that leave one group")
 	flags.Float64Var(&config.MovingRates.Writes, "moving-writes", 750, "the writes/s of the partitions that leave one group")
 	flags.Var(newSizeValue(&config.OverwriteRate), "overwrite-rate", "also overwrite uniform keys of each moving partition at `RATE`")
+	flags.Float64Var(&config.HotReads, "hot-reads", 0, "the added reads/s of each moving partition's hot set (default: 10000 with --profile cold)")
+	flags.Var(newSizeValue(&config.HotSetSize), "hot-size", "the logical size of that hot set")
 	flags.BoolVar(&config.IsIdle, "idle", false, "send no traffic at all")
 	flags.Float64Var(&config.JumpFactor, "jump-factor", 1, "multiply the destination's traffic in mid-move, and in each baseline")
 	flags.DurationVar(&config.JumpStart, "jump-start", 5*time.Second, "the time from the move command to the jump")
@@ -127,6 +133,7 @@ node. It ignores $` + endpointsVariable + `.`,
 	flags.StringVar((*string)(&config.Kill), "kill", "", "kill and restart a local `NODE`: destination-follower, destination-leader or source-leader")
 	flags.Float64Var(&config.KillFraction, "kill-at", 0.4, "the fraction of the first move that is copied before the kill")
 	flags.DurationVar(&config.RestartAfter, "restart-after", 10*time.Second, "the time from the kill to the restart")
+	flags.UintSliceVar(&downNodeIDs, "down-nodes", nil, "do not wait for the replicas on the nodes `N,...` while you keep them down")
 	flags.BoolVar(&config.SkipPreparation, "quick", false, "skip the wait for compactions, the cache eviction and the roofline; the figures are not comparable")
 	cmd.MarkFlagsMutuallyExclusive("reads", "total-reads")
 	cmd.MarkFlagsMutuallyExclusive("writes", "total-writes")
@@ -140,6 +147,10 @@ node. It ignores $` + endpointsVariable + `.`,
 		if flags.Changed("total-writes") {
 			config.OtherRates.Writes = totalRates.Writes / float64(len(config.GroupIDs))
 		}
+		if config.Profile == benchmark.ProfileCold && !flags.Changed("hot-reads") {
+			config.HotReads = 10_000
+		}
+		config.DownNodeIDs = mapSlice(downNodeIDs, func(id uint) uint64 { return uint64(id) })
 		return runMoveBenchmark(cmd, config, outputDirectory, cluster.json)
 	}
 	cmd.AddCommand(newBenchTrafficCommand(), newBenchMergeCommand())

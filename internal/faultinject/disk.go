@@ -130,6 +130,9 @@ func (f *limitedFile) chargeRead(read func() (int, error)) (byteCount int, err e
 		deviceBytes = int64(byteCount)
 	}
 	if deviceBytes > 0 {
+		if profile := f.injector.profile; profile.diskReadsPerSecond > 0 {
+			deviceBytes = max(deviceBytes, int64(profile.diskBytesPerSecond/profile.diskReadsPerSecond))
+		}
 		f.injector.diskReads.waitFor(f.reserveDisk(&f.injector.diskReads, start, deviceBytes))
 	}
 	return byteCount, err

@@ -33,7 +33,7 @@ import (
 // Config selects a node's limits.
 type Config struct {
 	NodeID, Group uint64
-	// Profile is "", "native", "reference" or "slow".
+	// Profile is "", "native", "reference", "cold" or "slow".
 	Profile string
 	// FaultFile is the path that WriteFaults writes; empty disables faults. It need not exist.
 	FaultFile string
@@ -41,7 +41,9 @@ type Config struct {
 
 // profile is a node's hardware. A zero field is no limit.
 type profile struct {
-	diskBytesPerSecond    uint64
+	diskBytesPerSecond uint64
+	// diskReadsPerSecond limits small reads: each occupies the disk for at least its share of a second.
+	diskReadsPerSecond    uint64
 	syncDelay             time.Duration
 	networkBytesPerSecond uint64
 	// Round trips to a node of the same group and of another group.
@@ -56,6 +58,11 @@ var profiles = map[string]profile{
 		diskBytesPerSecond: 250 << 20, syncDelay: time.Millisecond, networkBytesPerSecond: 2.5e9 / 8,
 		intraGroupRoundTrip: 2 * time.Millisecond, interGroupRoundTrip: 2 * time.Millisecond, coreCount: 4,
 	},
+	"cold": {
+		diskBytesPerSecond: 250 << 20, syncDelay: time.Millisecond, networkBytesPerSecond: 2.5e9 / 8,
+		intraGroupRoundTrip: 2 * time.Millisecond, interGroupRoundTrip: 2 * time.Millisecond, coreCount: 4,
+		diskReadsPerSecond: 6000,
+	},
 	"slow": {
 		diskBytesPerSecond: 125 << 20, syncDelay: 5 * time.Millisecond, networkBytesPerSecond: 1e9 / 8,
 		intraGroupRoundTrip: 2 * time.Millisecond, interGroupRoundTrip: 20 * time.Millisecond, coreCount: 2,
@@ -65,7 +72,7 @@ var profiles = map[string]profile{
 // ValidateProfile returns an error unless name is a valid Config.Profile.
 func ValidateProfile(name string) error {
 	if _, found := profiles[name]; !found {
-		return fmt.Errorf("unknown profile %q; the profiles are native, reference and slow", name)
+		return fmt.Errorf("unknown profile %q; the profiles are native, reference, cold and slow", name)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ const (
 	ShapeMixed Shape = "mixed" // Pareto-distributed values of 10 B to 1 MiB
 	ShapeSmall Shape = "small" // 200-byte records
 	ShapeLarge Shape = "large" // 16 KiB incompressible values
+	ShapeHuge  Shape = "huge"  // 128 KiB incompressible values
 )
 
 // KeyBytes is the length of a key: a namespace, the big-endian key index and a hash of the index.
@@ -63,12 +64,13 @@ var fixedValueBytes = map[Shape]int{
 	ShapeEdges: edgeValueBytes,
 	ShapeSmall: 200 - KeyBytes,
 	ShapeLarge: 16 << 10,
+	ShapeHuge:  128 << 10,
 }
 
 // Validate returns an error unless s is a known shape.
 func (s Shape) Validate() error {
 	if s != ShapeMixed && fixedValueBytes[s] == 0 {
-		return fmt.Errorf("shape %q is not one of blobs, edges, mixed, small or large", s)
+		return fmt.Errorf("shape %q is not one of blobs, edges, mixed, small, large or huge", s)
 	}
 	return nil
 }

@@ -41,6 +41,8 @@ type Stream struct {
 	GetRateFactor func(time.Time) float64
 	// IsUniform selects uniform keys instead of Zipfian ones.
 	IsUniform bool
+	// HotSetBytes, unless it is 0, selects keys from a hot set of about that size instead.
+	HotSetBytes uint64
 	// IsProbe selects evenly spaced arrivals, and records the time of each success.
 	IsProbe bool
 	// MaxInFlight bounds concurrent requests; one beyond it fails without being sent. 0 means 16,384.
@@ -148,9 +150,12 @@ func (r *streamRun) dispatchRequests(ctx context.Context) error {
 			continue
 		}
 		next := request{scheduled: scheduled}
-		if r.IsUniform {
+		switch {
+		case r.IsUniform:
 			next.index = random.Uint64N(r.Model.KeyCount)
-		} else {
+		case r.HotSetBytes > 0:
+			next.index = r.Model.drawHotIndex(random, r.HotSetBytes)
+		default:
 			next.index = r.Model.permuteIndex(zipf.Uint64())
 		}
 		if r.inFlightCount.Load() < int64(r.MaxInFlight) {
