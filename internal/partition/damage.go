@@ -17,7 +17,12 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
 
-const tableSuffix = ".sst"
+const (
+	tableSuffix = ".sst"
+	// maxDamagedRunBytes bounds the consecutive damaged tables that form one range. They then share the syncs of one
+	// Restore, which matters when a disk has damaged thousands.
+	maxDamagedRunBytes = 256 << 20
+)
 
 // damagedTables holds the numbers of the table files in which a read has failed. It is not stored: after a restart,
 // the scrub or another read finds the damage again.
@@ -63,7 +68,7 @@ func (s *Store) markFileDamaged(path string, cause error) error {
 	}
 	if !s.damagedTables.fileNumbers[fileNumber] {
 		s.damagedTables.fileNumbers[fileNumber], s.damagedTables.foundAt = true, time.Now()
-		s.logger.Error("a table is damaged", "path", path, "error", cause)
+		s.logger.Error("a table is damaged", "path", path, "error", cause.Error())
 	}
 	return ErrRangeDamaged
 }
@@ -94,8 +99,13 @@ func (s *Store) ListDamage() (Damage, error) {
 	}
 	var damage Damage
 	isLive := map[uint64]bool{}
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	// runStart is the first key of the consecutive damaged tables so far, and runBytes their size.
+	var runStart []byte
+	var runBytes uint64
 	for _, table := range tables {
 		if !fileNumbers[uint64(table.BackingSSTNum)] {
+			runBytes = 0
 			continue
 		}
 		isLive[uint64(table.BackingSSTNum)] = true
@@ -104,9 +114,11 @@ func (s *Store) ListDamage() (Damage, error) {
 			damage.IncludesMetadata = true
 			continue
 		}
-		damage.Ranges = keyrange.Add(damage.Ranges, &clusterpb.KeyRange{
-			Start: decodeDataKey(table.Smallest.UserKey), End: getNextKey(decodeDataKey(table.Largest.UserKey)),
-		})
+		if runBytes == 0 || runBytes >= maxDamagedRunBytes {
+			runStart, runBytes = decodeDataKey(table.Smallest.UserKey), 0
+		}
+		runBytes += table.Size
+		damage.Ranges = keyrange.Add(damage.Ranges, &clusterpb.KeyRange{Start: runStart, End: getNextKey(decodeDataKey(table.Largest.UserKey))})
 	}
 	s.damagedTables.mutex.Lock()
 	defer s.damagedTables.mutex.Unlock()

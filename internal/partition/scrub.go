@@ -159,32 +159,57 @@ func (s *Store) listUnreadTables(progress *ScrubProgress) error {
 	return nil
 }
 
+func (s *Store) getTablePath(table pebble.SSTableInfo) string {
+	return s.engine.fs.PathJoin(s.directory, table.BackingSSTNum.String()+tableSuffix)
+}
+
+// readFirstUnreadTable advances progress past an intact table. After one that fails, it reads on while the next
+// fails too, so that one Restore replaces them all.
 func (s *Store) readFirstUnreadTable(ctx context.Context, progress *ScrubProgress, pacer pacing.Pacer) error {
-	table := s.scrub.tables[0]
-	path := s.engine.fs.PathJoin(s.directory, table.BackingSSTNum.String()+tableSuffix)
 	if s.scrub.window == nil {
 		s.scrub.window = make([]byte, scrubReadBytes)
 	}
-	checkErr := s.engine.checkTableFile(ctx, path, s.scrub.window, pacer)
-	if checkErr == nil {
-		s.scrub.tables = s.scrub.tables[1:]
-		progress.Cursor, progress.RemainingBytes = table.Largest.UserKey, progress.RemainingBytes-table.Size
-		return nil
+	// failures holds the error of each table file that failed.
+	failures, failedBytes := map[uint64]error{}, uint64(0)
+	for _, table := range s.scrub.tables {
+		err := s.engine.checkTableFile(ctx, s.getTablePath(table), s.scrub.window, pacer)
+		if errors.Is(err, errCheckInterrupted) {
+			return err
+		}
+		if err == nil {
+			break
+		}
+		failures[uint64(table.BackingSSTNum)] = err
+		if failedBytes += table.Size; failedBytes >= maxDamagedRunBytes {
+			break
+		}
 	}
-	if errors.Is(checkErr, errCheckInterrupted) {
-		return checkErr
+	if len(failures) > 0 {
+		return s.recordScrubFailures(progress, failures)
 	}
-	// The table has been or will be replaced, by tables that can end below the cursor.
+	first := s.scrub.tables[0]
+	s.scrub.tables = s.scrub.tables[1:]
+	progress.Cursor, progress.RemainingBytes = first.Largest.UserKey, progress.RemainingBytes-first.Size
+	return nil
+}
+
+// recordScrubFailures marks the failed files as damaged, except those that a compaction has deleted. Either way
+// other tables replace them, so the pass lists its tables again.
+func (s *Store) recordScrubFailures(progress *ScrubProgress, failures map[uint64]error) error {
 	s.scrub.tables = nil
-	live, err := s.listTables()
-	if err != nil || !slices.ContainsFunc(live, func(other pebble.SSTableInfo) bool { return other.BackingSSTNum == table.BackingSSTNum }) {
-		return err // A compaction has deleted the file.
+	tables, err := s.listTables()
+	for _, table := range tables {
+		if cause := failures[uint64(table.BackingSSTNum)]; cause != nil {
+			path := s.getTablePath(table)
+			err = fmt.Errorf("%w: %s: %w", s.markFileDamaged(path, cause), path, cause)
+			// A table that replaces this one can end below the cursor.
+			if bytes.Compare(table.Smallest.UserKey, progress.Cursor) < 0 {
+				progress.Cursor = table.Smallest.UserKey
+			}
+		}
 	}
-	if bytes.Compare(table.Smallest.UserKey, progress.Cursor) < 0 {
-		progress.Cursor = table.Smallest.UserKey
-		s.scrub.progress.Store(progress)
-	}
-	return fmt.Errorf("%w: %s: %w", s.markFileDamaged(path, checkErr), path, checkErr)
+	s.scrub.progress.Store(new(*progress))
+	return err
 }
 
 // saveScrubProgress publishes progress once it is durable.

@@ -3,9 +3,12 @@ package partition
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"math/bits"
 	"os"
 	"slices"
 	"syscall"
@@ -23,8 +26,6 @@ const (
 	scrubReadBytes = 256 << 10
 	// directAlignmentBytes is the alignment that O_DIRECT needs for offsets, lengths and buffers.
 	directAlignmentBytes = 4 << 10
-	// tableChecksumType is what Pebble writes; it has no option for it.
-	tableChecksumType = block.ChecksumTypeCRC32c
 )
 
 // errCheckInterrupted marks a failure that says nothing about the content of a table.
@@ -104,11 +105,20 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 		if err := input.ReadAt(ctx, content, int64(handle.Offset)); err != nil {
 			return err
 		}
-		if err := block.ValidateChecksum(tableChecksumType, content, handle); err != nil {
-			return err
+		if !hasValidChecksum(content) {
+			return fmt.Errorf("the block of %d bytes at offset %d does not match its checksum", handle.Length, handle.Offset)
 		}
 	}
 	return nil
+}
+
+// hasValidChecksum takes a block with its trailer, which ends with the masked CRC-32C of all the bytes before it.
+// Pebble's block.ValidateChecksum is not used: after a mismatch it searches for a flipped bit, for 0.1 s of CPU time.
+func hasValidChecksum(content []byte) bool {
+	const maskRotation, maskDelta = 17, 0xa282ead8
+	checksumOffset := len(content) - crc32.Size
+	checksum := crc32.Checksum(content[:checksumOffset], crc32.MakeTable(crc32.Castagnoli))
+	return bits.RotateLeft32(checksum, maskRotation)+maskDelta == binary.LittleEndian.Uint32(content[checksumOffset:])
 }
 
 // listBlocks verifies the footer, the properties and the indexes of a table, and returns its other blocks in the

@@ -48,10 +48,6 @@ func (s *testStore) receiveTables(source *testStore) *testStore {
 	return s
 }
 
-func (s *testStore) getTablePath(table pebble.SSTableInfo) string {
-	return s.fs.PathJoin(s.directory, table.BackingSSTNum.String()+tableSuffix)
-}
-
 // findOldestTable returns the first table that was written of those that span storedKey.
 func (s *testStore) findOldestTable(storedKey []byte) pebble.SSTableInfo {
 	tables, err := s.listTables(pebble.WithKeyRangeFilter(storedKey, getNextKey(storedKey)))
@@ -86,6 +82,21 @@ func TestScrubFindsEveryKindOfDamage(t *testing.T) {
 				t.Errorf("the progress is %+v and IsDamaged is %t; expected neither a completed pass nor a damaged store", progress, store.IsDamaged())
 			}
 		})
+	}
+}
+
+func TestConsecutiveDamagedTablesFormOneRange(t *testing.T) {
+	source := newScrubbedSource(t)
+	store := newDestination(source).receiveTables(source)
+	// The first three keys are in consecutive tables.
+	for _, keyIndex := range []int{200, 330, 450, 950} {
+		damageFile(t, store.fs, store.getTablePath(store.findOldestTable(encodeDataKey([]byte(formatKey(keyIndex))))), damages["middle-byte"])
+	}
+	requireError(t, store.runScrubPass(unpaced), ErrRangeDamaged)
+	found, err := store.ListDamage()
+	requireNoError(t, err)
+	if !keyrange.Contains(found.Ranges, newRange(formatKey(200), formatKey(450))) || keyrange.ContainsKey(found.Ranges, []byte(formatKey(700))) {
+		t.Errorf("the damage is %v; expected one range of three tables", found)
 	}
 }
 
