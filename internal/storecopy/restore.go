@@ -21,6 +21,8 @@ const (
 	restorePollInterval = 100 * time.Millisecond
 	// restoreExportTimeout covers the export of one chunk at the lowest pacing rate.
 	restoreExportTimeout = time.Minute
+	// slowPeerTimeout covers a peer's restore and the short repair after it, but not a repair of a whole store.
+	slowPeerTimeout = 10 * time.Second
 	// The delay after a failed restore doubles up to maxRestoreBackoff.
 	maxRestoreBackoff = 10 * time.Second
 	// maxRestoreBytes bounds the temporary files of a restore, and the rewriting that delays the store's queue. A
@@ -103,6 +105,9 @@ func (s *Scrubber) restoreRange(ctx context.Context, local *Copy, store *partiti
 		// This returns early if the damage keeps the copy from applying a write. A repair then brings it to that index.
 		_, _ = local.waitForIndex(ctx, restore.GetMaxIndex())
 	}
+	if restore.NeedsRepair() {
+		local.waitForPeersAtIndex(ctx, store.GetState().AppliedIndex)
+	}
 	return local.runTask(ctx, store, func() error {
 		if !isLeftToRepair && len(restore.ListMissingRanges()) > 0 {
 			return errors.New("the store has received a part of the range meanwhile")
@@ -113,6 +118,27 @@ func (s *Scrubber) restoreRange(ctx context.Context, local *Copy, store *partiti
 		}
 		return restore.Apply()
 	})
+}
+
+// waitForPeersAtIndex returns once each peer that answers has applied index, or after slowPeerTimeout.
+//
+// A repair empties this copy's change index. A peer that damage has stopped at a lower index needs those changes for
+// its own repair, and would otherwise have to copy the whole store.
+func (c *Copy) waitForPeersAtIndex(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, slowPeerTimeout)
+	defer cancel()
+	for _, address := range c.set.group.GetPeers().ListAddresses() {
+		for {
+			report, err := c.fetchPeerReport(ctx, address)
+			if err != nil || report.State.GetAppliedIndex() >= index || notify.Sleep(ctx, restorePollInterval) != nil {
+				break
+			}
+		}
+	}
+}
+
+func (c *Copy) fetchPeerReport(ctx context.Context, address clusterpb.PeerAddress) (*clusterpb.StoreReport, error) {
+	return callPeer[*clusterpb.StoreReport](ctx, c.set, address, &clusterpb.WatchStoreRequest{StoreId: c.id}, peerCallTimeout)
 }
 
 // exporter is a copy of the partition from which a restore can request chunks.
@@ -148,7 +174,7 @@ func (s *Scrubber) fetchMissingRanges(ctx context.Context, local *Copy, restore 
 // listPeerExporters returns the other members that have a usable and undisputed copy, the intact ones first.
 func (c *Copy) listPeerExporters(ctx context.Context) (peers []exporter) {
 	for _, address := range c.set.group.GetPeers().ListAddresses() {
-		report, err := callPeer[*clusterpb.StoreReport](ctx, c.set, address, &clusterpb.WatchStoreRequest{StoreId: c.id}, peerCallTimeout)
+		report, err := c.fetchPeerReport(ctx, address)
 		if err != nil || report.State == nil || report.IsDisputed {
 			continue
 		}
