@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/internal/node"
+	"github.com/porchester-graph/bulkmover/internal/storecopy"
 )
 
 func init() { registerCommand(newNodeCommand) }
@@ -73,6 +74,7 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.Var(newSizeValue(&config.CacheBytes), "cache-size",
 		"the block cache that the node's partitions share (default: up to two fifths of --memory-limit)")
 	flags.Var(newSizeValue(&config.LogRetentionBytes), "log-retention", "the Raft log kept for a lagging follower; past it the follower is repaired")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", storecopy.DefaultScrubInterval, "the time between two checks of a partition's files")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", node.DefaultElectionTimeout, "raise it for distant sites; the write gap rises with it")
 	flags.IntVar(&config.MaxMovesPerGroup, "max-moves-per-group", 2, "control nodes: the moves that run at once out of, and into, one group")
 	flags.IntVar(&config.MaxMoves, "max-moves", 128, "control nodes: the moves that run at once in the cluster")

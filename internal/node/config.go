@@ -56,6 +56,8 @@ type Config struct {
 	ElectionTimeout              time.Duration
 	// ChangeIndexBytes is partition.EngineConfig.RetainedChangeIndexBytes.
 	ChangeIndexBytes uint64
+	// ScrubInterval is the time between two readings of a partition's files; 0 selects the default.
+	ScrubInterval time.Duration
 	// MaxChunkBytes lowers the size of a transfer's files; 0 leaves it.
 	MaxChunkBytes uint64
 	// LogChunkCount is mover.Config.LogChunkCount.
@@ -95,6 +97,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--log-retention is %d bytes; the minimum is %d", c.LogRetentionBytes, minLogRetentionBytes)
 	case c.ChangeIndexBytes != 0 && c.ChangeIndexBytes < minChangeIndexBytes:
 		return fmt.Errorf("--change-index-size is %d bytes; the minimum is %d", c.ChangeIndexBytes, minChangeIndexBytes)
+	case c.ScrubInterval < 0:
+		return fmt.Errorf("--scrub-interval is %v; it must not be negative", c.ScrubInterval)
 	case c.MaxChunkBytes != 0 && c.MaxChunkBytes < minChunkBytes:
 		return fmt.Errorf("--chunk-size is %d bytes; the minimum is %d", c.MaxChunkBytes, minChunkBytes)
 	case c.LogChunkCount < 0 || c.LogChunkCount > transfer.WindowChunks:

@@ -149,6 +149,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Pool: n.pool, Budget: n.budget, Logger: n.logger,
 		Resources:       resourceBudget,
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes, MaxChunkBytes: config.MaxChunkBytes,
+		ScrubInterval: config.ScrubInterval,
 	}
 	if config.Group != controlGroupID {
 		replicaConfig.GetGroupProgress = n.getGroupProgress

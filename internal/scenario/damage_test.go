@@ -162,6 +162,21 @@ func TestReplicasWithDifferentDamagedBlocksRestoreEachOther(t *testing.T) {
 	}
 }
 
+func TestScrubFindsAndRestoresDamageInColdData(t *testing.T) {
+	c := startCluster(t, "--scrub-interval", "1s")
+	records := c.newDamageRecordSet()
+	records.moveAndReleaseSource()
+	for position, nodeID := range listFounders(destinationGroup) {
+		records.damageRecord(nodeID, 500+position*17)
+	}
+	for _, nodeID := range listFounders(destinationGroup) {
+		c.waitForRestore(nodeID)
+	}
+	c.requirePartialRepairs()
+	c.checkReplicas(records.partition, destinationGroup)
+	records.checkRecords(destinationGroup)
+}
+
 // requirePartialRepairs requires that no destination node has fetched a quarter of the partition.
 func (c *testCluster) requirePartialRepairs() {
 	c.t.Helper()
