@@ -104,7 +104,8 @@ backlog; see [large-values.md](large-values.md).
 The budget is `CacheBytes` + `MemtableBytes` + 256 KiB per store, 1.07 GB here, plus the cost of opening.
 Stores that are being written may use twice `MemtableBytes`. An idle node with one store has 50 MB of RSS.
 
-- Pebble never shrinks a memtable, so the engine flushes and reopens idle stores above the limit.
+- Pebble never shrinks a memtable, so the engine flushed and reopened idle stores above the limit.
+  [memtable-shrinking.md](memtable-shrinking.md) replaced that.
 - Pebble subtracts every memtable from the block cache, and a reopened store held 768 KiB. A thousand of
   them left the cache no capacity. The engine now adds each open store's base memtable to the capacity.
 - Two thirds of those 768 KiB came from replaying the empty write-ahead log that Pebble creates despite
