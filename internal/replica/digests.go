@@ -52,7 +52,8 @@ func (r *Replica) runDigestComparison(ctx context.Context) error {
 func (r *Replica) fetchDigestSamples(ctx context.Context, node *bulkmoverpb.NodeAddress) *clusterpb.DigestSamples {
 	ctx, cancel := context.WithTimeout(ctx, DigestComparisonInterval)
 	defer cancel()
-	connection, err := r.config.Pool.Get(clusterpb.NewPeerAddress(r.config.Group, node.Id, node.Address), transport.ClassControl)
+	address := clusterpb.NewPeerAddress(r.config.Group, node.Id, node.Address)
+	connection, err := r.config.Pool.Get(address, transport.ClassControl)
 	if err != nil {
 		return nil
 	}

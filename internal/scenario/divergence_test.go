@@ -92,13 +92,15 @@ func TestDivergentLeaderIsRepairedUnderWrites(t *testing.T) {
 		if _, err := peer.TransferLeader(c.newContext(), &bulkmoverpb.TransferLeaderRequest{NodeId: divergent}); err != nil {
 			return err
 		}
-		own, other := c.getStoreState(divergent, records.partition), c.getStoreState(listPeers(divergent)[0], records.partition)
+		own := c.getStoreState(divergent, records.partition)
+		other := c.getStoreState(listPeers(divergent)[0], records.partition)
 		return checkCondition(own != nil && !own.Summary.HasSameRecords(other.GetSummary()), "node %d is repaired", divergent)
 	})
 	c.waitUntil(func() error {
 		records.putRandomRecords(0, 10, 1)
 		repairBytes := c.getReplicaStatus(divergent).Node.ReceivedRepairBytes
-		return checkCondition(repairBytes >= smallKeyCount*valueBytes, "node %d has received %d bytes", divergent, repairBytes)
+		return checkCondition(repairBytes >= smallKeyCount*valueBytes,
+			"node %d has received %d bytes", divergent, repairBytes)
 	})
 	records.checkRecords(sourceGroup)
 	c.checkReplicas(records.partition, sourceGroup)

@@ -79,7 +79,8 @@ func TestTwoReplicasThatDifferServeNothingUntilTheThirdReturns(t *testing.T) {
 			divergent.stores[id].isReadUnchecked = false
 			readCount := s.counts["read served"]
 			if s.runFor(time.Minute); s.counts["read served"] > readCount || s.counts["copy disputed"] != 2 {
-				s.failf("%d copies are disputed and served %d reads; expected 2 and 0", s.counts["copy disputed"], s.counts["read served"]-readCount)
+				s.failf("%d copies are disputed and served %d reads; expected 2 and 0",
+					s.counts["copy disputed"], s.counts["read served"]-readCount)
 			}
 			absent.startProcess()
 			s.pollUntil("the copy is repaired and reads resume", time.Minute, func() bool {

@@ -99,7 +99,8 @@ func (n *node) applyEntry(applied *entry) {
 		n.removeStore(effect.RemovedStoreID)
 	}
 	queued := storemachine.Entry{
-		Index: n.appliedIndex, Command: applied.command, RetainChanges: n.getTime().UnixMilli() < effect.RetainChangesUntilUnixMs,
+		Index: n.appliedIndex, Command: applied.command,
+		RetainChanges: n.getTime().UnixMilli() < effect.RetainChangesUntilUnixMs,
 	}
 	if applied.command.GetSampleDigests() != nil {
 		n.requestSamples()

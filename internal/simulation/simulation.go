@@ -1,4 +1,4 @@
-// Package simulation runs the real catalog, mover, resolver, repair and transfer state machines over
+// Package simulation runs the real catalog, mover, resolver, repair, transfer and store state machines over
 // modelled Raft groups, stores, staging areas and a modelled network.
 //
 // A run uses one goroutine and a virtual clock, and is a function of its configuration. Records have

@@ -140,7 +140,8 @@ func (c *storeCopy) step() {
 		next = c.getNextStep()
 	}
 	if next.Action != storemachine.Wait {
-		c.scheduleStep(next.Action == storemachine.ApplyCommand && len(next.Entries[0].Command.GetIngest().GetTransfer().ListStagedFiles()) > 0)
+		c.scheduleStep(next.Action == storemachine.ApplyCommand &&
+			len(next.Entries[0].Command.GetIngest().GetTransfer().ListStagedFiles()) > 0)
 	}
 }
 

@@ -19,7 +19,8 @@ func (c *Copy) executeStep(store *partition.Store, step storemachine.Step) error
 		return nil
 	case storemachine.RejectActivation:
 		c.logger.Error("the copy differs from the partition that the source committed, and will be repaired",
-			"digest", store.GetState().Summary.FormatDigest(), "expected_digest", first.Command.GetActivate().Summary.FormatDigest())
+			"digest", store.GetState().Summary.FormatDigest(),
+			"expected_digest", first.Command.GetActivate().Summary.FormatDigest())
 		return nil
 	case storemachine.ApplyWrites:
 		return c.applyWrites(store, step.Entries)

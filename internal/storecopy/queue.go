@@ -70,7 +70,8 @@ func (c *Copy) isIdle() (isIdle bool) {
 func (c *Copy) getProgress(enqueuedIndex uint64) (appliedIndex, durableIndex uint64) {
 	c.withMachine(func(machine *storemachine.Machine) {
 		if store := c.GetStore(); store != nil {
-			appliedIndex, durableIndex = machine.GetProgress(store.GetState().AppliedIndex, store.GetDurableIndex(), enqueuedIndex)
+			state := store.GetState()
+			appliedIndex, durableIndex = machine.GetProgress(state.AppliedIndex, store.GetDurableIndex(), enqueuedIndex)
 		}
 	})
 	return appliedIndex, durableIndex

@@ -126,11 +126,13 @@ func checkRepairResult(state, peer *clusterpb.StoreState) error {
 	case repair.ChangesThrough != peerIndex || peerIndex < repair.MaxExportIndex:
 		return fmt.Errorf("%w: changes through index %d, data from index %d, peer at index %d",
 			ErrNotConverged, repair.ChangesThrough, repair.MaxExportIndex, peerIndex)
-	case !keyrange.Contains(state.Coverage, peer.GetCoverage()...) || !keyrange.Contains(peer.GetCoverage(), state.Coverage...):
+	case !keyrange.Contains(state.Coverage, peer.GetCoverage()...) ||
+		!keyrange.Contains(peer.GetCoverage(), state.Coverage...):
 		return fmt.Errorf("%w: coverage differs from the peer's at index %d", ErrNotConverged, peerIndex)
 	case !state.IsSummaryUnknown && !state.Summary.HasSameRecords(peer.GetSummary()):
 		return fmt.Errorf("%w at index %d: %s with %d keys, expected %s with %d keys", ErrDigestMismatch, peerIndex,
-			state.Summary.FormatDigest(), state.Summary.KeyCount, peer.GetSummary().FormatDigest(), peer.GetSummary().GetKeyCount())
+			state.Summary.FormatDigest(), state.Summary.KeyCount,
+			peer.GetSummary().FormatDigest(), peer.GetSummary().GetKeyCount())
 	}
 	return nil
 }
