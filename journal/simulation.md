@@ -11,7 +11,7 @@ faults in one order, or terabytes, and real processes reach neither often or rep
 
 | Real code | Modelled |
 | --- | --- |
-| `catalog`, `keyrange`, `mover.Mover`, `mover.Resolver`, `repair.Repair`, `transfer.Session`, `Watcher` and `Calls`; the receiver rules and the record digest of `partition`; the truncation rule of `replica` | Raft, the network, the Peer handlers, `storecopy`, checkpoints, staging, the stores with their exports and change index, the control group's tracker |
+| `catalog`, `keyrange`, `mover.Mover`, `mover.Resolver`, `repair.Repair`, `transfer.Session`, `Watcher` and `Calls`; `storemachine` (see store-machine.md); the record digest of `partition`; the truncation rule of `replica` | Raft, the network, the Peer handlers, the I/O of `storecopy`, checkpoints, staging, the stores with their exports and change index, the control group's tracker |
 
 Options considered, none of the rejected ones built:
 
