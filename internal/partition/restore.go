@@ -39,10 +39,11 @@ type Restore struct {
 // restorePart is every record of keyRange at one index of this group's log.
 type restorePart struct {
 	keyRange *clusterpb.KeyRange
-	index    uint64
+	// state is that of this group's store at that index.
+	state *clusterpb.StoreState
 	// path is the table of the records; "" if there are none.
 	path string
-	// changedKeys holds the keys of keyRange that the store has written after index.
+	// changedKeys holds the keys of keyRange that the store has written since.
 	changedKeys map[string]bool
 }
 
@@ -94,20 +95,33 @@ func (r *Restore) ListMissingRanges() keyrange.Set {
 func (r *Restore) GetMinIndex() uint64 { return r.store.GetState().ChangeIndexFloor }
 
 // GetMaxIndex returns the highest index of the added chunks.
-func (r *Restore) GetMaxIndex() (maxIndex uint64) {
+func (r *Restore) GetMaxIndex() uint64 { return r.getNewestState().GetAppliedIndex() }
+
+func (r *Restore) getNewestState() (newest *clusterpb.StoreState) {
 	for _, part := range r.parts {
-		maxIndex = max(maxIndex, part.index)
+		if part.state.AppliedIndex > newest.GetAppliedIndex() {
+			newest = part.state
+		}
 	}
-	return maxIndex
+	return newest
 }
 
-// AddChunk adds a chunk within the missing ranges, whose records are those at index of this group's log. It copies the
+// findPart returns the part whose range holds key, or nil.
+func (r *Restore) findPart(key []byte) *restorePart {
+	position := sort.Search(len(r.parts), func(position int) bool { return bytes.Compare(r.parts[position].keyRange.Start, key) > 0 }) - 1
+	if position < 0 || !keyrange.ContainsKey(keyrange.Set{r.parts[position].keyRange}, key) {
+		return nil
+	}
+	return r.parts[position]
+}
+
+// AddChunk adds a chunk within the missing ranges, whose records are those of this group's store in state. It copies the
 // file, because a staged file with the same checksum can be a hard link to the damaged table.
-func (r *Restore) AddChunk(chunk *clusterpb.Chunk, index uint64, path PathFunc) error {
+func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc) error {
 	if keyrange.IsEmpty(chunk.Range) || !keyrange.Contains(r.ListMissingRanges(), chunk.Range) {
 		return fmt.Errorf("chunk [%q, %q) is outside the ranges that the restore lacks", chunk.Range.GetStart(), chunk.Range.GetEnd())
 	}
-	part := &restorePart{keyRange: chunk.Range, index: index}
+	part := &restorePart{keyRange: chunk.Range, state: state}
 	if chunk.File != nil {
 		partPath, file, err := r.createFile()
 		if err != nil {
@@ -134,7 +148,7 @@ func (r *Restore) NeedsRepair() bool {
 //
 // A chunk that is older than the store is first updated with the store's own values of the keys written since. The
 // store then has the same records as before the damage, and its state does not change. If NeedsRepair, the store
-// matches no log index afterwards, and a repair must fetch the missing ranges and the changes.
+// matches no log index afterwards. FinishReplay ends that, or a repair that fetches the missing ranges and the changes.
 func (r *Restore) Apply() error {
 	s := r.store
 	return s.runMutation(func(state *clusterpb.StoreState) error {
@@ -173,7 +187,7 @@ func (r *Restore) collectChangedKeys() error {
 	defer view.Close()
 	minIndex := view.state.AppliedIndex
 	for _, part := range r.parts {
-		minIndex, part.changedKeys = min(minIndex, part.index), map[string]bool{}
+		minIndex, part.changedKeys = min(minIndex, part.state.AppliedIndex), map[string]bool{}
 	}
 	if minIndex < view.state.ChangeIndexFloor {
 		return fmt.Errorf("update a chunk from index %d with floor %d: %w", minIndex, view.state.ChangeIndexFloor, ErrBelowFloor)
@@ -181,9 +195,8 @@ func (r *Restore) collectChangedKeys() error {
 	meter := &pacingMeter{ctx: context.Background(), pacer: pacing.Unlimited{}}
 	return view.scanChangeRecords(minIndex, view.state.AppliedIndex, meter, func(record changeRecord) (bool, error) {
 		return true, record.visitKeys(func(key []byte, _ int) {
-			position := sort.Search(len(r.parts), func(position int) bool { return bytes.Compare(r.parts[position].keyRange.Start, key) > 0 }) - 1
-			if position >= 0 && record.index > r.parts[position].index && keyrange.ContainsKey(keyrange.Set{r.parts[position].keyRange}, key) {
-				r.parts[position].changedKeys[string(key)] = true
+			if part := r.findPart(key); part != nil && record.index > part.state.AppliedIndex {
+				part.changedKeys[string(key)] = true
 			}
 		})
 	})

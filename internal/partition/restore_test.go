@@ -40,27 +40,29 @@ func (s *testStore) damageRecord(keyIndex int) *clusterpb.KeyRange {
 	return damage.Ranges[0]
 }
 
+// addChunk adds the start of what restore lacks. It returns false if that is damaged at exporter.
+func (s *testStore) addChunk(restore *Restore, exporter *testStore) bool {
+	view := exporter.openView()
+	defer view.Close()
+	chunk, buffer, err := view.ExportChunk(s.t.Context(), restore.ListMissingRanges()[0], 48<<10, unpaced)
+	if errors.Is(err, ErrRangeDamaged) {
+		return false
+	}
+	requireNoError(s.t, err)
+	if chunk.File != nil {
+		writeDurableFile(s.t, s.fs, getStagedPath(chunk.File), newExported(s.t, nil, chunk.File, buffer).files[chunk.File.FormatChecksum()])
+	}
+	requireNoError(s.t, restore.AddChunk(chunk, view.GetState(), getStagedPath))
+	return true
+}
+
 // fetchRange returns a restore that has all of keyRange, each part from the first exporter that can read it.
 func (s *testStore) fetchRange(keyRange *clusterpb.KeyRange, exporters ...*testStore) *Restore {
 	s.t.Helper()
 	restore := s.NewRestore(keyRange)
 	s.t.Cleanup(restore.Close)
-	addChunk := func(exporter *testStore) bool {
-		view := exporter.openView()
-		defer view.Close()
-		chunk, buffer, err := view.ExportChunk(s.t.Context(), restore.ListMissingRanges()[0], 48<<10, unpaced)
-		if errors.Is(err, ErrRangeDamaged) {
-			return false
-		}
-		requireNoError(s.t, err)
-		if chunk.File != nil {
-			writeDurableFile(s.t, s.fs, getStagedPath(chunk.File), newExported(s.t, nil, chunk.File, buffer).files[chunk.File.FormatChecksum()])
-		}
-		requireNoError(s.t, restore.AddChunk(chunk, chunk.SnapshotIndex, getStagedPath))
-		return true
-	}
 	for len(restore.ListMissingRanges()) > 0 {
-		if !slices.ContainsFunc(exporters, addChunk) {
+		if !slices.ContainsFunc(exporters, func(exporter *testStore) bool { return s.addChunk(restore, exporter) }) {
 			s.t.Fatalf("no exporter can read %v", restore.ListMissingRanges()[0])
 		}
 	}
@@ -152,6 +154,47 @@ func TestStoreStoppedByDamageIsRepairedFromNewerCopy(t *testing.T) {
 			restarted.catchUp(newer)
 			requireNoError(t, restarted.FinishRepair(newer.GetState()))
 			restarted.requireIntact(newer.model)
+		})
+	}
+}
+
+// Each chunk comes from a later index, and the writes in between include conditions on keys in and outside the range.
+func TestStoreStoppedByDamageReplaysItsLogToTheNewestChunk(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			replicas, random := newReplicas(t, 2), newRandom(seed)
+			store, newer := replicas[0], replicas[1]
+			restore := store.NewRestore(store.damageRecord(damagedKeyIndex))
+			defer restore.Close()
+			var writes []IndexedWrite
+			for len(restore.ListMissingRanges()) > 0 {
+				for range 150 {
+					key := formatKey(damagedKeyIndex - 60 + 4*random.IntN(50))
+					write := &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{newPut(key, []byte{byte(random.IntN(2))})}}
+					switch random.IntN(4) {
+					case 0:
+						write.Mutations = append(write.Mutations, newDelete(formatKey(damagedKeyIndex-60+4*random.IntN(50))))
+					case 1:
+						write.Condition = &clusterpb.Write_Condition{Key: []byte(key), ExpectedValue: []byte{0}}
+					case 2:
+						write.Condition = &clusterpb.Write_Condition{Key: []byte(key), ExpectedAbsent: true}
+					}
+					writes = append(writes, IndexedWrite{Index: newer.getIndex() + 1, Write: write})
+					_, err := newer.ApplyWrites(writes[len(writes)-1:])
+					requireNoError(t, err)
+					newer.model.applyWrite(write)
+				}
+				store.addChunk(restore, newer)
+			}
+			requireNoError(t, restore.Apply())
+			for _, write := range writes {
+				requireNoError(t, restore.ReplayWrite(write))
+			}
+			requireNoError(t, restore.FinishReplay())
+			if store.getIndex() != newer.getIndex() {
+				t.Fatalf("the store is at index %d; expected %d", store.getIndex(), newer.getIndex())
+			}
+			store.requireIntact(newer.model)
 		})
 	}
 }

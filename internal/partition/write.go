@@ -111,14 +111,14 @@ func (w *recordWriter) applyWrite(write IndexedWrite) (WriteResult, error) {
 }
 
 func (w *recordWriter) isConditionMet(condition *clusterpb.Write_Condition) bool {
-	if condition == nil {
-		return true
-	}
-	record := w.takeRecords(1)[0]
-	if record.digest.keyCount == 0 {
+	return condition == nil || w.takeRecords(1)[0].meetsCondition(condition)
+}
+
+func (r *trackedRecord) meetsCondition(condition *clusterpb.Write_Condition) bool {
+	if r.digest.keyCount == 0 {
 		return condition.ExpectedAbsent
 	}
-	return !condition.ExpectedAbsent && bytes.Equal(record.value, condition.ExpectedValue)
+	return !condition.ExpectedAbsent && bytes.Equal(r.value, condition.ExpectedValue)
 }
 
 // applyMutations writes mutations, and lists them in the change index at the applied index unless

@@ -21,8 +21,6 @@ const (
 	restorePollInterval = 100 * time.Millisecond
 	// restoreExportTimeout covers the export of one chunk at the lowest pacing rate.
 	restoreExportTimeout = time.Minute
-	// slowPeerTimeout covers a peer's restore and the short repair after it, but not a repair of a whole store.
-	slowPeerTimeout = 10 * time.Second
 	// The delay after a failed restore doubles up to maxRestoreBackoff.
 	maxRestoreBackoff = 10 * time.Second
 	// maxRestoreBytes bounds the temporary files of a restore, and the rewriting that delays the store's queue. A
@@ -102,43 +100,26 @@ func (s *Scrubber) restoreRange(ctx context.Context, local *Copy, store *partiti
 		if err := s.fetchMissingRanges(ctx, local, restore, peers); err != nil {
 			return err
 		}
-		// This returns early if the damage keeps the copy from applying a write. A repair then brings it to that index.
+		// This returns early if the damage keeps the copy from applying a write. A replay then brings it to that index.
 		_, _ = local.waitForIndex(ctx, restore.GetMaxIndex())
-	}
-	if restore.NeedsRepair() {
-		local.waitForPeersAtIndex(ctx, store.GetState().AppliedIndex)
 	}
 	return local.runTask(ctx, store, func() error {
 		if !isLeftToRepair && len(restore.ListMissingRanges()) > 0 {
 			return errors.New("the store has received a part of the range meanwhile")
 		}
-		if restore.NeedsRepair() {
-			local.isRepairing.Store(true)
-			local.usable.Store(nil)
+		if !restore.NeedsRepair() {
+			return restore.Apply()
 		}
-		return restore.Apply()
+		local.isRepairing.Store(true)
+		local.usable.Store(nil)
+		if err := restore.Apply(); err != nil || isLeftToRepair {
+			return err
+		}
+		if err := local.replayEntries(store, restore); err != nil {
+			local.logger.Info("the log cannot bring the copy to its restored range; a repair does", "error", err)
+		}
+		return nil
 	})
-}
-
-// waitForPeersAtIndex returns once each peer that answers has applied index, or after slowPeerTimeout.
-//
-// A repair empties this copy's change index. A peer that damage has stopped at a lower index needs those changes for
-// its own repair, and would otherwise have to copy the whole store.
-func (c *Copy) waitForPeersAtIndex(ctx context.Context, index uint64) {
-	ctx, cancel := context.WithTimeout(ctx, slowPeerTimeout)
-	defer cancel()
-	for _, address := range c.set.group.GetPeers().ListAddresses() {
-		for {
-			report, err := c.fetchPeerReport(ctx, address)
-			if err != nil || report.State.GetAppliedIndex() >= index || notify.Sleep(ctx, restorePollInterval) != nil {
-				break
-			}
-		}
-	}
-}
-
-func (c *Copy) fetchPeerReport(ctx context.Context, address clusterpb.PeerAddress) (*clusterpb.StoreReport, error) {
-	return callPeer[*clusterpb.StoreReport](ctx, c.set, address, &clusterpb.WatchStoreRequest{StoreId: c.id}, peerCallTimeout)
 }
 
 // exporter is a copy of the partition from which a restore can request chunks.
@@ -174,7 +155,7 @@ func (s *Scrubber) fetchMissingRanges(ctx context.Context, local *Copy, restore 
 // listPeerExporters returns the other members that have a usable and undisputed copy, the intact ones first.
 func (c *Copy) listPeerExporters(ctx context.Context) (peers []exporter) {
 	for _, address := range c.set.group.GetPeers().ListAddresses() {
-		report, err := c.fetchPeerReport(ctx, address)
+		report, err := callPeer[*clusterpb.StoreReport](ctx, c.set, address, &clusterpb.WatchStoreRequest{StoreId: c.id}, peerCallTimeout)
 		if err != nil || report.State == nil || report.IsDisputed {
 			continue
 		}
@@ -241,15 +222,15 @@ func (c *Copy) fetchChunkFrom(ctx context.Context, restore *partition.Restore, k
 			return err
 		}
 	}
-	index := chunk.SnapshotIndex
+	state := response.State
 	if from.activatedIndex != 0 {
 		// A reverse move changes the kept copy in place, and a lagging source replica has not reached the commit.
 		if summary := response.State.Summary; !summary.HasSameRecords(from.committedSummary) {
 			return fmt.Errorf("the copy has digest %s, and the move committed %s", summary.FormatDigest(), from.committedSummary.FormatDigest())
 		}
-		index = from.activatedIndex
+		state = &clusterpb.StoreState{AppliedIndex: from.activatedIndex}
 	}
-	return c.discardDamagedFile(restore.AddChunk(chunk, index, c.getStagedPath))
+	return c.discardDamagedFile(restore.AddChunk(chunk, state, c.getStagedPath))
 }
 
 // releaseChunkFile frees a restore's file in staging and at its exporter, which otherwise frees it after a timeout.
