@@ -597,6 +597,59 @@ func (x *ReplicaMetadata) GetUncheckedStart() *LogState {
 	return nil
 }
 
+type WarmCacheRequest struct {
+	state protoimpl.MessageState    `protogen:"open.v1"`
+	Reads []*WarmCacheRequest_Reads `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	// The number of recent reads that the caller holds, these included. They share the receiver's memory equally.
+	TotalReadCount uint64 `protobuf:"varint,2,opt,name=total_read_count,json=totalReadCount,proto3" json:"total_read_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WarmCacheRequest) Reset() {
+	*x = WarmCacheRequest{}
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmCacheRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmCacheRequest) ProtoMessage() {}
+
+func (x *WarmCacheRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmCacheRequest.ProtoReflect.Descriptor instead.
+func (*WarmCacheRequest) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WarmCacheRequest) GetReads() []*WarmCacheRequest_Reads {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *WarmCacheRequest) GetTotalReadCount() uint64 {
+	if x != nil {
+		return x.TotalReadCount
+	}
+	return 0
+}
+
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -607,7 +660,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +672,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +685,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JoinRequest) GetNodeId() uint64 {
@@ -662,7 +715,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +727,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +740,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProposeResponse) GetIndex() uint64 {
@@ -721,7 +774,7 @@ type GetGroupStatusRequest struct {
 
 func (x *GetGroupStatusRequest) Reset() {
 	*x = GetGroupStatusRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +786,7 @@ func (x *GetGroupStatusRequest) String() string {
 func (*GetGroupStatusRequest) ProtoMessage() {}
 
 func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +799,7 @@ func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetGroupStatusRequest) GetControl() *GroupAddress {
@@ -766,7 +819,7 @@ type DescribePartitionsRequest struct {
 
 func (x *DescribePartitionsRequest) Reset() {
 	*x = DescribePartitionsRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +831,7 @@ func (x *DescribePartitionsRequest) String() string {
 func (*DescribePartitionsRequest) ProtoMessage() {}
 
 func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +844,7 @@ func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribePartitionsRequest) GetPartition() string {
@@ -812,7 +865,7 @@ type GetOutgoingMoveRequest struct {
 
 func (x *GetOutgoingMoveRequest) Reset() {
 	*x = GetOutgoingMoveRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +877,7 @@ func (x *GetOutgoingMoveRequest) String() string {
 func (*GetOutgoingMoveRequest) ProtoMessage() {}
 
 func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +890,7 @@ func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveRequest.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetOutgoingMoveRequest) GetMoveId() uint64 {
@@ -868,7 +921,7 @@ type GetOutgoingMoveResponse struct {
 
 func (x *GetOutgoingMoveResponse) Reset() {
 	*x = GetOutgoingMoveResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +933,7 @@ func (x *GetOutgoingMoveResponse) String() string {
 func (*GetOutgoingMoveResponse) ProtoMessage() {}
 
 func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +946,7 @@ func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveResponse.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOutgoingMoveResponse) GetMove() *OutgoingMove {
@@ -928,7 +981,7 @@ type VerifyStoreRequest struct {
 
 func (x *VerifyStoreRequest) Reset() {
 	*x = VerifyStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +993,7 @@ func (x *VerifyStoreRequest) String() string {
 func (*VerifyStoreRequest) ProtoMessage() {}
 
 func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1006,7 @@ func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreRequest.ProtoReflect.Descriptor instead.
 func (*VerifyStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VerifyStoreRequest) GetStoreId() uint64 {
@@ -980,7 +1033,7 @@ type VerifyStoreResponse struct {
 
 func (x *VerifyStoreResponse) Reset() {
 	*x = VerifyStoreResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1045,7 @@ func (x *VerifyStoreResponse) String() string {
 func (*VerifyStoreResponse) ProtoMessage() {}
 
 func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1058,7 @@ func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreResponse.ProtoReflect.Descriptor instead.
 func (*VerifyStoreResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VerifyStoreResponse) GetMaintained() *Summary {
@@ -1040,7 +1093,7 @@ type WatchStoreRequest struct {
 
 func (x *WatchStoreRequest) Reset() {
 	*x = WatchStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1105,7 @@ func (x *WatchStoreRequest) String() string {
 func (*WatchStoreRequest) ProtoMessage() {}
 
 func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1118,7 @@ func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchStoreRequest.ProtoReflect.Descriptor instead.
 func (*WatchStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchStoreRequest) GetPartition() string {
@@ -1150,7 +1203,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1215,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1228,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreReport) GetCatalogIndex() uint64 {
@@ -1324,7 +1377,7 @@ type ChangeBacklog struct {
 
 func (x *ChangeBacklog) Reset() {
 	*x = ChangeBacklog{}
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1389,7 @@ func (x *ChangeBacklog) String() string {
 func (*ChangeBacklog) ProtoMessage() {}
 
 func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1402,7 @@ func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBacklog.ProtoReflect.Descriptor instead.
 func (*ChangeBacklog) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeBacklog) GetIndexBytes() uint64 {
@@ -1376,7 +1429,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1441,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1454,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRangeRequest) GetStoreId() uint64 {
@@ -1428,7 +1481,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1493,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1506,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRangeResponse) GetRanges() []*KeyRange {
@@ -1486,7 +1539,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1551,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1564,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportRequest) GetStoreId() uint64 {
@@ -1610,7 +1663,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1675,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1688,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportResponse) GetTransfer() *Transfer {
@@ -1661,7 +1714,7 @@ type ReleaseExportRequest struct {
 
 func (x *ReleaseExportRequest) Reset() {
 	*x = ReleaseExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1726,7 @@ func (x *ReleaseExportRequest) String() string {
 func (*ReleaseExportRequest) ProtoMessage() {}
 
 func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1739,7 @@ func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseExportRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReleaseExportRequest) GetFile() *File {
@@ -1708,7 +1761,7 @@ type EncodedPeerAddress struct {
 
 func (x *EncodedPeerAddress) Reset() {
 	*x = EncodedPeerAddress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1773,7 @@ func (x *EncodedPeerAddress) String() string {
 func (*EncodedPeerAddress) ProtoMessage() {}
 
 func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1786,7 @@ func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedPeerAddress.ProtoReflect.Descriptor instead.
 func (*EncodedPeerAddress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EncodedPeerAddress) GetGroup() uint64 {
@@ -1780,7 +1833,7 @@ type StageFileRequest struct {
 
 func (x *StageFileRequest) Reset() {
 	*x = StageFileRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1845,7 @@ func (x *StageFileRequest) String() string {
 func (*StageFileRequest) ProtoMessage() {}
 
 func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1858,7 @@ func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageFileRequest.ProtoReflect.Descriptor instead.
 func (*StageFileRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StageFileRequest) GetStoreId() uint64 {
@@ -1881,7 +1934,7 @@ type LimitStagingRateRequest struct {
 
 func (x *LimitStagingRateRequest) Reset() {
 	*x = LimitStagingRateRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1946,7 @@ func (x *LimitStagingRateRequest) String() string {
 func (*LimitStagingRateRequest) ProtoMessage() {}
 
 func (x *LimitStagingRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1959,7 @@ func (x *LimitStagingRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStagingRateRequest.ProtoReflect.Descriptor instead.
 func (*LimitStagingRateRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LimitStagingRateRequest) GetStoreId() uint64 {
@@ -1937,7 +1990,7 @@ type CallProgress struct {
 
 func (x *CallProgress) Reset() {
 	*x = CallProgress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2002,7 @@ func (x *CallProgress) String() string {
 func (*CallProgress) ProtoMessage() {}
 
 func (x *CallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2015,7 @@ func (x *CallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallProgress.ProtoReflect.Descriptor instead.
 func (*CallProgress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CallProgress) GetCompletedBytes() uint64 {
@@ -2001,7 +2054,7 @@ type ApplyRepairRequest struct {
 
 func (x *ApplyRepairRequest) Reset() {
 	*x = ApplyRepairRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[26]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2066,7 @@ func (x *ApplyRepairRequest) String() string {
 func (*ApplyRepairRequest) ProtoMessage() {}
 
 func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[26]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2079,7 @@ func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRepairRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRepairRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ApplyRepairRequest) GetKind() isApplyRepairRequest_Kind {
@@ -2087,6 +2140,68 @@ func (*ApplyRepairRequest_Transfer) isApplyRepairRequest_Kind() {}
 
 func (*ApplyRepairRequest_Finish) isApplyRepairRequest_Kind() {}
 
+// The reads of one partition. The two lists have equal lengths.
+type WarmCacheRequest_Reads struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Keys      [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The size of the records that a scan has read from the key onwards; 0 for a point read.
+	ScannedBytes  []uint32 `protobuf:"varint,3,rep,packed,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmCacheRequest_Reads) Reset() {
+	*x = WarmCacheRequest_Reads{}
+	mi := &file_clusterpb_peer_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmCacheRequest_Reads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmCacheRequest_Reads) ProtoMessage() {}
+
+func (x *WarmCacheRequest_Reads) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmCacheRequest_Reads.ProtoReflect.Descriptor instead.
+func (*WarmCacheRequest_Reads) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *WarmCacheRequest_Reads) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *WarmCacheRequest_Reads) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *WarmCacheRequest_Reads) GetScannedBytes() []uint32 {
+	if x != nil {
+		return x.ScannedBytes
+	}
+	return nil
+}
+
 type ExportRequest_Changes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -2100,7 +2215,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[29]
+	mi := &file_clusterpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2227,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[29]
+	mi := &file_clusterpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2240,7 @@ func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest_Changes.ProtoReflect.Descriptor instead.
 func (*ExportRequest_Changes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19, 0}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *ExportRequest_Changes) GetFrom() uint64 {
@@ -2203,7 +2318,14 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0funchecked_start\x18\b \x01(\v2\x1e.bulkmover.cluster.v1.LogStateR\x0euncheckedStart\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"E\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xe0\x01\n" +
+	"\x10WarmCacheRequest\x12B\n" +
+	"\x05reads\x18\x01 \x03(\v2,.bulkmover.cluster.v1.WarmCacheRequest.ReadsR\x05reads\x12(\n" +
+	"\x10total_read_count\x18\x02 \x01(\x04R\x0etotalReadCount\x1a^\n" +
+	"\x05Reads\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12#\n" +
+	"\rscanned_bytes\x18\x03 \x03(\rR\fscannedBytes\"E\n" +
 	"\vJoinRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -2327,12 +2449,14 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rRaftTransport\x12>\n" +
 	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x13.bulkmover.v1.Empty(\x012\\\n" +
 	"\x04Bulk\x12T\n" +
-	"\bReadFile\x12%.bulkmover.cluster.v1.ReadFileRequest\x1a\x1f.bulkmover.cluster.v1.FileFrame0\x012\x83\v\n" +
+	"\bReadFile\x12%.bulkmover.cluster.v1.ReadFileRequest\x1a\x1f.bulkmover.cluster.v1.FileFrame0\x012\x9a\f\n" +
 	"\x04Peer\x12Z\n" +
 	"\x0eExchangeStatus\x12#.bulkmover.cluster.v1.ReplicaStatus\x1a#.bulkmover.cluster.v1.ReplicaStatus\x12>\n" +
 	"\x04Join\x12!.bulkmover.cluster.v1.JoinRequest\x1a\x13.bulkmover.v1.Empty\x12D\n" +
 	"\fRemoveMember\x12\x1f.bulkmover.v1.RemoveNodeRequest\x1a\x13.bulkmover.v1.Empty\x12J\n" +
-	"\x0eTransferLeader\x12#.bulkmover.v1.TransferLeaderRequest\x1a\x13.bulkmover.v1.Empty\x12O\n" +
+	"\x0eTransferLeader\x12#.bulkmover.v1.TransferLeaderRequest\x1a\x13.bulkmover.v1.Empty\x12K\n" +
+	"\x0fPrepareHandover\x12#.bulkmover.v1.TransferLeaderRequest\x1a\x13.bulkmover.v1.Empty\x12H\n" +
+	"\tWarmCache\x12&.bulkmover.cluster.v1.WarmCacheRequest\x1a\x13.bulkmover.v1.Empty\x12O\n" +
 	"\aPropose\x12\x1d.bulkmover.cluster.v1.Command\x1a%.bulkmover.cluster.v1.ProposeResponse\x12X\n" +
 	"\x0eGetGroupStatus\x12+.bulkmover.cluster.v1.GetGroupStatusRequest\x1a\x19.bulkmover.v1.GroupStatus\x12k\n" +
 	"\x12DescribePartitions\x12/.bulkmover.cluster.v1.DescribePartitionsRequest\x1a$.bulkmover.v1.ListPartitionsResponse\x12n\n" +
@@ -2361,7 +2485,7 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                              // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                          // 1: bulkmover.cluster.v1.RaftBatch
@@ -2370,134 +2494,141 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),                      // 4: bulkmover.cluster.v1.ReplicaStatus
 	(*PacingReport)(nil),                       // 5: bulkmover.cluster.v1.PacingReport
 	(*ReplicaMetadata)(nil),                    // 6: bulkmover.cluster.v1.ReplicaMetadata
-	(*JoinRequest)(nil),                        // 7: bulkmover.cluster.v1.JoinRequest
-	(*ProposeResponse)(nil),                    // 8: bulkmover.cluster.v1.ProposeResponse
-	(*GetGroupStatusRequest)(nil),              // 9: bulkmover.cluster.v1.GetGroupStatusRequest
-	(*DescribePartitionsRequest)(nil),          // 10: bulkmover.cluster.v1.DescribePartitionsRequest
-	(*GetOutgoingMoveRequest)(nil),             // 11: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*GetOutgoingMoveResponse)(nil),            // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*VerifyStoreRequest)(nil),                 // 13: bulkmover.cluster.v1.VerifyStoreRequest
-	(*VerifyStoreResponse)(nil),                // 14: bulkmover.cluster.v1.VerifyStoreResponse
-	(*WatchStoreRequest)(nil),                  // 15: bulkmover.cluster.v1.WatchStoreRequest
-	(*StoreReport)(nil),                        // 16: bulkmover.cluster.v1.StoreReport
-	(*ChangeBacklog)(nil),                      // 17: bulkmover.cluster.v1.ChangeBacklog
-	(*SplitRangeRequest)(nil),                  // 18: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),                 // 19: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),                      // 20: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),                     // 21: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),               // 22: bulkmover.cluster.v1.ReleaseExportRequest
-	(*EncodedPeerAddress)(nil),                 // 23: bulkmover.cluster.v1.EncodedPeerAddress
-	(*StageFileRequest)(nil),                   // 24: bulkmover.cluster.v1.StageFileRequest
-	(*LimitStagingRateRequest)(nil),            // 25: bulkmover.cluster.v1.LimitStagingRateRequest
-	(*CallProgress)(nil),                       // 26: bulkmover.cluster.v1.CallProgress
-	(*ApplyRepairRequest)(nil),                 // 27: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                                        // 28: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	nil,                                        // 29: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	(*ExportRequest_Changes)(nil),              // 30: bulkmover.cluster.v1.ExportRequest.Changes
-	(*File)(nil),                               // 31: bulkmover.cluster.v1.File
-	(*Member)(nil),                             // 32: bulkmover.cluster.v1.Member
-	(*bulkmoverpb.NodeStatus)(nil),             // 33: bulkmover.v1.NodeStatus
-	(*LogState)(nil),                           // 34: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),                       // 35: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),                       // 36: bulkmover.cluster.v1.OutgoingMove
-	(*bulkmoverpb.MoveProgress)(nil),           // 37: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                            // 38: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),                    // 39: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),                        // 40: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                         // 41: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                           // 42: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                           // 43: bulkmover.cluster.v1.Transfer
-	(*AcknowledgedState)(nil),                  // 44: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),                      // 45: bulkmover.cluster.v1.SnapshotBound
-	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 46: bulkmover.v1.RemoveNodeRequest
-	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 47: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                            // 48: bulkmover.cluster.v1.Command
-	(*bulkmoverpb.Empty)(nil),                  // 49: bulkmover.v1.Empty
-	(*bulkmoverpb.GroupStatus)(nil),            // 50: bulkmover.v1.GroupStatus
-	(*bulkmoverpb.ListPartitionsResponse)(nil), // 51: bulkmover.v1.ListPartitionsResponse
-	(*DigestSamples)(nil),                      // 52: bulkmover.cluster.v1.DigestSamples
+	(*WarmCacheRequest)(nil),                   // 7: bulkmover.cluster.v1.WarmCacheRequest
+	(*JoinRequest)(nil),                        // 8: bulkmover.cluster.v1.JoinRequest
+	(*ProposeResponse)(nil),                    // 9: bulkmover.cluster.v1.ProposeResponse
+	(*GetGroupStatusRequest)(nil),              // 10: bulkmover.cluster.v1.GetGroupStatusRequest
+	(*DescribePartitionsRequest)(nil),          // 11: bulkmover.cluster.v1.DescribePartitionsRequest
+	(*GetOutgoingMoveRequest)(nil),             // 12: bulkmover.cluster.v1.GetOutgoingMoveRequest
+	(*GetOutgoingMoveResponse)(nil),            // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*VerifyStoreRequest)(nil),                 // 14: bulkmover.cluster.v1.VerifyStoreRequest
+	(*VerifyStoreResponse)(nil),                // 15: bulkmover.cluster.v1.VerifyStoreResponse
+	(*WatchStoreRequest)(nil),                  // 16: bulkmover.cluster.v1.WatchStoreRequest
+	(*StoreReport)(nil),                        // 17: bulkmover.cluster.v1.StoreReport
+	(*ChangeBacklog)(nil),                      // 18: bulkmover.cluster.v1.ChangeBacklog
+	(*SplitRangeRequest)(nil),                  // 19: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),                 // 20: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),                      // 21: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),                     // 22: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),               // 23: bulkmover.cluster.v1.ReleaseExportRequest
+	(*EncodedPeerAddress)(nil),                 // 24: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),                   // 25: bulkmover.cluster.v1.StageFileRequest
+	(*LimitStagingRateRequest)(nil),            // 26: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*CallProgress)(nil),                       // 27: bulkmover.cluster.v1.CallProgress
+	(*ApplyRepairRequest)(nil),                 // 28: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                                        // 29: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	nil,                                        // 30: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	(*WarmCacheRequest_Reads)(nil),             // 31: bulkmover.cluster.v1.WarmCacheRequest.Reads
+	(*ExportRequest_Changes)(nil),              // 32: bulkmover.cluster.v1.ExportRequest.Changes
+	(*File)(nil),                               // 33: bulkmover.cluster.v1.File
+	(*Member)(nil),                             // 34: bulkmover.cluster.v1.Member
+	(*bulkmoverpb.NodeStatus)(nil),             // 35: bulkmover.v1.NodeStatus
+	(*LogState)(nil),                           // 36: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),                       // 37: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),                       // 38: bulkmover.cluster.v1.OutgoingMove
+	(*bulkmoverpb.MoveProgress)(nil),           // 39: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                            // 40: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),                    // 41: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),                        // 42: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                         // 43: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                           // 44: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                           // 45: bulkmover.cluster.v1.Transfer
+	(*AcknowledgedState)(nil),                  // 46: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),                      // 47: bulkmover.cluster.v1.SnapshotBound
+	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 48: bulkmover.v1.RemoveNodeRequest
+	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 49: bulkmover.v1.TransferLeaderRequest
+	(*Command)(nil),                            // 50: bulkmover.cluster.v1.Command
+	(*bulkmoverpb.Empty)(nil),                  // 51: bulkmover.v1.Empty
+	(*bulkmoverpb.GroupStatus)(nil),            // 52: bulkmover.v1.GroupStatus
+	(*bulkmoverpb.ListPartitionsResponse)(nil), // 53: bulkmover.v1.ListPartitionsResponse
+	(*DigestSamples)(nil),                      // 54: bulkmover.cluster.v1.DigestSamples
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	31, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	33, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
 	0,  // 1: bulkmover.cluster.v1.ReadFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	32, // 2: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
-	32, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	28, // 4: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	33, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	34, // 2: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
+	34, // 3: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	29, // 4: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	35, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
 	5,  // 6: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	32, // 7: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
-	29, // 8: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	32, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	34, // 10: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
-	35, // 11: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	36, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	37, // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	38, // 14: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	38, // 15: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	32, // 16: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	39, // 17: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	40, // 18: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	41, // 19: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	17, // 20: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	42, // 21: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	42, // 22: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	42, // 23: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	30, // 24: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 25: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	43, // 26: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	41, // 27: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	31, // 28: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	31, // 29: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	23, // 30: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 31: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	23, // 32: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	21, // 33: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	43, // 34: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	41, // 35: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	44, // 36: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	44, // 37: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	45, // 38: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	1,  // 39: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 40: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	4,  // 41: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	7,  // 42: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	46, // 43: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	47, // 44: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	48, // 45: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	9,  // 46: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	10, // 47: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	11, // 48: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	13, // 49: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	49, // 50: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.v1.Empty
-	15, // 51: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	18, // 52: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	20, // 53: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	22, // 54: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	24, // 55: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	25, // 56: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
-	49, // 57: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 58: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	4,  // 59: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	49, // 60: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	49, // 61: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	49, // 62: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	8,  // 63: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	50, // 64: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	51, // 65: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	12, // 66: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	14, // 67: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	52, // 68: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
-	16, // 69: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	19, // 70: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	26, // 71: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	49, // 72: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	26, // 73: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	49, // 74: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	57, // [57:75] is the sub-list for method output_type
-	39, // [39:57] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	34, // 7: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	30, // 8: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	34, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	36, // 10: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	31, // 11: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
+	37, // 12: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	38, // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	39, // 14: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	40, // 15: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	40, // 16: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	34, // 17: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	41, // 18: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	42, // 19: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	43, // 20: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	18, // 21: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	44, // 22: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	44, // 23: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	44, // 24: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	32, // 25: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 26: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	45, // 27: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	43, // 28: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	33, // 29: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	33, // 30: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	24, // 31: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 32: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	24, // 33: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	22, // 34: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	45, // 35: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	43, // 36: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	46, // 37: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	46, // 38: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	47, // 39: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	1,  // 40: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
+	2,  // 41: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	4,  // 42: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
+	8,  // 43: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
+	48, // 44: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	49, // 45: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	49, // 46: bulkmover.cluster.v1.Peer.PrepareHandover:input_type -> bulkmover.v1.TransferLeaderRequest
+	7,  // 47: bulkmover.cluster.v1.Peer.WarmCache:input_type -> bulkmover.cluster.v1.WarmCacheRequest
+	50, // 48: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	10, // 49: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	11, // 50: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	12, // 51: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	14, // 52: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	51, // 53: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.v1.Empty
+	16, // 54: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	19, // 55: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	21, // 56: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	23, // 57: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	25, // 58: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	26, // 59: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
+	51, // 60: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 61: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	4,  // 62: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	51, // 63: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	51, // 64: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	51, // 65: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	51, // 66: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
+	51, // 67: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
+	9,  // 68: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	52, // 69: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	53, // 70: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	13, // 71: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	15, // 72: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	54, // 73: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
+	17, // 74: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	20, // 75: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	27, // 76: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	51, // 77: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	27, // 78: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	51, // 79: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	60, // [60:80] is the sub-list for method output_type
+	40, // [40:60] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -2509,11 +2640,11 @@ func file_clusterpb_peer_proto_init() {
 	file_clusterpb_digest_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_witness_proto_init()
-	file_clusterpb_peer_proto_msgTypes[19].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[20].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
 	}
-	file_clusterpb_peer_proto_msgTypes[26].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[27].OneofWrappers = []any{
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
@@ -2524,7 +2655,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -234,6 +234,8 @@ const (
 	Peer_Join_FullMethodName               = "/bulkmover.cluster.v1.Peer/Join"
 	Peer_RemoveMember_FullMethodName       = "/bulkmover.cluster.v1.Peer/RemoveMember"
 	Peer_TransferLeader_FullMethodName     = "/bulkmover.cluster.v1.Peer/TransferLeader"
+	Peer_PrepareHandover_FullMethodName    = "/bulkmover.cluster.v1.Peer/PrepareHandover"
+	Peer_WarmCache_FullMethodName          = "/bulkmover.cluster.v1.Peer/WarmCache"
 	Peer_Propose_FullMethodName            = "/bulkmover.cluster.v1.Peer/Propose"
 	Peer_GetGroupStatus_FullMethodName     = "/bulkmover.cluster.v1.Peer/GetGroupStatus"
 	Peer_DescribePartitions_FullMethodName = "/bulkmover.cluster.v1.Peer/DescribePartitions"
@@ -263,6 +265,10 @@ type PeerClient interface {
 	RemoveMember(ctx context.Context, in *bulkmoverpb.RemoveNodeRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// TransferLeader (leader) returns once another node, or the named one, leads.
 	TransferLeader(ctx context.Context, in *bulkmoverpb.TransferLeaderRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	// PrepareHandover (leader) warms the cache of the named node, for a few seconds at most.
+	PrepareHandover(ctx context.Context, in *bulkmoverpb.TransferLeaderRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	// WarmCache returns once this replica has repeated the caller's recent reads.
+	WarmCache(ctx context.Context, in *WarmCacheRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// Propose (leader) returns once the catalog has applied the command. A command that the catalog
 	// rejects fails with REASON_INVALID.
 	Propose(ctx context.Context, in *Command, opts ...grpc.CallOption) (*ProposeResponse, error)
@@ -331,6 +337,26 @@ func (c *peerClient) TransferLeader(ctx context.Context, in *bulkmoverpb.Transfe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.Empty)
 	err := c.cc.Invoke(ctx, Peer_TransferLeader_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) PrepareHandover(ctx context.Context, in *bulkmoverpb.TransferLeaderRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(bulkmoverpb.Empty)
+	err := c.cc.Invoke(ctx, Peer_PrepareHandover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) WarmCache(ctx context.Context, in *WarmCacheRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(bulkmoverpb.Empty)
+	err := c.cc.Invoke(ctx, Peer_WarmCache_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -490,6 +516,10 @@ type PeerServer interface {
 	RemoveMember(context.Context, *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.Empty, error)
 	// TransferLeader (leader) returns once another node, or the named one, leads.
 	TransferLeader(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error)
+	// PrepareHandover (leader) warms the cache of the named node, for a few seconds at most.
+	PrepareHandover(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error)
+	// WarmCache returns once this replica has repeated the caller's recent reads.
+	WarmCache(context.Context, *WarmCacheRequest) (*bulkmoverpb.Empty, error)
 	// Propose (leader) returns once the catalog has applied the command. A command that the catalog
 	// rejects fails with REASON_INVALID.
 	Propose(context.Context, *Command) (*ProposeResponse, error)
@@ -535,6 +565,12 @@ func (UnimplementedPeerServer) RemoveMember(context.Context, *bulkmoverpb.Remove
 }
 func (UnimplementedPeerServer) TransferLeader(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLeader not implemented")
+}
+func (UnimplementedPeerServer) PrepareHandover(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareHandover not implemented")
+}
+func (UnimplementedPeerServer) WarmCache(context.Context, *WarmCacheRequest) (*bulkmoverpb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method WarmCache not implemented")
 }
 func (UnimplementedPeerServer) Propose(context.Context, *Command) (*ProposeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Propose not implemented")
@@ -661,6 +697,42 @@ func _Peer_TransferLeader_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).TransferLeader(ctx, req.(*bulkmoverpb.TransferLeaderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_PrepareHandover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(bulkmoverpb.TransferLeaderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).PrepareHandover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_PrepareHandover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).PrepareHandover(ctx, req.(*bulkmoverpb.TransferLeaderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_WarmCache_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WarmCacheRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).WarmCache(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_WarmCache_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).WarmCache(ctx, req.(*WarmCacheRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -889,6 +961,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLeader",
 			Handler:    _Peer_TransferLeader_Handler,
+		},
+		{
+			MethodName: "PrepareHandover",
+			Handler:    _Peer_PrepareHandover_Handler,
+		},
+		{
+			MethodName: "WarmCache",
+			Handler:    _Peer_WarmCache_Handler,
 		},
 		{
 			MethodName: "Propose",
