@@ -151,10 +151,22 @@ func (s *Service) TransferLeader(ctx context.Context, request *bulkmoverpb.Trans
 			return nil, err
 		}
 	}
+	transfer := &bulkmoverpb.TransferLeaderRequest{Group: target.id, NodeId: nodeID}
+	warmingContext, cancel := context.WithTimeout(ctx, getWarmingTimeout(ctx))
+	defer cancel()
+	_, _ = target.leader.PrepareHandover(warmingContext, transfer) // A cold cache is no reason to refuse the transfer.
 	return current.changeGroup(ctx, target, func(ctx context.Context) error {
-		_, err := target.leader.TransferLeader(ctx, &bulkmoverpb.TransferLeaderRequest{Group: target.id, NodeId: nodeID})
+		_, err := target.leader.TransferLeader(ctx, transfer)
 		return err
 	})
+}
+
+// getWarmingTimeout leaves half of the caller's time for the transfer itself.
+func getWarmingTimeout(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(time.Until(deadline)/2, callTimeout)
+	}
+	return callTimeout
 }
 
 // selectSuccessor returns a live voter other than the group's leader, a current one if possible.

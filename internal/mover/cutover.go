@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -172,7 +173,7 @@ func (m *Mover) findCutoverWaitReason() string {
 	case m.destination.getLeader() == nil:
 		return fmt.Sprintf("group %d has no leader", m.move.Spec.Destination.Id)
 	}
-	return m.findReplicaWaitReason()
+	return cmp.Or(m.findReplicaWaitReason(), m.findWarmingWaitReason())
 }
 
 // stepFrozen drives the attempt in progress, or unfreezes a partition that no attempt of this mover

@@ -41,6 +41,9 @@ type Config struct {
 
 // Mover drives one outgoing move until its record is finished.
 type Mover struct {
+	// IsWarm reports whether the cache of a destination node is ready for the cutover. If it is nil, all are.
+	IsWarm func(nodeID uint64) bool
+
 	calls  *transfer.Calls
 	config Config
 

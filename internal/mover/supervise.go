@@ -11,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/replica"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/internal/warming"
 )
 
 // Supervisor runs the movers and resolvers of a replica while it leads.
@@ -18,6 +19,7 @@ type Supervisor struct {
 	replica *replica.Replica
 	config  Config
 	execute transfer.Executor
+	warmer  *warming.Sender
 	logger  *slog.Logger
 
 	// progress maps the move ID of each running mover to its immutable report after its latest Step.
@@ -25,8 +27,10 @@ type Supervisor struct {
 }
 
 // NewSupervisor returns a supervisor that has not started.
-func NewSupervisor(local *replica.Replica, config Config, execute transfer.Executor, logger *slog.Logger) *Supervisor {
-	return &Supervisor{replica: local, config: config, execute: execute, logger: logger}
+func NewSupervisor(
+	local *replica.Replica, config Config, execute transfer.Executor, warmer *warming.Sender, logger *slog.Logger,
+) *Supervisor {
+	return &Supervisor{replica: local, config: config, execute: execute, warmer: warmer, logger: logger}
 }
 
 // GetProgress returns the report of the running mover of move id, or nil.
@@ -81,6 +85,12 @@ func (s *Supervisor) runMover(ctx context.Context, id uint64) {
 	s.logger.Info("mover started", "move", id)
 	defer s.progress.Delete(id)
 	var running *Mover
+	var destinationCaches *warming.Move
+	defer func() {
+		if destinationCaches != nil {
+			destinationCaches.Close()
+		}
+	}()
 	var decision clusterpb.OutgoingMove_Decision
 	_ = transfer.Run(ctx, calls, s.execute, func() bool {
 		var move *clusterpb.OutgoingMove
@@ -93,9 +103,11 @@ func (s *Supervisor) runMover(ctx context.Context, id uint64) {
 			s.logger.Info("move decided", "move", id, "decision", decision.String(), "abort_reason", move.AbortReason)
 		}
 		if running == nil {
-			running = New(calls, s.config, move)
+			running, destinationCaches = New(calls, s.config, move), s.warmer.NewMove(move.Spec.Partition)
+			running.IsWarm = destinationCaches.IsWarm
 		}
 		isDone := running.Step(move, s.replica.GetGroupAddress())
+		destinationCaches.SetCopies(ctx, running.ListCopiesToWarm())
 		s.progress.Store(id, running.GetProgress())
 		return isDone
 	})

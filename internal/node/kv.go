@@ -73,6 +73,7 @@ func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bu
 func (s kvServer) getValue(ctx context.Context, request *bulkmoverpb.GetRequest, maxValueBytes int) (*bulkmoverpb.GetResponse, error) {
 	response := &bulkmoverpb.GetResponse{}
 	return response, s.readStore(ctx, request.Partition, func(store *partition.Store) (int, error) {
+		s.warming.Reads.RecordGet(request.Partition, request.Key)
 		var refusal error
 		err := store.VisitValue(request.Key, func(value []byte) {
 			if len(value) > maxValueBytes {
@@ -89,6 +90,7 @@ func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetReq
 	response := &bulkmoverpb.MultiGetResponse{}
 	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
 		for _, key := range request.Keys {
+			s.warming.Reads.RecordGet(request.Partition, key)
 			value, found, err := view.PeekValue(key)
 			if err != nil {
 				return 0, err
@@ -109,7 +111,10 @@ func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetReq
 func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
 	response := &bulkmoverpb.ScanResponse{}
 	return response, s.readView(ctx, request.Partition, func(view *partition.View) (int, error) {
-		return readPage(ctx, view, request, response)
+		byteCount, err := readPage(ctx, view, request, response)
+		startKey, _ := getScanBounds(request)
+		s.warming.Reads.RecordScan(request.Partition, startKey, byteCount)
+		return byteCount, err
 	})
 }
 

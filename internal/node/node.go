@@ -40,6 +40,7 @@ type node struct {
 	replica *replica.Replica
 	movers  *mover.Supervisor
 	load    *loadTracker
+	warming *cacheWarming
 	router  *router
 	// credentials is nil without TLS.
 	credentials *security.Credentials
@@ -126,6 +127,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		beginShutdown: beginShutdown, resources: resourceBudget, viewSlots: semaphore.NewWeighted(int64(resourceBudget.ReadCount)),
 		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
 	}
+	n.warming = newCacheWarming(resourceBudget, n.pool)
 	n.multiplexer = kvServer{node: n}.newMultiplexer()
 	defer n.multiplexer.Close()
 	defer n.pool.Close()
@@ -169,7 +171,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	n.movers = mover.NewSupervisor(n.replica, mover.Config{
 		Address: address, FreezeTimeout: config.getFreezeTimeout(), MaxChunkBytes: config.MaxChunkBytes,
 		LogChunkCount: config.LogChunkCount,
-	}, transfer.NewPeerExecutor(n.pool), n.logger)
+	}, transfer.NewPeerExecutor(n.pool), &n.warming.Sender, n.logger)
 	if config.Group == controlGroupID {
 		n.control = control.New(control.Config{
 			ClusterID: config.ClusterID, Store: controlStore{n.replica}, Pool: n.pool, Logger: n.logger,

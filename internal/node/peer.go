@@ -26,6 +26,9 @@ func (s peerServer) Join(ctx context.Context, request *clusterpb.JoinRequest) (*
 }
 
 func (s peerServer) RemoveMember(ctx context.Context, request *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.Empty, error) {
+	if request.NodeId == s.config.ID && s.replica.GetLeadership().IsLeader {
+		s.warmSuccessor(ctx, 0, shutdownWarmingTimeout)
+	}
 	return &bulkmoverpb.Empty{}, s.replica.RemoveMember(ctx, request.NodeId)
 }
 

@@ -40,11 +40,12 @@ func runWithShutdownTimeout(ctx context.Context, run func(beginShutdown context.
 
 // handOverLeadership lets the group continue without an election, and the calls in progress finish.
 func (n *node) handOverLeadership(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
-	defer cancel()
 	if !n.replica.GetLeadership().IsLeader {
 		return
 	}
+	n.warmSuccessor(ctx, 0, shutdownWarmingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
 	for n.replica.GetLeadership().IsLeader && ctx.Err() == nil {
 		err := n.replica.TransferLeader(ctx, 0)
 		if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_INVALID {
