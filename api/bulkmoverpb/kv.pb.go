@@ -73,7 +73,7 @@ func (x CallBatch_Call_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CallBatch_Call_Method.Descriptor instead.
 func (CallBatch_Call_Method) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16, 0, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17, 0, 0}
 }
 
 type Refusal_Reason int32
@@ -96,6 +96,8 @@ const (
 	Refusal_REASON_UNAVAILABLE Refusal_Reason = 7
 	// Retryable at another address: the call names a cluster, group or node, and this node is not that one.
 	Refusal_REASON_WRONG_NODE Refusal_Reason = 8
+	// Retryable with a new WriteID that has write_position.
+	Refusal_REASON_STALE_WRITE_ID Refusal_Reason = 9
 )
 
 // Enum value maps for Refusal_Reason.
@@ -110,17 +112,19 @@ var (
 		6: "REASON_OVERLOADED",
 		7: "REASON_UNAVAILABLE",
 		8: "REASON_WRONG_NODE",
+		9: "REASON_STALE_WRITE_ID",
 	}
 	Refusal_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED": 0,
-		"REASON_INVALID":     1,
-		"REASON_NOT_FOUND":   2,
-		"REASON_NOT_LEADER":  3,
-		"REASON_CUTOVER":     4,
-		"REASON_MOVED":       5,
-		"REASON_OVERLOADED":  6,
-		"REASON_UNAVAILABLE": 7,
-		"REASON_WRONG_NODE":  8,
+		"REASON_UNSPECIFIED":    0,
+		"REASON_INVALID":        1,
+		"REASON_NOT_FOUND":      2,
+		"REASON_NOT_LEADER":     3,
+		"REASON_CUTOVER":        4,
+		"REASON_MOVED":          5,
+		"REASON_OVERLOADED":     6,
+		"REASON_UNAVAILABLE":    7,
+		"REASON_WRONG_NODE":     8,
+		"REASON_STALE_WRITE_ID": 9,
 	}
 )
 
@@ -148,7 +152,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Record struct {
@@ -264,6 +268,75 @@ func (x *Mutation) GetDelete() bool {
 	return false
 }
 
+// WriteID makes a write apply at most once, however often it is sent and whichever group owns the partition.
+// A repeated write returns the first one's result. Its position and nonce must be the same in every attempt.
+//
+// A partition keeps the results of at least its latest 131,072 writes that had an ID. An ID that is older than
+// its kept results never applies. It fails with OUT_OF_RANGE and no Refusal: an earlier attempt may have applied.
+type WriteID struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A write_position that the partition returned before the first attempt; 0 if none is known.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// 16 bytes that no other write with this position has, such as a random UUID.
+	Nonce []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Set unless an earlier attempt has an unknown outcome. A position that is too old to allow for further
+	// attempts is then refused with REASON_STALE_WRITE_ID and the current write_position.
+	IsFirstAttempt bool `protobuf:"varint,3,opt,name=is_first_attempt,json=isFirstAttempt,proto3" json:"is_first_attempt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WriteID) Reset() {
+	*x = WriteID{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteID) ProtoMessage() {}
+
+func (x *WriteID) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteID.ProtoReflect.Descriptor instead.
+func (*WriteID) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WriteID) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *WriteID) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *WriteID) GetIsFirstAttempt() bool {
+	if x != nil {
+		return x.IsFirstAttempt
+	}
+	return false
+}
+
 type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -274,7 +347,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[2]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +359,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[2]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +372,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{2}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetRequest) GetPartition() string {
@@ -326,7 +399,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +411,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +424,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{3}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -378,7 +451,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +463,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +476,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{4}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MultiGetRequest) GetPartition() string {
@@ -430,7 +503,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +515,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +528,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{5}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MultiGetResponse) GetResults() []*GetResponse {
@@ -470,13 +543,14 @@ type PutRequest struct {
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	WriteId       *WriteID               `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +562,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +575,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{6}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutRequest) GetPartition() string {
@@ -525,17 +599,25 @@ func (x *PutRequest) GetValue() []byte {
 	return nil
 }
 
+func (x *PutRequest) GetWriteId() *WriteID {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
 type DeleteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	WriteId       *WriteID               `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +629,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +642,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{7}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteRequest) GetPartition() string {
@@ -577,20 +659,28 @@ func (x *DeleteRequest) GetKey() []byte {
 	return nil
 }
 
+func (x *DeleteRequest) GetWriteId() *WriteID {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
 type BatchRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Mutations []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// When set, the batch applies only if this is the partition's fence, which AdvanceFence and every move
 	// change. Otherwise it is refused with REASON_INVALID and current_fence.
-	Fence         []byte `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence         []byte   `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	WriteId       *WriteID `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +692,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +705,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{8}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BatchRequest) GetPartition() string {
@@ -639,6 +729,13 @@ func (x *BatchRequest) GetFence() []byte {
 	return nil
 }
 
+func (x *BatchRequest) GetWriteId() *WriteID {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
 type AdvanceFenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -648,7 +745,7 @@ type AdvanceFenceRequest struct {
 
 func (x *AdvanceFenceRequest) Reset() {
 	*x = AdvanceFenceRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +757,7 @@ func (x *AdvanceFenceRequest) String() string {
 func (*AdvanceFenceRequest) ProtoMessage() {}
 
 func (x *AdvanceFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +770,7 @@ func (x *AdvanceFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFenceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceFenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{9}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdvanceFenceRequest) GetPartition() string {
@@ -693,7 +790,7 @@ type AdvanceFenceResponse struct {
 
 func (x *AdvanceFenceResponse) Reset() {
 	*x = AdvanceFenceResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +802,7 @@ func (x *AdvanceFenceResponse) String() string {
 func (*AdvanceFenceResponse) ProtoMessage() {}
 
 func (x *AdvanceFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +815,7 @@ func (x *AdvanceFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFenceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceFenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{10}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdvanceFenceResponse) GetFence() []byte {
@@ -731,14 +828,16 @@ func (x *AdvanceFenceResponse) GetFence() []byte {
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The partition's version after the write.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// For the WriteID of a later write.
+	WritePosition uint64 `protobuf:"varint,2,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +849,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,12 +862,19 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResponse) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetWritePosition() uint64 {
+	if x != nil {
+		return x.WritePosition
 	}
 	return 0
 }
@@ -779,15 +885,16 @@ type CompareAndSwapRequest struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	ExpectedValue []byte                 `protobuf:"bytes,3,opt,name=expected_value,json=expectedValue,proto3" json:"expected_value,omitempty"`
 	// When set, the swap requires that the key does not exist; expected_value must be empty.
-	ExpectedAbsent bool   `protobuf:"varint,4,opt,name=expected_absent,json=expectedAbsent,proto3" json:"expected_absent,omitempty"`
-	Value          []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	ExpectedAbsent bool     `protobuf:"varint,4,opt,name=expected_absent,json=expectedAbsent,proto3" json:"expected_absent,omitempty"`
+	Value          []byte   `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	WriteId        *WriteID `protobuf:"bytes,6,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CompareAndSwapRequest) Reset() {
 	*x = CompareAndSwapRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +906,7 @@ func (x *CompareAndSwapRequest) String() string {
 func (*CompareAndSwapRequest) ProtoMessage() {}
 
 func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +919,7 @@ func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompareAndSwapRequest) GetPartition() string {
@@ -850,17 +957,26 @@ func (x *CompareAndSwapRequest) GetValue() []byte {
 	return nil
 }
 
+func (x *CompareAndSwapRequest) GetWriteId() *WriteID {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
 type CompareAndSwapResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Swapped       bool                   `protobuf:"varint,1,opt,name=swapped,proto3" json:"swapped,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Swapped bool                   `protobuf:"varint,1,opt,name=swapped,proto3" json:"swapped,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// For the WriteID of a later write.
+	WritePosition uint64 `protobuf:"varint,3,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompareAndSwapResponse) Reset() {
 	*x = CompareAndSwapResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +988,7 @@ func (x *CompareAndSwapResponse) String() string {
 func (*CompareAndSwapResponse) ProtoMessage() {}
 
 func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1001,7 @@ func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapResponse.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CompareAndSwapResponse) GetSwapped() bool {
@@ -898,6 +1014,13 @@ func (x *CompareAndSwapResponse) GetSwapped() bool {
 func (x *CompareAndSwapResponse) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *CompareAndSwapResponse) GetWritePosition() uint64 {
+	if x != nil {
+		return x.WritePosition
 	}
 	return 0
 }
@@ -917,7 +1040,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1052,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1065,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanRequest) GetPartition() string {
@@ -992,7 +1115,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1127,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1140,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanResponse) GetRecords() []*Record {
@@ -1053,7 +1176,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1188,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1201,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CallBatch) GetTimeoutMs() uint32 {
@@ -1104,7 +1227,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1239,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1252,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResultBatch) GetResults() []*ResultBatch_Result {
@@ -1147,14 +1270,16 @@ type Refusal struct {
 	// With REASON_WRONG_NODE, the cluster of the node that refused.
 	ClusterId []byte `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The partition's fence, if a batch was refused because it carried another.
-	CurrentFence  []byte `protobuf:"bytes,10,opt,name=current_fence,json=currentFence,proto3" json:"current_fence,omitempty"`
+	CurrentFence []byte `protobuf:"bytes,10,opt,name=current_fence,json=currentFence,proto3" json:"current_fence,omitempty"`
+	// With REASON_STALE_WRITE_ID, the position for the next WriteID.
+	WritePosition uint64 `protobuf:"varint,11,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1291,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1304,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1210,6 +1335,13 @@ func (x *Refusal) GetCurrentFence() []byte {
 	return nil
 }
 
+func (x *Refusal) GetWritePosition() uint64 {
+	if x != nil {
+		return x.WritePosition
+	}
+	return 0
+}
+
 // Route locates a group.
 type Route struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1227,7 +1359,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1371,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1384,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -1303,7 +1435,7 @@ type CallBatch_Call struct {
 
 func (x *CallBatch_Call) Reset() {
 	*x = CallBatch_Call{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1447,7 @@ func (x *CallBatch_Call) String() string {
 func (*CallBatch_Call) ProtoMessage() {}
 
 func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1460,7 @@ func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch_Call.ProtoReflect.Descriptor instead.
 func (*CallBatch_Call) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *CallBatch_Call) GetId() uint64 {
@@ -1368,7 +1500,7 @@ type ResultBatch_Result struct {
 
 func (x *ResultBatch_Result) Reset() {
 	*x = ResultBatch_Result{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1512,7 @@ func (x *ResultBatch_Result) String() string {
 func (*ResultBatch_Result) ProtoMessage() {}
 
 func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1525,7 @@ func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch_Result.ProtoReflect.Descriptor instead.
 func (*ResultBatch_Result) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *ResultBatch_Result) GetId() uint64 {
@@ -1435,7 +1567,11 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"<\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"e\n" +
+	"\aWriteID\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12(\n" +
+	"\x10is_first_attempt\x18\x03 \x01(\bR\x0eisFirstAttempt\"<\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
@@ -1447,34 +1583,40 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"G\n" +
 	"\x10MultiGetResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.bulkmover.v1.GetResponseR\aresults\"R\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.bulkmover.v1.GetResponseR\aresults\"\x84\x01\n" +
 	"\n" +
 	"PutRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"?\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x120\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"q\n" +
 	"\rDeleteRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"x\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
+	"\bwrite_id\x18\x03 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"\xaa\x01\n" +
 	"\fBatchRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\fR\x05fence\"3\n" +
+	"\x05fence\x18\x03 \x01(\fR\x05fence\x120\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"3\n" +
 	"\x13AdvanceFenceRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\",\n" +
 	"\x14AdvanceFenceResponse\x12\x14\n" +
-	"\x05fence\x18\x01 \x01(\fR\x05fence\")\n" +
+	"\x05fence\x18\x01 \x01(\fR\x05fence\"P\n" +
 	"\rWriteResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xad\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
+	"\x0ewrite_position\x18\x02 \x01(\x04R\rwritePosition\"\xdf\x01\n" +
 	"\x15CompareAndSwapRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12%\n" +
 	"\x0eexpected_value\x18\x03 \x01(\fR\rexpectedValue\x12'\n" +
 	"\x0fexpected_absent\x18\x04 \x01(\bR\x0eexpectedAbsent\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05value\"L\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x120\n" +
+	"\bwrite_id\x18\x06 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"s\n" +
 	"\x16CompareAndSwapResponse\x12\x18\n" +
 	"\aswapped\x18\x01 \x01(\bR\aswapped\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
+	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\"\x8f\x01\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1507,14 +1649,15 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
-	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xfe\x02\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xc0\x03\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\fR\tclusterId\x12#\n" +
 	"\rcurrent_fence\x18\n" +
-	" \x01(\fR\fcurrentFence\"\xcd\x01\n" +
+	" \x01(\fR\fcurrentFence\x12%\n" +
+	"\x0ewrite_position\x18\v \x01(\x04R\rwritePosition\"\xe8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x14\n" +
@@ -1524,7 +1667,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\fREASON_MOVED\x10\x05\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\x06\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\a\x12\x15\n" +
-	"\x11REASON_WRONG_NODE\x10\b\"\x93\x01\n" +
+	"\x11REASON_WRONG_NODE\x10\b\x12\x19\n" +
+	"\x15REASON_STALE_WRITE_ID\x10\t\"\x93\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
@@ -1555,65 +1699,70 @@ func file_bulkmoverpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(CallBatch_Call_Method)(0),     // 0: bulkmover.v1.CallBatch.Call.Method
 	(Refusal_Reason)(0),            // 1: bulkmover.v1.Refusal.Reason
 	(*Record)(nil),                 // 2: bulkmover.v1.Record
 	(*Mutation)(nil),               // 3: bulkmover.v1.Mutation
-	(*GetRequest)(nil),             // 4: bulkmover.v1.GetRequest
-	(*GetResponse)(nil),            // 5: bulkmover.v1.GetResponse
-	(*MultiGetRequest)(nil),        // 6: bulkmover.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),       // 7: bulkmover.v1.MultiGetResponse
-	(*PutRequest)(nil),             // 8: bulkmover.v1.PutRequest
-	(*DeleteRequest)(nil),          // 9: bulkmover.v1.DeleteRequest
-	(*BatchRequest)(nil),           // 10: bulkmover.v1.BatchRequest
-	(*AdvanceFenceRequest)(nil),    // 11: bulkmover.v1.AdvanceFenceRequest
-	(*AdvanceFenceResponse)(nil),   // 12: bulkmover.v1.AdvanceFenceResponse
-	(*WriteResponse)(nil),          // 13: bulkmover.v1.WriteResponse
-	(*CompareAndSwapRequest)(nil),  // 14: bulkmover.v1.CompareAndSwapRequest
-	(*CompareAndSwapResponse)(nil), // 15: bulkmover.v1.CompareAndSwapResponse
-	(*ScanRequest)(nil),            // 16: bulkmover.v1.ScanRequest
-	(*ScanResponse)(nil),           // 17: bulkmover.v1.ScanResponse
-	(*CallBatch)(nil),              // 18: bulkmover.v1.CallBatch
-	(*ResultBatch)(nil),            // 19: bulkmover.v1.ResultBatch
-	(*Refusal)(nil),                // 20: bulkmover.v1.Refusal
-	(*Route)(nil),                  // 21: bulkmover.v1.Route
-	(*CallBatch_Call)(nil),         // 22: bulkmover.v1.CallBatch.Call
-	(*ResultBatch_Result)(nil),     // 23: bulkmover.v1.ResultBatch.Result
+	(*WriteID)(nil),                // 4: bulkmover.v1.WriteID
+	(*GetRequest)(nil),             // 5: bulkmover.v1.GetRequest
+	(*GetResponse)(nil),            // 6: bulkmover.v1.GetResponse
+	(*MultiGetRequest)(nil),        // 7: bulkmover.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),       // 8: bulkmover.v1.MultiGetResponse
+	(*PutRequest)(nil),             // 9: bulkmover.v1.PutRequest
+	(*DeleteRequest)(nil),          // 10: bulkmover.v1.DeleteRequest
+	(*BatchRequest)(nil),           // 11: bulkmover.v1.BatchRequest
+	(*AdvanceFenceRequest)(nil),    // 12: bulkmover.v1.AdvanceFenceRequest
+	(*AdvanceFenceResponse)(nil),   // 13: bulkmover.v1.AdvanceFenceResponse
+	(*WriteResponse)(nil),          // 14: bulkmover.v1.WriteResponse
+	(*CompareAndSwapRequest)(nil),  // 15: bulkmover.v1.CompareAndSwapRequest
+	(*CompareAndSwapResponse)(nil), // 16: bulkmover.v1.CompareAndSwapResponse
+	(*ScanRequest)(nil),            // 17: bulkmover.v1.ScanRequest
+	(*ScanResponse)(nil),           // 18: bulkmover.v1.ScanResponse
+	(*CallBatch)(nil),              // 19: bulkmover.v1.CallBatch
+	(*ResultBatch)(nil),            // 20: bulkmover.v1.ResultBatch
+	(*Refusal)(nil),                // 21: bulkmover.v1.Refusal
+	(*Route)(nil),                  // 22: bulkmover.v1.Route
+	(*CallBatch_Call)(nil),         // 23: bulkmover.v1.CallBatch.Call
+	(*ResultBatch_Result)(nil),     // 24: bulkmover.v1.ResultBatch.Result
 }
 var file_bulkmoverpb_kv_proto_depIdxs = []int32{
-	5,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
-	3,  // 1: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
-	2,  // 2: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
-	22, // 3: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
-	23, // 4: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
-	1,  // 5: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
-	21, // 6: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
-	0,  // 7: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
-	4,  // 8: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
-	6,  // 9: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
-	8,  // 10: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
-	9,  // 11: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
-	14, // 12: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
-	10, // 13: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
-	11, // 14: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
-	16, // 15: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
-	18, // 16: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
-	5,  // 17: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
-	7,  // 18: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
-	13, // 19: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
-	13, // 20: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
-	15, // 21: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
-	13, // 22: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
-	12, // 23: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
-	17, // 24: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
-	19, // 25: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
+	4,  // 1: bulkmover.v1.PutRequest.write_id:type_name -> bulkmover.v1.WriteID
+	4,  // 2: bulkmover.v1.DeleteRequest.write_id:type_name -> bulkmover.v1.WriteID
+	3,  // 3: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
+	4,  // 4: bulkmover.v1.BatchRequest.write_id:type_name -> bulkmover.v1.WriteID
+	4,  // 5: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
+	2,  // 6: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
+	23, // 7: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
+	24, // 8: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
+	1,  // 9: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
+	22, // 10: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
+	0,  // 11: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
+	5,  // 12: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
+	7,  // 13: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
+	9,  // 14: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
+	10, // 15: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
+	15, // 16: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
+	11, // 17: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
+	12, // 18: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
+	17, // 19: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
+	19, // 20: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
+	6,  // 21: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
+	8,  // 22: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
+	14, // 23: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
+	14, // 24: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
+	16, // 25: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
+	14, // 26: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
+	13, // 27: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
+	18, // 28: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
+	20, // 29: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_kv_proto_init() }
@@ -1627,7 +1776,7 @@ func file_bulkmoverpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_kv_proto_rawDesc), len(file_bulkmoverpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

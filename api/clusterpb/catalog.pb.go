@@ -1333,6 +1333,8 @@ type CreatePartition struct {
 	Id        uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The command is rejected if the group already has this many stores; 0 is no limit. The leader sets it.
 	MaxStoreCount uint64 `protobuf:"varint,3,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
+	// The position at which the store's ResultTable starts. The leader sets it.
+	WritePosition uint64 `protobuf:"varint,4,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1384,6 +1386,13 @@ func (x *CreatePartition) GetId() uint64 {
 func (x *CreatePartition) GetMaxStoreCount() uint64 {
 	if x != nil {
 		return x.MaxStoreCount
+	}
+	return 0
+}
+
+func (x *CreatePartition) GetWritePosition() uint64 {
+	if x != nil {
+		return x.WritePosition
 	}
 	return 0
 }
@@ -2614,11 +2623,12 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\rexpect_member\x18\x1e \x01(\v2\".bulkmover.cluster.v1.ExpectMemberH\x00R\fexpectMember\x12I\n" +
 	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12V\n" +
 	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochsB\x06\n" +
-	"\x04kind\"g\n" +
+	"\x04kind\"\x8e\x01\n" +
 	"\x0fCreatePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12&\n" +
-	"\x0fmax_store_count\x18\x03 \x01(\x04R\rmaxStoreCount\"=\n" +
+	"\x0fmax_store_count\x18\x03 \x01(\x04R\rmaxStoreCount\x12%\n" +
+	"\x0ewrite_position\x18\x04 \x01(\x04R\rwritePosition\"=\n" +
 	"\rDropPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"/\n" +

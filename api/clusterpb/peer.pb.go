@@ -2209,8 +2209,10 @@ type ExportRequest_Changes struct {
 	MaxThrough uint64 `protobuf:"varint,2,opt,name=max_through,json=maxThrough,proto3" json:"max_through,omitempty"`
 	// The writes to omit, ordered as in a Checkpoint.
 	SnapshotBounds []*SnapshotBound `protobuf:"bytes,3,rep,name=snapshot_bounds,json=snapshotBounds,proto3" json:"snapshot_bounds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The end of the receiver's ResultTable. The batch carries the results after it.
+	ResultsFrom   uint64 `protobuf:"varint,4,opt,name=results_from,json=resultsFrom,proto3" json:"results_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest_Changes) Reset() {
@@ -2262,6 +2264,13 @@ func (x *ExportRequest_Changes) GetSnapshotBounds() []*SnapshotBound {
 		return x.SnapshotBounds
 	}
 	return nil
+}
+
+func (x *ExportRequest_Changes) GetResultsFrom() uint64 {
+	if x != nil {
+		return x.ResultsFrom
+	}
+	return 0
 }
 
 var File_clusterpb_peer_proto protoreflect.FileDescriptor
@@ -2392,7 +2401,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x124\n" +
 	"\x05range\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\"L\n" +
 	"\x12SplitRangeResponse\x126\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\x97\x04\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\xba\x04\n" +
 	"\rExportRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x126\n" +
@@ -2401,12 +2410,13 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpriority\x18\x05 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12&\n" +
 	"\x0fmax_chunk_bytes\x18\x06 \x01(\x04R\rmaxChunkBytes\x12!\n" +
 	"\finline_chunk\x18\a \x01(\bR\vinlineChunk\x12/\n" +
-	"\x14min_bytes_per_second\x18\b \x01(\x04R\x11minBytesPerSecond\x1a\x8c\x01\n" +
+	"\x14min_bytes_per_second\x18\b \x01(\x04R\x11minBytesPerSecond\x1a\xaf\x01\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1f\n" +
 	"\vmax_through\x18\x02 \x01(\x04R\n" +
 	"maxThrough\x12L\n" +
-	"\x0fsnapshot_bounds\x18\x03 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBoundsB\x06\n" +
+	"\x0fsnapshot_bounds\x18\x03 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\x12!\n" +
+	"\fresults_from\x18\x04 \x01(\x04R\vresultsFromB\x06\n" +
 	"\x04kind\"\x84\x01\n" +
 	"\x0eExportResponse\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x126\n" +

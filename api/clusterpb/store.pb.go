@@ -79,11 +79,13 @@ func (x *KeyRange) GetEnd() []byte {
 type Summary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of applied writes. It is 0 in a chunk's summary.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	KeyCount      uint64 `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	LogicalBytes  uint64 `protobuf:"varint,3,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
-	DigestHigh    uint64 `protobuf:"fixed64,4,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
-	DigestLow     uint64 `protobuf:"fixed64,5,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	Version      uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	KeyCount     uint64 `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	LogicalBytes uint64 `protobuf:"varint,3,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	DigestHigh   uint64 `protobuf:"fixed64,4,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
+	DigestLow    uint64 `protobuf:"fixed64,5,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	// Absent in a chunk's summary and in one that is computed from the records.
+	Results       *ResultTable `protobuf:"bytes,6,opt,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,95 @@ func (x *Summary) GetDigestLow() uint64 {
 	return 0
 }
 
+func (x *Summary) GetResults() *ResultTable {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// ResultTable describes the stored results of the writes that had an ID. Each result has a position, which is one
+// above that of the result before it. Positions belong to the partition, so they continue at its next owner.
+//
+// The table has an older generation, (floor, split], and a newer one, (split, end]. When the newer one is full, it
+// becomes the older one, and the former older one is evicted.
+type ResultTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	Split uint64                 `protobuf:"varint,2,opt,name=split,proto3" json:"split,omitempty"`
+	End   uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The sum of the hashes of each generation's results.
+	OlderChecksum uint64 `protobuf:"fixed64,4,opt,name=older_checksum,json=olderChecksum,proto3" json:"older_checksum,omitempty"`
+	NewerChecksum uint64 `protobuf:"fixed64,5,opt,name=newer_checksum,json=newerChecksum,proto3" json:"newer_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultTable) Reset() {
+	*x = ResultTable{}
+	mi := &file_clusterpb_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultTable) ProtoMessage() {}
+
+func (x *ResultTable) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultTable.ProtoReflect.Descriptor instead.
+func (*ResultTable) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ResultTable) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *ResultTable) GetSplit() uint64 {
+	if x != nil {
+		return x.Split
+	}
+	return 0
+}
+
+func (x *ResultTable) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *ResultTable) GetOlderChecksum() uint64 {
+	if x != nil {
+		return x.OlderChecksum
+	}
+	return 0
+}
+
+func (x *ResultTable) GetNewerChecksum() uint64 {
+	if x != nil {
+		return x.NewerChecksum
+	}
+	return 0
+}
+
 // Checkpoint is a receiver's position in a transfer, in log indexes of the exporting group.
 //
 // Invariant: each covered key has its latest value, or is in the exporter's change index after
@@ -173,7 +264,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_clusterpb_store_proto_msgTypes[2]
+	mi := &file_clusterpb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +276,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[2]
+	mi := &file_clusterpb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +289,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Checkpoint) GetChangesThrough() uint64 {
@@ -240,7 +331,7 @@ type SnapshotBound struct {
 
 func (x *SnapshotBound) Reset() {
 	*x = SnapshotBound{}
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +343,7 @@ func (x *SnapshotBound) String() string {
 func (*SnapshotBound) ProtoMessage() {}
 
 func (x *SnapshotBound) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[3]
+	mi := &file_clusterpb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +356,7 @@ func (x *SnapshotBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBound.ProtoReflect.Descriptor instead.
 func (*SnapshotBound) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotBound) GetStartKey() []byte {
@@ -309,7 +400,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +412,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +425,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreState) GetFormatVersion() uint32 {
@@ -421,7 +512,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +524,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +537,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *File) GetChecksumHigh() uint64 {
@@ -497,7 +588,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +600,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +613,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetRange() *KeyRange {
@@ -578,7 +669,7 @@ type SnapshotBoundLimit struct {
 
 func (x *SnapshotBoundLimit) Reset() {
 	*x = SnapshotBoundLimit{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +681,7 @@ func (x *SnapshotBoundLimit) String() string {
 func (*SnapshotBoundLimit) ProtoMessage() {}
 
 func (x *SnapshotBoundLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +694,7 @@ func (x *SnapshotBoundLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBoundLimit.ProtoReflect.Descriptor instead.
 func (*SnapshotBoundLimit) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotBoundLimit) GetMaxBytes() uint64 {
@@ -629,17 +720,19 @@ type ChangeBatch struct {
 	SnapshotIndex uint64                 `protobuf:"varint,3,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// The exporter's summary at snapshot_index.
 	ExporterSummary *Summary `protobuf:"bytes,4,opt,name=exporter_summary,json=exporterSummary,proto3" json:"exporter_summary,omitempty"`
-	// Absent if the batch has no key.
+	// Absent if the batch has no key and no write result.
 	File *File `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
 	// The batch also omits the writes that these bounds contain. A receiver for which one does not hold rejects it.
 	SnapshotBounds []*SnapshotBound `protobuf:"bytes,6,rep,name=snapshot_bounds,json=snapshotBounds,proto3" json:"snapshot_bounds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The file also holds the write results in (results_from, exporter_summary.results.end].
+	ResultsFrom   uint64 `protobuf:"varint,7,opt,name=results_from,json=resultsFrom,proto3" json:"results_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +744,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +757,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeBatch) GetFrom() uint64 {
@@ -709,6 +802,13 @@ func (x *ChangeBatch) GetSnapshotBounds() []*SnapshotBound {
 	return nil
 }
 
+func (x *ChangeBatch) GetResultsFrom() uint64 {
+	if x != nil {
+		return x.ResultsFrom
+	}
+	return 0
+}
+
 // Transfer is the unit that a receiver applies: the chunks in one ingest, then the change batch.
 type Transfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -720,7 +820,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +832,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +845,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transfer) GetChunks() []*Chunk {
@@ -770,14 +870,19 @@ type Write struct {
 	// If present and not met, the write changes nothing but the applied index.
 	Condition *Write_Condition `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
 	// If present and not the partition's fence, the catalog refuses the write.
-	Fence         []byte `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fence []byte `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// If present, the store applies the write at most once, and keeps its result.
+	Id *bulkmoverpb.WriteID `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	// With id, the number of results in a full generation of the ResultTable. It is in the log entry so that every
+	// replica decides alike, whatever its binary and flags.
+	GenerationSize uint32 `protobuf:"varint,6,opt,name=generation_size,json=generationSize,proto3" json:"generation_size,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +894,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +907,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Write) GetPartition() string {
@@ -833,6 +938,20 @@ func (x *Write) GetFence() []byte {
 	return nil
 }
 
+func (x *Write) GetId() *bulkmoverpb.WriteID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Write) GetGenerationSize() uint32 {
+	if x != nil {
+		return x.GenerationSize
+	}
+	return 0
+}
+
 type Write_Condition struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -844,7 +963,7 @@ type Write_Condition struct {
 
 func (x *Write_Condition) Reset() {
 	*x = Write_Condition{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +975,7 @@ func (x *Write_Condition) String() string {
 func (*Write_Condition) ProtoMessage() {}
 
 func (x *Write_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +988,7 @@ func (x *Write_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write_Condition.ProtoReflect.Descriptor instead.
 func (*Write_Condition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Write_Condition) GetKey() []byte {
@@ -900,7 +1019,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x15clusterpb/store.proto\x12\x14bulkmover.cluster.v1\x1a\x14bulkmoverpb/kv.proto\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xa5\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xe2\x01\n" +
 	"\aSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12#\n" +
@@ -908,7 +1027,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\vdigest_high\x18\x04 \x01(\x06R\n" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
-	"digest_low\x18\x05 \x01(\x06R\tdigestLow\"\xf7\x01\n" +
+	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12;\n" +
+	"\aresults\x18\x06 \x01(\v2!.bulkmover.cluster.v1.ResultTableR\aresults\"\x99\x01\n" +
+	"\vResultTable\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x14\n" +
+	"\x05split\x18\x02 \x01(\x04R\x05split\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\x12%\n" +
+	"\x0eolder_checksum\x18\x04 \x01(\x06R\rolderChecksum\x12%\n" +
+	"\x0enewer_checksum\x18\x05 \x01(\x06R\rnewerChecksum\"\xf7\x01\n" +
 	"\n" +
 	"Checkpoint\x12'\n" +
 	"\x0fchanges_through\x18\x01 \x01(\x04R\x0echangesThrough\x12(\n" +
@@ -946,22 +1072,25 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x14snapshot_bound_limit\x18\x06 \x01(\v2(.bulkmover.cluster.v1.SnapshotBoundLimitR\x12snapshotBoundLimit\"X\n" +
 	"\x12SnapshotBoundLimit\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\x04R\bmaxBytes\x12%\n" +
-	"\x0eoverhead_bytes\x18\x02 \x01(\x04R\roverheadBytes\"\xaa\x02\n" +
+	"\x0eoverhead_bytes\x18\x02 \x01(\x04R\roverheadBytes\"\xcd\x02\n" +
 	"\vChangeBatch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12%\n" +
 	"\x0esnapshot_index\x18\x03 \x01(\x04R\rsnapshotIndex\x12H\n" +
 	"\x10exporter_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x0fexporterSummary\x12.\n" +
 	"\x04file\x18\x05 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12L\n" +
-	"\x0fsnapshot_bounds\x18\x06 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\"|\n" +
+	"\x0fsnapshot_bounds\x18\x06 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\x12!\n" +
+	"\fresults_from\x18\a \x01(\x04R\vresultsFrom\"|\n" +
 	"\bTransfer\x123\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x1b.bulkmover.cluster.v1.ChunkR\x06chunks\x12;\n" +
-	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xa5\x02\n" +
+	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xf5\x02\n" +
 	"\x05Write\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12C\n" +
 	"\tcondition\x18\x03 \x01(\v2%.bulkmover.cluster.v1.Write.ConditionR\tcondition\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\fR\x05fence\x1am\n" +
+	"\x05fence\x18\x04 \x01(\fR\x05fence\x12%\n" +
+	"\x02id\x18\x05 \x01(\v2\x15.bulkmover.v1.WriteIDR\x02id\x12'\n" +
+	"\x0fgeneration_size\x18\x06 \x01(\rR\x0egenerationSize\x1am\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eexpected_value\x18\x02 \x01(\fR\rexpectedValue\x12'\n" +
@@ -979,45 +1108,49 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 	return file_clusterpb_store_proto_rawDescData
 }
 
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_clusterpb_store_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: bulkmover.cluster.v1.KeyRange
 	(*Summary)(nil),              // 1: bulkmover.cluster.v1.Summary
-	(*Checkpoint)(nil),           // 2: bulkmover.cluster.v1.Checkpoint
-	(*SnapshotBound)(nil),        // 3: bulkmover.cluster.v1.SnapshotBound
-	(*StoreState)(nil),           // 4: bulkmover.cluster.v1.StoreState
-	(*File)(nil),                 // 5: bulkmover.cluster.v1.File
-	(*Chunk)(nil),                // 6: bulkmover.cluster.v1.Chunk
-	(*SnapshotBoundLimit)(nil),   // 7: bulkmover.cluster.v1.SnapshotBoundLimit
-	(*ChangeBatch)(nil),          // 8: bulkmover.cluster.v1.ChangeBatch
-	(*Transfer)(nil),             // 9: bulkmover.cluster.v1.Transfer
-	(*Write)(nil),                // 10: bulkmover.cluster.v1.Write
-	(*Write_Condition)(nil),      // 11: bulkmover.cluster.v1.Write.Condition
-	(*bulkmoverpb.Mutation)(nil), // 12: bulkmover.v1.Mutation
+	(*ResultTable)(nil),          // 2: bulkmover.cluster.v1.ResultTable
+	(*Checkpoint)(nil),           // 3: bulkmover.cluster.v1.Checkpoint
+	(*SnapshotBound)(nil),        // 4: bulkmover.cluster.v1.SnapshotBound
+	(*StoreState)(nil),           // 5: bulkmover.cluster.v1.StoreState
+	(*File)(nil),                 // 6: bulkmover.cluster.v1.File
+	(*Chunk)(nil),                // 7: bulkmover.cluster.v1.Chunk
+	(*SnapshotBoundLimit)(nil),   // 8: bulkmover.cluster.v1.SnapshotBoundLimit
+	(*ChangeBatch)(nil),          // 9: bulkmover.cluster.v1.ChangeBatch
+	(*Transfer)(nil),             // 10: bulkmover.cluster.v1.Transfer
+	(*Write)(nil),                // 11: bulkmover.cluster.v1.Write
+	(*Write_Condition)(nil),      // 12: bulkmover.cluster.v1.Write.Condition
+	(*bulkmoverpb.Mutation)(nil), // 13: bulkmover.v1.Mutation
+	(*bulkmoverpb.WriteID)(nil),  // 14: bulkmover.v1.WriteID
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
-	1,  // 0: bulkmover.cluster.v1.Checkpoint.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
-	3,  // 1: bulkmover.cluster.v1.Checkpoint.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	1,  // 2: bulkmover.cluster.v1.StoreState.summary:type_name -> bulkmover.cluster.v1.Summary
-	0,  // 3: bulkmover.cluster.v1.StoreState.coverage:type_name -> bulkmover.cluster.v1.KeyRange
-	2,  // 4: bulkmover.cluster.v1.StoreState.move:type_name -> bulkmover.cluster.v1.Checkpoint
-	2,  // 5: bulkmover.cluster.v1.StoreState.repair:type_name -> bulkmover.cluster.v1.Checkpoint
-	0,  // 6: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
-	1,  // 7: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 8: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
-	7,  // 9: bulkmover.cluster.v1.Chunk.snapshot_bound_limit:type_name -> bulkmover.cluster.v1.SnapshotBoundLimit
-	1,  // 10: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 11: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
-	3,  // 12: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	6,  // 13: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
-	8,  // 14: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
-	12, // 15: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
-	11, // 16: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 0: bulkmover.cluster.v1.Summary.results:type_name -> bulkmover.cluster.v1.ResultTable
+	1,  // 1: bulkmover.cluster.v1.Checkpoint.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
+	4,  // 2: bulkmover.cluster.v1.Checkpoint.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	1,  // 3: bulkmover.cluster.v1.StoreState.summary:type_name -> bulkmover.cluster.v1.Summary
+	0,  // 4: bulkmover.cluster.v1.StoreState.coverage:type_name -> bulkmover.cluster.v1.KeyRange
+	3,  // 5: bulkmover.cluster.v1.StoreState.move:type_name -> bulkmover.cluster.v1.Checkpoint
+	3,  // 6: bulkmover.cluster.v1.StoreState.repair:type_name -> bulkmover.cluster.v1.Checkpoint
+	0,  // 7: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
+	1,  // 8: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
+	6,  // 9: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
+	8,  // 10: bulkmover.cluster.v1.Chunk.snapshot_bound_limit:type_name -> bulkmover.cluster.v1.SnapshotBoundLimit
+	1,  // 11: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
+	6,  // 12: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
+	4,  // 13: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	7,  // 14: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
+	9,  // 15: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
+	13, // 16: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
+	12, // 17: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
+	14, // 18: bulkmover.cluster.v1.Write.id:type_name -> bulkmover.v1.WriteID
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -1031,7 +1164,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
