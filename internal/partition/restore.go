@@ -108,18 +108,25 @@ func (r *Restore) getNewestState() (newest *clusterpb.StoreState) {
 
 // findPart returns the part whose range holds key, or nil.
 func (r *Restore) findPart(key []byte) *restorePart {
-	position := sort.Search(len(r.parts), func(position int) bool { return bytes.Compare(r.parts[position].keyRange.Start, key) > 0 }) - 1
+	position := sort.Search(
+		len(r.parts),
+		func(position int) bool { return bytes.Compare(r.parts[position].keyRange.Start, key) > 0 },
+	) - 1
 	if position < 0 || !keyrange.ContainsKey(keyrange.Set{r.parts[position].keyRange}, key) {
 		return nil
 	}
 	return r.parts[position]
 }
 
-// AddChunk adds a chunk within the missing ranges, whose records are those of this group's store in state. It copies the
-// file, because a staged file with the same checksum can be a hard link to the damaged table.
+// AddChunk adds a chunk within the missing ranges, whose records are those of this group's store in state. It copies
+// the file, because a staged file with the same checksum can be a hard link to the damaged table.
 func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc) error {
 	if keyrange.IsEmpty(chunk.Range) || !keyrange.Contains(r.ListMissingRanges(), chunk.Range) {
-		return fmt.Errorf("chunk [%q, %q) is outside the ranges that the restore lacks", chunk.Range.GetStart(), chunk.Range.GetEnd())
+		return fmt.Errorf(
+			"chunk [%q, %q) is outside the ranges that the restore lacks",
+			chunk.Range.GetStart(),
+			chunk.Range.GetEnd(),
+		)
 	}
 	part := &restorePart{keyRange: chunk.Range, state: state}
 	if chunk.File != nil {
@@ -170,7 +177,10 @@ func (r *Restore) Apply() error {
 			}
 		}
 		if r.NeedsRepair() {
-			state.Repair = &clusterpb.Checkpoint{ChangesThrough: state.AppliedIndex, MaxExportIndex: max(state.AppliedIndex, r.GetMaxIndex())}
+			state.Repair = &clusterpb.Checkpoint{
+				ChangesThrough: state.AppliedIndex,
+				MaxExportIndex: max(state.AppliedIndex, r.GetMaxIndex()),
+			}
 			state.Coverage, state.IsSummaryUnknown = keyrange.Subtract(state.Coverage, r.ListMissingRanges()...), true
 		}
 		bounds := newDataBounds(r.keyRange.Start, r.keyRange.End)
@@ -190,7 +200,12 @@ func (r *Restore) collectChangedKeys() error {
 		minIndex, part.changedKeys = min(minIndex, part.state.AppliedIndex), map[string]bool{}
 	}
 	if minIndex < view.state.ChangeIndexFloor {
-		return fmt.Errorf("update a chunk from index %d with floor %d: %w", minIndex, view.state.ChangeIndexFloor, ErrBelowFloor)
+		return fmt.Errorf(
+			"update a chunk from index %d with floor %d: %w",
+			minIndex,
+			view.state.ChangeIndexFloor,
+			ErrBelowFloor,
+		)
 	}
 	meter := &pacingMeter{ctx: context.Background(), pacer: pacing.Unlimited{}}
 	return view.scanChangeRecords(minIndex, view.state.AppliedIndex, meter, func(record changeRecord) (bool, error) {
@@ -221,8 +236,9 @@ func (r *Restore) updatePart(part *restorePart) error {
 	changedKeys := slices.Sorted(maps.Keys(part.changedKeys))
 	// writeChangedKeys writes the changed keys below end, or all of them if end is nil.
 	writeChangedKeys := func(end []byte) {
-		for ; readErr == nil && len(changedKeys) > 0 && (end == nil || changedKeys[0] < string(end)); changedKeys = changedKeys[1:] {
+		for readErr == nil && len(changedKeys) > 0 && (end == nil || changedKeys[0] < string(end)) {
 			key := []byte(changedKeys[0])
+			changedKeys = changedKeys[1:]
 			readErr = visitValue(s.database, encodeDataKey(key), func(value []byte) { writeRecord(key, value) })
 		}
 	}

@@ -19,15 +19,21 @@ import (
 func (r *Restore) ReplayWrite(write IndexedWrite) error {
 	s := r.store
 	return s.runMutation(func(state *clusterpb.StoreState) error {
-		mutations := slices.DeleteFunc(slices.Clone(write.Write.GetMutations()), func(mutation *bulkmoverpb.Mutation) bool {
-			return r.containsWrite(mutation.GetKey(), write.Index)
-		})
+		mutations := slices.DeleteFunc(
+			slices.Clone(write.Write.GetMutations()),
+			func(mutation *bulkmoverpb.Mutation) bool {
+				return r.containsWrite(mutation.GetKey(), write.Index)
+			},
+		)
 		if len(mutations) == 0 {
 			return nil
 		}
 		if condition := write.Write.GetCondition(); condition != nil {
 			if r.containsWrite(condition.Key, write.Index) {
-				return fmt.Errorf("the write at index %d changes another key than its condition's, whose value is lost", write.Index)
+				return fmt.Errorf(
+					"the write at index %d changes another key than its condition's, whose value is lost",
+					write.Index,
+				)
 			}
 			records := []trackedRecord{{key: condition.Key, hasCondition: true}}
 			if err := s.readRecords(records); err != nil || !records[0].meetsCondition(condition) {
@@ -56,7 +62,10 @@ func (r *Restore) containsWrite(key []byte, index uint64) bool {
 func (r *Restore) FinishReplay() error {
 	newest := r.getNewestState()
 	err := r.store.runMutation(func(state *clusterpb.StoreState) error {
-		state.Repair = &clusterpb.Checkpoint{ChangesThrough: newest.GetAppliedIndex(), MaxExportIndex: newest.GetAppliedIndex()}
+		state.Repair = &clusterpb.Checkpoint{
+			ChangesThrough: newest.GetAppliedIndex(),
+			MaxExportIndex: newest.GetAppliedIndex(),
+		}
 		return r.store.commitState(state)
 	})
 	if err != nil {

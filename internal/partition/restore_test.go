@@ -30,7 +30,12 @@ func (s *testStore) damageRecord(keyIndex int) *clusterpb.KeyRange {
 	s.t.Helper()
 	value := s.model.records[formatKey(keyIndex)]
 	path := s.getTablePath(s.findOldestTable(encodeDataKey([]byte(formatKey(keyIndex)))))
-	damageFile(s.t.(*testing.T), s.fs, path, func(content []byte) []byte { return flipBit(content, bytes.Index(content, value[100:132])) })
+	damageFile(
+		s.t.(*testing.T),
+		s.fs,
+		path,
+		func(content []byte) []byte { return flipBit(content, bytes.Index(content, value[100:132])) },
+	)
 	requireError(s.t.(*testing.T), s.runScrubPass(unpaced), ErrRangeDamaged)
 	damage, err := s.ListDamage()
 	requireNoError(s.t, err)
@@ -50,7 +55,12 @@ func (s *testStore) addChunk(restore *Restore, exporter *testStore) bool {
 	}
 	requireNoError(s.t, err)
 	if chunk.File != nil {
-		writeDurableFile(s.t, s.fs, getStagedPath(chunk.File), newExported(s.t, nil, chunk.File, buffer).files[chunk.File.FormatChecksum()])
+		writeDurableFile(
+			s.t,
+			s.fs,
+			getStagedPath(chunk.File),
+			newExported(s.t, nil, chunk.File, buffer).files[chunk.File.FormatChecksum()],
+		)
 	}
 	requireNoError(s.t, restore.AddChunk(chunk, view.GetState(), getStagedPath))
 	return true
@@ -170,10 +180,15 @@ func TestStoreStoppedByDamageReplaysItsLogToTheNewestChunk(t *testing.T) {
 			for len(restore.ListMissingRanges()) > 0 {
 				for range 150 {
 					key := formatKey(damagedKeyIndex - 60 + 4*random.IntN(50))
-					write := &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{newPut(key, []byte{byte(random.IntN(2))})}}
+					write := &clusterpb.Write{
+						Mutations: []*bulkmoverpb.Mutation{newPut(key, []byte{byte(random.IntN(2))})},
+					}
 					switch random.IntN(4) {
 					case 0:
-						write.Mutations = append(write.Mutations, newDelete(formatKey(damagedKeyIndex-60+4*random.IntN(50))))
+						write.Mutations = append(
+							write.Mutations,
+							newDelete(formatKey(damagedKeyIndex-60+4*random.IntN(50))),
+						)
 					case 1:
 						write.Condition = &clusterpb.Write_Condition{Key: []byte(key), ExpectedValue: []byte{0}}
 					case 2:

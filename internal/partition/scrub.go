@@ -48,7 +48,8 @@ type ScrubProgress struct {
 	RemainingBytes uint64
 }
 
-// scrubState is a store's scrub. One goroutine at a time may call ScrubNextTable, which alone uses the fields after progress.
+// scrubState is a store's scrub. One goroutine at a time may call ScrubNextTable, which alone uses the fields after
+// progress.
 type scrubState struct {
 	openedAt time.Time
 	// progress is replaced, never modified.
@@ -83,7 +84,10 @@ func (s *Store) loadScrubProgress() {
 	}
 	defer file.Close()
 	var stored ScrubProgress
-	if content, err := io.ReadAll(file); err == nil && json.Unmarshal(content, &stored) == nil && stored.FormatVersion == scrubFormatVersion {
+	if content, err := io.ReadAll(
+		file,
+	); err == nil && json.Unmarshal(content, &stored) == nil &&
+		stored.FormatVersion == scrubFormatVersion {
 		s.scrub.progress.Store(&stored)
 	}
 }
@@ -106,7 +110,9 @@ func (s *Store) ScrubNextTable(ctx context.Context, minIndex uint64, pacer pacin
 	s.scrub.progress.Store(new(progress))
 	if len(s.scrub.tables) == 0 {
 		s.scrub.tables, s.scrub.window = nil, nil
-		return s.saveScrubProgress(&ScrubProgress{FormatVersion: scrubFormatVersion, Completed: progress.Running, CompletedAt: time.Now()})
+		return s.saveScrubProgress(
+			&ScrubProgress{FormatVersion: scrubFormatVersion, Completed: progress.Running, CompletedAt: time.Now()},
+		)
 	}
 	if err := s.readFirstUnreadTable(ctx, &progress, pacer); err != nil {
 		return err
@@ -149,7 +155,8 @@ func (s *Store) listUnreadTables(progress *ScrubProgress) error {
 	// An ingest can split a file into several tables. Reading the first of them reads the whole file.
 	isListed := map[uint64]bool{}
 	for _, table := range tables {
-		if bytes.Compare(table.Largest.UserKey, progress.Cursor) >= 0 && bytes.Compare(table.Smallest.UserKey, progress.EndKey) <= 0 &&
+		if bytes.Compare(table.Largest.UserKey, progress.Cursor) >= 0 &&
+			bytes.Compare(table.Smallest.UserKey, progress.EndKey) <= 0 &&
 			!isListed[uint64(table.BackingSSTNum)] {
 			isListed[uint64(table.BackingSSTNum)] = true
 			s.scrub.tables = append(s.scrub.tables, table)

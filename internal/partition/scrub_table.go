@@ -93,7 +93,10 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 		return fmt.Errorf("%w: %w", errCheckInterrupted, err)
 	}
 	_ = durablefs.SetDirectIO(file, true) // It fails on a file system in memory, which has no disk to read.
-	input := tableInput{&directReader{ctx: ctx, pacer: pacer, file: file, sizeBytes: info.Size(), window: window[:0]}, info.Size()}
+	input := tableInput{
+		&directReader{ctx: ctx, pacer: pacer, file: file, sizeBytes: info.Size(), window: window[:0]},
+		info.Size(),
+	}
 	handles, err := e.listBlocks(input)
 	if err != nil {
 		return err
@@ -106,7 +109,11 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 			return err
 		}
 		if !hasValidChecksum(content) {
-			return fmt.Errorf("the block of %d bytes at offset %d does not match its checksum", handle.Length, handle.Offset)
+			return fmt.Errorf(
+				"the block of %d bytes at offset %d does not match its checksum",
+				handle.Length,
+				handle.Offset,
+			)
 		}
 	}
 	return nil

@@ -41,7 +41,9 @@ func newScrubbedSource(t *testing.T) *testStore {
 // receiveTables fills a store with the records of source, as ingested tables that no read has cached.
 func (s *testStore) receiveTables(source *testStore) *testStore {
 	for !keyrange.IsFull(s.GetState().Coverage) {
-		s.receive(source.exportChunk(keyrange.Subtract(keyrange.NewFull(), s.GetState().Coverage...)[0], scrubbedTableBytes))
+		s.receive(
+			source.exportChunk(keyrange.Subtract(keyrange.NewFull(), s.GetState().Coverage...)[0], scrubbedTableBytes),
+		)
 	}
 	s.catchUp(source)
 	s.model = source.model.clone()
@@ -58,7 +60,12 @@ func (s *testStore) findOldestTable(storedKey []byte) pebble.SSTableInfo {
 // runScrubPass continues the running pass, or else a new one, until it completes or fails.
 func (s *testStore) runScrubPass(pacer pacing.Pacer) error {
 	for {
-		if err := s.ScrubNextTable(s.t.Context(), 0, pacer); err != nil || s.GetScrubProgress().Running.StartIndex == 0 {
+		if err := s.ScrubNextTable(
+			s.t.Context(),
+			0,
+			pacer,
+		); err != nil ||
+			s.GetScrubProgress().Running.StartIndex == 0 {
 			return err
 		}
 	}
@@ -75,11 +82,16 @@ func TestScrubFindsEveryKindOfDamage(t *testing.T) {
 			requireError(t, store.runScrubPass(unpaced), ErrRangeDamaged)
 			found, err := store.ListDamage()
 			requireNoError(t, err)
-			if len(found.Ranges) != 1 || !keyrange.ContainsKey(found.Ranges, damagedKey) || keyrange.ContainsKey(found.Ranges, []byte(formatKey(0))) {
+			if len(found.Ranges) != 1 || !keyrange.ContainsKey(found.Ranges, damagedKey) ||
+				keyrange.ContainsKey(found.Ranges, []byte(formatKey(0))) {
 				t.Errorf("the damage is %v; expected the range of one table", found)
 			}
 			if progress := store.GetScrubProgress(); progress.Completed.StartIndex != 0 || store.IsDamaged() {
-				t.Errorf("the progress is %+v and IsDamaged is %t; expected neither a completed pass nor a damaged store", progress, store.IsDamaged())
+				t.Errorf(
+					"the progress is %+v and IsDamaged is %t; expected neither a completed pass nor a damaged store",
+					progress,
+					store.IsDamaged(),
+				)
 			}
 		})
 	}
@@ -90,12 +102,18 @@ func TestConsecutiveDamagedTablesFormOneRange(t *testing.T) {
 	store := newDestination(source).receiveTables(source)
 	// The first three keys are in consecutive tables.
 	for _, keyIndex := range []int{200, 330, 450, 950} {
-		damageFile(t, store.fs, store.getTablePath(store.findOldestTable(encodeDataKey([]byte(formatKey(keyIndex))))), damages["middle-byte"])
+		damageFile(
+			t,
+			store.fs,
+			store.getTablePath(store.findOldestTable(encodeDataKey([]byte(formatKey(keyIndex))))),
+			damages["middle-byte"],
+		)
 	}
 	requireError(t, store.runScrubPass(unpaced), ErrRangeDamaged)
 	found, err := store.ListDamage()
 	requireNoError(t, err)
-	if !keyrange.Contains(found.Ranges, newRange(formatKey(200), formatKey(450))) || keyrange.ContainsKey(found.Ranges, []byte(formatKey(700))) {
+	if !keyrange.Contains(found.Ranges, newRange(formatKey(200), formatKey(450))) ||
+		keyrange.ContainsKey(found.Ranges, []byte(formatKey(700))) {
 		t.Errorf("the damage is %v; expected one range of three tables", found)
 	}
 }
@@ -111,7 +129,13 @@ func TestScrubChecksEveryByteOfFlushedTable(t *testing.T) {
 	for offset := range int(table.Size) {
 		flip := func(content []byte) []byte { return flipBit(content, offset) }
 		damageFile(t, store.fs, path, flip)
-		if err := store.engine.checkTableFile(t.Context(), path, window, unpaced); err == nil || errors.Is(err, errCheckInterrupted) {
+		if err := store.engine.checkTableFile(
+			t.Context(),
+			path,
+			window,
+			unpaced,
+		); err == nil ||
+			errors.Is(err, errCheckInterrupted) {
 			t.Errorf("a flipped bit at offset %d of %d gave the error %v", offset, table.Size, err)
 		}
 		damageFile(t, store.fs, path, flip)
@@ -137,7 +161,8 @@ func TestUnreadableSectorDamagesOnlyItsTable(t *testing.T) {
 				return nil
 			})))
 			requireError(t, read(store), ErrRangeDamaged)
-			if damage, err := store.ListDamage(); err != nil || !keyrange.ContainsKey(damage.Ranges, damagedKey) || store.IsDamaged() {
+			if damage, err := store.ListDamage(); err != nil || !keyrange.ContainsKey(damage.Ranges, damagedKey) ||
+				store.IsDamaged() {
 				t.Errorf("the damage is %v with error %v, and IsDamaged is %t", damage, err, store.IsDamaged())
 			}
 		})
@@ -150,7 +175,8 @@ func TestScrubResumesAfterPowerLoss(t *testing.T) {
 	var complete, resumed byteCounter
 	requireNoError(t, store.Flush())
 	requireNoError(t, store.cloneAfterPowerLoss().runScrubPass(&complete))
-	for store.GetScrubProgress().Running.StartIndex == 0 || store.GetScrubProgress().RemainingBytes > 2*scrubbedTableBytes {
+	for store.GetScrubProgress().Running.StartIndex == 0 ||
+		store.GetScrubProgress().RemainingBytes > 2*scrubbedTableBytes {
 		store.scrub.savedAt = time.Time{} // Makes the next save due.
 		requireNoError(t, store.ScrubNextTable(t.Context(), 0, unpaced))
 	}
@@ -159,7 +185,9 @@ func TestScrubResumesAfterPowerLoss(t *testing.T) {
 	if resumed.byteCount == 0 || resumed.byteCount > complete.byteCount/2 {
 		t.Errorf("the resumed pass read %d bytes, and a whole one %d", resumed.byteCount, complete.byteCount)
 	}
-	if completed := restarted.cloneAfterPowerLoss().GetScrubProgress().Completed; completed.StartIndex != store.getIndex() {
+	if completed := restarted.cloneAfterPowerLoss().
+		GetScrubProgress().
+		Completed; completed.StartIndex != store.getIndex() {
 		t.Errorf("the completed pass is %+v after another power loss; expected index %d", completed, store.getIndex())
 	}
 }
@@ -182,7 +210,11 @@ func TestScrubReadsTheTablesThatReplaceCompactedOnes(t *testing.T) {
 	requireNoError(t, store.ScrubNextTable(t.Context(), 0, unpaced))
 	store.compactAll()
 	lastKey := encodeDataKey([]byte(formatKey(scrubbedRecordCount - 1)))
-	waitUntil(t, "the compacted tables are deleted", func() bool { return store.database.Metrics().Table.ObsoleteCount == 0 })
+	waitUntil(
+		t,
+		"the compacted tables are deleted",
+		func() bool { return store.database.Metrics().Table.ObsoleteCount == 0 },
+	)
 	damageFile(t, store.fs, store.getTablePath(store.findOldestTable(lastKey)), damages["middle-byte"])
 	requireError(t, store.runScrubPass(unpaced), ErrRangeDamaged)
 }

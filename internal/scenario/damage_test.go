@@ -48,7 +48,11 @@ func (c *testCluster) newDamageRecordSet() *recordSet {
 func (c *testCluster) waitForSourceRelease(moveID uint64) {
 	c.t.Helper()
 	c.waitUntil(func() error {
-		return checkCondition(!c.getMove(moveID).Progress.SourceRetained, "the source of move %d retains its copy", moveID)
+		return checkCondition(
+			!c.getMove(moveID).Progress.SourceRetained,
+			"the source of move %d retains its copy",
+			moveID,
+		)
 	})
 }
 
@@ -76,7 +80,12 @@ func (c *testCluster) waitForRestore(nodeID uint64) {
 	c.t.Helper()
 	c.waitUntil(func() error {
 		status := c.getScrubStatus(nodeID)
-		return checkCondition(status.RestoredRangeCount > 0 && status.DamagedTableCount == 0, "node %d has the scrub status %v", nodeID, status)
+		return checkCondition(
+			status.RestoredRangeCount > 0 && status.DamagedTableCount == 0,
+			"node %d has the scrub status %v",
+			nodeID,
+			status,
+		)
 	})
 }
 
@@ -86,7 +95,8 @@ func (c *testCluster) waitForReadBackAfterDamage(group uint64) {
 	for _, node := range c.getGroupStatus(group).Nodes {
 		c.waitUntil(func() error {
 			status := c.getScrubStatus(node.Id)
-			isChecked := status.DamagedTableCount == 0 && (status.RestoredRangeCount == 0 || status.ReadBackPendingBytes == 0)
+			isChecked := status.DamagedTableCount == 0 &&
+				(status.RestoredRangeCount == 0 || status.ReadBackPendingBytes == 0)
 			return checkCondition(isChecked, "node %d has the scrub status %v", node.Id, status)
 		})
 	}
@@ -132,6 +142,23 @@ func TestBlockDamagedInEveryReplicaIsRestoredFromTheSource(t *testing.T) {
 	c.waitForSourceRelease(moveID)
 	records.checkRecords(destinationGroup)
 	c.checkReplicas(records.partition, destinationGroup)
+}
+
+func TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover(t *testing.T) {
+	const damagedIndex = damageRecordCount / 2
+	c := startCluster(t)
+	records := c.newDamageRecordSet()
+	moveID := c.startReadyMove(records.partition, destinationGroup)
+	for _, nodeID := range listFounders(destinationGroup) {
+		records.damageRecord(nodeID, damagedIndex)
+	}
+	c.emptyDestinationCaches()
+	// No destination replica can apply this change, and the source's copy is no basis for a restore before the commit.
+	records.putRandomRecords(damagedIndex, damagedIndex+1, 1)
+	c.releaseMove(moveID)
+	c.waitForState(moveID, stateAborted)
+	records.checkRecords(sourceGroup)
+	c.waitForCleanUp(destinationGroup, 0)
 }
 
 func TestReplicasWithDifferentDamagedBlocksRestoreEachOther(t *testing.T) {
@@ -181,7 +208,9 @@ func TestScrubFindsAndRestoresDamageInColdData(t *testing.T) {
 func (c *testCluster) requirePartialRepairs() {
 	c.t.Helper()
 	for _, nodeID := range listFounders(destinationGroup) {
-		if repairBytes := c.getReplicaStatus(nodeID).Node.ReceivedRepairBytes; repairBytes > damageRecordCount*valueBytes/4 {
+		if repairBytes := c.getReplicaStatus(
+			nodeID,
+		).Node.ReceivedRepairBytes; repairBytes > damageRecordCount*valueBytes/4 {
 			c.t.Errorf("node %d received %d bytes to replace one table", nodeID, repairBytes)
 		}
 	}

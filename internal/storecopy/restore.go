@@ -85,7 +85,12 @@ func (s *Scrubber) restoreStore(ctx context.Context, local *Copy, store *partiti
 	return errors.Join(append(errs, err)...)
 }
 
-func (s *Scrubber) restoreRange(ctx context.Context, local *Copy, store *partition.Store, keyRange *clusterpb.KeyRange) error {
+func (s *Scrubber) restoreRange(
+	ctx context.Context,
+	local *Copy,
+	store *partition.Store,
+	keyRange *clusterpb.KeyRange,
+) error {
 	restore := store.NewRestore(keyRange)
 	defer restore.Close()
 	sizeBytes, err := restore.EstimateBytes()
@@ -95,7 +100,8 @@ func (s *Scrubber) restoreRange(ctx context.Context, local *Copy, store *partiti
 	// The peers are asked after this copy has begun to report its damage. Of several damaged replicas, the last
 	// therefore finds no intact peer, and keeps its records.
 	peers := local.listPeerExporters(ctx)
-	isLeftToRepair := sizeBytes > maxRestoreBytes && slices.ContainsFunc(peers, func(peer exporter) bool { return peer.isIntact })
+	isLeftToRepair := sizeBytes > maxRestoreBytes &&
+		slices.ContainsFunc(peers, func(peer exporter) bool { return peer.isIntact })
 	if !isLeftToRepair {
 		if err := s.fetchMissingRanges(ctx, local, restore, peers); err != nil {
 			return err
@@ -136,7 +142,12 @@ type exporter struct {
 
 // fetchMissingRanges adds chunks until restore lacks nothing. A chunk ends before its exporter's first damaged block,
 // so the range is complete if each block is intact in some copy.
-func (s *Scrubber) fetchMissingRanges(ctx context.Context, local *Copy, restore *partition.Restore, peers []exporter) error {
+func (s *Scrubber) fetchMissingRanges(
+	ctx context.Context,
+	local *Copy,
+	restore *partition.Restore,
+	peers []exporter,
+) error {
 	exporters := append(peers, exporter{address: s.set.config.Address, storeID: local.id})
 	for missing := restore.ListMissingRanges(); len(missing) > 0; missing = restore.ListMissingRanges() {
 		err := local.fetchChunk(ctx, restore, missing[0], exporters)
@@ -145,7 +156,12 @@ func (s *Scrubber) fetchMissingRanges(ctx context.Context, local *Copy, restore 
 		}
 		sources := local.listSourceExporters(ctx, s.findPartition(local.id))
 		if sourceErr := local.fetchChunk(ctx, restore, missing[0], sources); sourceErr != nil {
-			return fmt.Errorf("no replica has the records from key %q on: %w; the source of the last move: %w", missing[0].Start, err, sourceErr)
+			return fmt.Errorf(
+				"no replica has the records from key %q on: %w; the source of the last move: %w",
+				missing[0].Start,
+				err,
+				sourceErr,
+			)
 		}
 		local.logger.Warn("no replica has a key range intact; it was fetched from the source of the last move")
 	}
@@ -155,7 +171,13 @@ func (s *Scrubber) fetchMissingRanges(ctx context.Context, local *Copy, restore 
 // listPeerExporters returns the other members that have a usable and undisputed copy, the intact ones first.
 func (c *Copy) listPeerExporters(ctx context.Context) (peers []exporter) {
 	for _, address := range c.set.group.GetPeers().ListAddresses() {
-		report, err := callPeer[*clusterpb.StoreReport](ctx, c.set, address, &clusterpb.WatchStoreRequest{StoreId: c.id}, peerCallTimeout)
+		report, err := callPeer[*clusterpb.StoreReport](
+			ctx,
+			c.set,
+			address,
+			&clusterpb.WatchStoreRequest{StoreId: c.id},
+			peerCallTimeout,
+		)
 		if err != nil || report.State == nil || report.IsDisputed {
 			continue
 		}
@@ -179,7 +201,10 @@ func (c *Copy) listSourceExporters(ctx context.Context, record *clusterpb.Partit
 		response, _ := callPeer[*clusterpb.GetOutgoingMoveResponse](ctx, c.set, address, request, peerCallTimeout)
 		if move := response.GetMove(); move.GetSummary() != nil && !move.Finished {
 			sources = append(sources, exporter{
-				address: address, storeID: move.StoreId, activatedIndex: incoming.ActivatedIndex, committedSummary: move.Summary,
+				address:          address,
+				storeID:          move.StoreId,
+				activatedIndex:   incoming.ActivatedIndex,
+				committedSummary: move.Summary,
 			})
 		}
 	}
@@ -187,7 +212,12 @@ func (c *Copy) listSourceExporters(ctx context.Context, record *clusterpb.Partit
 }
 
 // fetchChunk adds the start of keyRange to restore, from the first of exporters that can read it.
-func (c *Copy) fetchChunk(ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, exporters []exporter) error {
+func (c *Copy) fetchChunk(
+	ctx context.Context,
+	restore *partition.Restore,
+	keyRange *clusterpb.KeyRange,
+	exporters []exporter,
+) error {
 	if len(exporters) == 0 {
 		return errors.New("no copy is reachable")
 	}
@@ -202,7 +232,12 @@ func (c *Copy) fetchChunk(ctx context.Context, restore *partition.Restore, keyRa
 	return errors.Join(errs...)
 }
 
-func (c *Copy) fetchChunkFrom(ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, from exporter) error {
+func (c *Copy) fetchChunkFrom(
+	ctx context.Context,
+	restore *partition.Restore,
+	keyRange *clusterpb.KeyRange,
+	from exporter,
+) error {
 	request := &clusterpb.ExportRequest{
 		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Range{Range: keyRange},
 		Priority: clusterpb.Priority_PRIORITY_REPAIR, MaxChunkBytes: c.set.config.MaxChunkBytes,
@@ -217,7 +252,12 @@ func (c *Copy) fetchChunkFrom(ctx context.Context, restore *partition.Restore, k
 	chunk := response.Transfer.Chunks[0]
 	if chunk.File != nil {
 		defer c.releaseChunkFile(ctx, from.address, chunk.File)
-		staged := &clusterpb.StageFileRequest{StoreId: c.id, File: chunk.File, Holder: from.address.Encode(), Priority: request.Priority}
+		staged := &clusterpb.StageFileRequest{
+			StoreId:  c.id,
+			File:     chunk.File,
+			Holder:   from.address.Encode(),
+			Priority: request.Priority,
+		}
 		if err := c.set.StageFile(ctx, staged, new(atomic.Uint64)); err != nil {
 			return err
 		}
@@ -226,7 +266,11 @@ func (c *Copy) fetchChunkFrom(ctx context.Context, restore *partition.Restore, k
 	if from.activatedIndex != 0 {
 		// A reverse move changes the kept copy in place, and a lagging source replica has not reached the commit.
 		if summary := response.State.Summary; !summary.HasSameRecords(from.committedSummary) {
-			return fmt.Errorf("the copy has digest %s, and the move committed %s", summary.FormatDigest(), from.committedSummary.FormatDigest())
+			return fmt.Errorf(
+				"the copy has digest %s, and the move committed %s",
+				summary.FormatDigest(),
+				from.committedSummary.FormatDigest(),
+			)
 		}
 		state = &clusterpb.StoreState{AppliedIndex: from.activatedIndex}
 	}
@@ -236,7 +280,13 @@ func (c *Copy) fetchChunkFrom(ctx context.Context, restore *partition.Restore, k
 // releaseChunkFile frees a restore's file in staging and at its exporter, which otherwise frees it after a timeout.
 func (c *Copy) releaseChunkFile(ctx context.Context, address clusterpb.PeerAddress, file *clusterpb.File) {
 	c.set.config.Staging.MarkApplied(c.id, file)
-	_, _ = callPeer[*bulkmoverpb.Empty](ctx, c.set, address, &clusterpb.ReleaseExportRequest{File: file}, peerCallTimeout)
+	_, _ = callPeer[*bulkmoverpb.Empty](
+		ctx,
+		c.set,
+		address,
+		&clusterpb.ReleaseExportRequest{File: file},
+		peerCallTimeout,
+	)
 }
 
 // callPeer sends request to the Peer service at address.

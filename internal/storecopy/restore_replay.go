@@ -18,7 +18,10 @@ const (
 
 // waitForEntries returns the store's commands in (after, through], or false if the queue does not hold them all
 // within queueTimeout.
-func (c *Copy) waitForEntries(ctx context.Context, after, through uint64) (entries []storemachine.Entry, isComplete bool) {
+func (c *Copy) waitForEntries(
+	ctx context.Context,
+	after, through uint64,
+) (entries []storemachine.Entry, isComplete bool) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	for {
@@ -49,7 +52,9 @@ func (c *Copy) replayEntries(store *partition.Store, restore *partition.Restore)
 		if command.GetWrite() == nil {
 			return fmt.Errorf("the command at index %d is no write", entry.Index)
 		}
-		if err := restore.ReplayWrite(partition.IndexedWrite{Index: entry.Index, Write: command.GetWrite()}); err != nil {
+		if err := restore.ReplayWrite(
+			partition.IndexedWrite{Index: entry.Index, Write: command.GetWrite()},
+		); err != nil {
 			return err
 		}
 	}

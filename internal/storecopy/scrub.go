@@ -131,7 +131,8 @@ func (s *Scrubber) selectJob() (selected *scrubJob) {
 		activatedIndex := record.GetIncoming().GetActivatedIndex()
 		job.minIndex = max(activatedIndex, 1)
 		// A disk that has damaged one table has often damaged others.
-		if job.isReadBack = progress.Completed.StartIndex < activatedIndex || store.GetDamageTime().After(job.checkedAt); job.isReadBack {
+		if job.isReadBack = progress.Completed.StartIndex < activatedIndex ||
+			store.GetDamageTime().After(job.checkedAt); job.isReadBack {
 			pendingBytes += getUnreadBytes(store, job.minIndex)
 		}
 		isDue := job.isReadBack || progress.Running.StartIndex != 0 || time.Since(job.checkedAt) >= interval
@@ -163,7 +164,10 @@ func getUnreadBytes(store *partition.Store, minIndex uint64) uint64 {
 
 // advanceJob reads tables of the job's store for about scrubPollInterval, or until its pass is complete.
 func (s *Scrubber) advanceJob(ctx context.Context, job *scrubJob) error {
-	pacer := scrubPacer{scrubber: s, budget: s.set.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: job.local.id})}
+	pacer := scrubPacer{
+		scrubber: s,
+		budget:   s.set.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: job.local.id}),
+	}
 	pacer.isPeriodic = !job.isReadBack
 	for startedAt := time.Now(); time.Since(startedAt) < scrubPollInterval; {
 		if err := job.store.ScrubNextTable(ctx, job.minIndex, pacer); err != nil {

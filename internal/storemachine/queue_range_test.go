@@ -17,7 +17,14 @@ func TestListEntriesReturnsOnlyCompleteIntervals(t *testing.T) {
 		entries, isComplete := machine.ListEntries(test.after, test.through)
 		hasIndex := func(entry Entry, index uint64) bool { return entry.Index == index }
 		if isComplete != (test.expected != nil) || !slices.EqualFunc(entries, test.expected, hasIndex) {
-			t.Errorf("(%d, %d] gave %v and isComplete %t; expected the indexes %v", test.after, test.through, entries, isComplete, test.expected)
+			t.Errorf(
+				"(%d, %d] gave %v and isComplete %t; expected the indexes %v",
+				test.after,
+				test.through,
+				entries,
+				isComplete,
+				test.expected,
+			)
 		}
 	}
 }
