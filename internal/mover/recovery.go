@@ -101,6 +101,6 @@ func (m *Mover) detectLostFile() {
 	case m.copy.allBlockedSince.IsZero():
 		m.copy.allBlockedSince = m.calls.Now
 	case m.calls.Now.Sub(m.copy.allBlockedSince) > lostFileTimeout:
-		m.abandonStore("no replica of group %d has been able to apply the move for %s: a staged file is lost", m.move.Spec.Destination.Id, lostFileTimeout)
+		m.abandonStore("no replica of group %d has been able to apply the move for %s: a staged file is lost, or a table is damaged", m.move.Spec.Destination.Id, lostFileTimeout)
 	}
 }
