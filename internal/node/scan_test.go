@@ -29,9 +29,11 @@ func TestScanBoundsSelectExactlyTheRequestedKeys(t *testing.T) {
 		return bytes.Compare(start, key) <= 0 && (len(end) == 0 || bytes.Compare(key, end) < 0)
 	}
 	for range 100_000 {
-		request, key := &bulkmoverpb.ScanRequest{StartKey: generateKey(), EndKey: generateKey(), Prefix: generateKey()}, generateKey()
+		request := &bulkmoverpb.ScanRequest{StartKey: generateKey(), EndKey: generateKey(), Prefix: generateKey()}
+		key := generateKey()
 		start, end := getScanBounds(request)
-		if isInRange(key, start, end) != (isInRange(key, request.StartKey, request.EndKey) && bytes.HasPrefix(key, request.Prefix)) {
+		isSelected := isInRange(key, request.StartKey, request.EndKey) && bytes.HasPrefix(key, request.Prefix)
+		if isInRange(key, start, end) != isSelected {
 			t.Fatalf("bounds [%x, %x) of {%v} are wrong for key %x", start, end, request, key)
 		}
 	}
@@ -61,7 +63,8 @@ func openViewAfterMassDelete(t testing.TB, deletedCount int) *partition.View {
 	return view
 }
 
-// A scan notices its cancellation only in a long run of deleted keys, so a cancelled scan that succeeds has passed none.
+// A scan notices its cancellation only in a long run of deleted keys, so a cancelled scan that succeeds
+// has passed no such run.
 func TestScanPassesOnlyTheDeletedKeysThatItMust(t *testing.T) {
 	view := openViewAfterMassDelete(t, 10*tombstoneStepCount)
 	cancelled, cancel := context.WithCancel(t.Context())
@@ -69,7 +72,8 @@ func TestScanPassesOnlyTheDeletedKeysThatItMust(t *testing.T) {
 	requirePage := func(ctx context.Context, request *bulkmoverpb.ScanRequest, expectedKey string) (nextKey []byte) {
 		t.Helper()
 		page := &bulkmoverpb.ScanResponse{}
-		if _, err := readPage(ctx, view, request, page); err != nil || len(page.Records) != 1 || string(page.Records[0].Key) != expectedKey {
+		_, err := readPage(ctx, view, request, page)
+		if err != nil || len(page.Records) != 1 || string(page.Records[0].Key) != expectedKey {
 			t.Fatalf("{%v} gave {%v} and error %v; expected only key %q", request, page, err, expectedKey)
 		}
 		return page.NextKey
@@ -82,7 +86,8 @@ func TestScanPassesOnlyTheDeletedKeysThatItMust(t *testing.T) {
 		t.Errorf("the full page has next key %q; expected a deleted key", nextKey)
 	}
 	requirePage(t.Context(), &bulkmoverpb.ScanRequest{StartKey: nextKey, Limit: 1}, "c")
-	if _, err := readPage(cancelled, view, &bulkmoverpb.ScanRequest{}, &bulkmoverpb.ScanResponse{}); status.Code(err) != codes.Canceled {
+	_, err := readPage(cancelled, view, &bulkmoverpb.ScanRequest{}, &bulkmoverpb.ScanResponse{})
+	if status.Code(err) != codes.Canceled {
 		t.Errorf("the cancelled scan of all keys gave %v; expected code Canceled", err)
 	}
 }

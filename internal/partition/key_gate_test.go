@@ -15,7 +15,7 @@ const tombstoneCount = 50_000
 // They stay in the memtable, so no compaction removes them.
 func newStoreWithTombstones(t *testing.T) *testStore {
 	store := newSource(t)
-	mutations := []*bulkmoverpb.Mutation{newPut(formatKey(0), []byte("first")), newPut(formatKey(tombstoneCount+1), []byte("last"))}
+	mutations := []*bulkmoverpb.Mutation{newPut(formatKey(0), nil), newPut(formatKey(tombstoneCount+1), nil)}
 	for keyIndex := 1; keyIndex <= tombstoneCount; keyIndex++ {
 		mutations = append(mutations, newDelete(formatKey(keyIndex)))
 	}
@@ -26,7 +26,8 @@ func newStoreWithTombstones(t *testing.T) *testStore {
 func TestGatedScanEndsBeforeTheFirstRefusedKey(t *testing.T) {
 	view := newStoreWithTombstones(t).openView()
 	defer view.Close()
-	for admittedCount, expectedVisitCount := range map[int]int{0: 0, 1: 1, 100: 1, tombstoneCount + 1: 1, tombstoneCount + 2: 2} {
+	expectedVisitCounts := map[int]int{0: 0, 1: 1, 100: 1, tombstoneCount + 1: 1, tombstoneCount + 2: 2}
+	for admittedCount, expectedVisitCount := range expectedVisitCounts {
 		offeredCount, visitCount := 0, 0
 		requireNoError(t, view.ScanGated(nil, nil,
 			func([]byte) bool { offeredCount++; return offeredCount <= admittedCount },
@@ -49,7 +50,8 @@ func TestPrefetchScanStopsInTombstones(t *testing.T) {
 	}
 	remaining, err := store.scanDenseRecords(records)
 	if err != nil || len(remaining) != minScanKeys-1 {
-		t.Fatalf("the scan left %d of %d keys for point reads, with error %v; expected all but the first", len(remaining), len(records), err)
+		t.Fatalf("the scan left %d of %d keys for point reads, with error %v; expected all but the first",
+			len(remaining), len(records), err)
 	}
 	store.write(mutations...)
 	store.requireContent(store.model)
@@ -71,7 +73,8 @@ func TestBulkScansArePacedInTombstones(t *testing.T) {
 	if _, err := view.ComputeSummary(t.Context(), refusingPacer{}); !errors.Is(err, context.Canceled) {
 		t.Errorf("ComputeSummary gave %v; expected the pacer's error", err)
 	}
-	if _, _, err := view.ExportChunk(t.Context(), newRange("", ""), 1<<20, refusingPacer{}); !errors.Is(err, context.Canceled) {
+	_, _, err := view.ExportChunk(t.Context(), newRange("", ""), 1<<20, refusingPacer{})
+	if !errors.Is(err, context.Canceled) {
 		t.Errorf("ExportChunk gave %v; expected the pacer's error", err)
 	}
 }

@@ -50,7 +50,8 @@ func TestIdleMemtablesAreFreedAboveTheLimit(t *testing.T) {
 			manifestReadCount.Add(1)
 		}
 	}}
-	stores, random := openStores(openSourceWithConfig(t, EngineConfig{FS: fs, MemtableBytes: limitBytes}), 13), newRandom(1)
+	stores := openStores(openSourceWithConfig(t, EngineConfig{FS: fs, MemtableBytes: limitBytes}), 13)
+	random := newRandom(1)
 	for _, store := range stores {
 		for keyIndex := range 200 {
 			store.write(newPut(formatKey(keyIndex), generateBytes(random, 10<<10)))
@@ -95,7 +96,8 @@ func TestReclaimerKeepsTheMemtablesOfTheLastWrittenStore(t *testing.T) {
 		store.write(newPut("key", make([]byte, 1<<20)))
 	}
 	engine.memtableLimitBytes = stores[2].memtables.getExcessBytes()
-	if selected := engine.selectStoresToShrink(); len(selected) != 2 || selected[0] != stores[1].Store || selected[1] != stores[0].Store {
+	selected := engine.selectStoresToShrink()
+	if len(selected) != 2 || selected[0] != stores[1].Store || selected[1] != stores[0].Store {
 		t.Fatalf("%d stores are selected; expected stores 1 and 0, in that order", len(selected))
 	}
 }
@@ -123,8 +125,11 @@ func TestShrinkBesideWritesAndOpenViewLosesNothing(t *testing.T) {
 	view.Close()
 	requireNoError(t, store.shrinkMemtables())
 	store.cloneAfterPowerLoss().requireContent(store.model)
-	// A compaction's iterators pin no memtable, but a flush releases its memtables just after it has ended.
-	waitUntil(t, "the memtables have their base size", func() bool { return measureMemtableBytes([]*testStore{store}) <= 0 })
+	// Pebble's background work can pin an old memtable during one shrink.
+	waitUntil(t, "the memtables have their base size", func() bool {
+		requireNoError(t, store.shrinkMemtables())
+		return measureMemtableBytes([]*testStore{store}) <= 0
+	})
 }
 
 // Pebble loads the statistics of each table in the background, and its Close waits for that.

@@ -39,7 +39,9 @@ func (c *testCluster) startBatchHoldingProxy() *batchHoldingProxy {
 	return proxy
 }
 
-func (p *batchHoldingProxy) Lookup(ctx context.Context, request *bulkmoverpb.LookupRequest) (*bulkmoverpb.Route, error) {
+func (p *batchHoldingProxy) Lookup(
+	ctx context.Context, request *bulkmoverpb.LookupRequest,
+) (*bulkmoverpb.Route, error) {
 	route, err := bulkmoverpb.NewDirectoryClient(p.upstream).Lookup(ctx, request)
 	if err == nil {
 		route.Addresses, route.LeaderAddress = []string{p.address}, p.address
@@ -53,7 +55,9 @@ func (p *batchHoldingProxy) AdvanceFence(
 	return bulkmoverpb.NewKVClient(p.upstream).AdvanceFence(ctx, request)
 }
 
-func (p *batchHoldingProxy) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) (*bulkmoverpb.WriteResponse, error) {
+func (p *batchHoldingProxy) Batch(
+	ctx context.Context, request *bulkmoverpb.BatchRequest,
+) (*bulkmoverpb.WriteResponse, error) {
 	p.heldBatches <- request
 	<-ctx.Done()
 	return nil, ctx.Err()
@@ -89,7 +93,8 @@ func TestDelayedBatchOfKilledImportNeverApplies(t *testing.T) {
 
 	deliverBatch := func(group uint64) {
 		t.Helper()
-		if _, err := bulkmoverpb.NewKVClient(c.client).Batch(c.newContext(), delayedBatch); !errors.Is(err, client.ErrInvalid) {
+		_, err := bulkmoverpb.NewKVClient(c.client).Batch(c.newContext(), delayedBatch)
+		if !errors.Is(err, client.ErrInvalid) {
 			t.Fatalf("the delayed batch gave %v; expected a final refusal", err)
 		}
 		records.checkRecords(group)

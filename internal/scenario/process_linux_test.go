@@ -53,7 +53,8 @@ func TestNodeSurvivesClosedStandardErrorAndIsRestartedAfterCrash(t *testing.T) {
 	defer writer.Close()
 	c.requireNoError(reader.Close())
 	id := c.getFollower(sourceGroup)
-	for signal, expected := range map[syscall.Signal]bool{syscall.SIGABRT: true, syscall.SIGKILL: true, syscall.SIGTERM: false} {
+	isRestartExpected := map[syscall.Signal]bool{syscall.SIGABRT: true, syscall.SIGKILL: true, syscall.SIGTERM: false}
+	for signal, expected := range isRestartExpected {
 		command := c.restartNodeAsChild(id, writer)
 		c.requireNoError(command.Process.Signal(signal))
 		exitError := command.Wait()

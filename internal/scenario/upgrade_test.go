@@ -76,7 +76,8 @@ func (f *upgradeFixture) reservePorts(t *testing.T) {
 
 // requireUnfinishedRepair checks, on a copy, that the fixture has a store that a repair has filled in part.
 func (f *upgradeFixture) requireUnfinishedRepair(t *testing.T) {
-	directories, err := filepath.Glob(filepath.Join(f.extractFiles(t), "node-"+strconv.Itoa(f.RepairingNodeID), "stores", "*"))
+	nodeDirectory := filepath.Join(f.extractFiles(t), "node-"+strconv.Itoa(f.RepairingNodeID))
+	directories, err := filepath.Glob(filepath.Join(nodeDirectory, "stores", "*"))
 	requireNoError(t, err)
 	engine := partition.NewEngine(partition.EngineConfig{})
 	defer engine.Close()
@@ -114,7 +115,8 @@ func checkUpgradedCluster(c *testCluster, fixture *upgradeFixture) {
 		partitions[name].checkScan()
 		partitions[name].putRandomRecords(0, 1000, 100)
 	}
-	if listed, err := c.admin.ListPartitions(c.newContext(), &bulkmoverpb.ListPartitionsRequest{}); len(listed.GetPartitions()) != len(partitions) {
+	listed, err := c.admin.ListPartitions(c.newContext(), &bulkmoverpb.ListPartitionsRequest{})
+	if len(listed.GetPartitions()) != len(partitions) {
 		c.t.Fatalf("the partitions are %v (error: %v); expected %d", listed, err, len(partitions))
 	}
 	c.waitForState(moveIDs["paused"], statePaused)
@@ -127,7 +129,8 @@ func checkUpgradedCluster(c *testCluster, fixture *upgradeFixture) {
 	c.waitForCompletion(moveIDs["queued"])
 	c.runCommand("move reverse %d", moveIDs["kept"])
 
-	for name, group := range map[string]uint64{"kept": 1, "ready": 1, "copying": 2, "paused": 2, "queued": 2, "repaired": 2} {
+	owners := map[string]uint64{"kept": 1, "ready": 1, "copying": 2, "paused": 2, "queued": 2, "repaired": 2}
+	for name, group := range owners {
 		partitions[name].checkRecords(group)
 		c.checkReplicas(name, group)
 	}
