@@ -523,8 +523,14 @@ type NodeStatus struct {
 	SyncedTerm  uint64 `protobuf:"varint,22,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
 	SyncedIndex uint64 `protobuf:"varint,23,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
 	// Why the node may not vote or answer, such as an old disk; empty if nothing fences it.
-	FenceReason   string       `protobuf:"bytes,24,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
-	Scrub         *ScrubStatus `protobuf:"bytes,25,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	FenceReason string       `protobuf:"bytes,24,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
+	Scrub       *ScrubStatus `protobuf:"bytes,25,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	// How much the node's machine would delay a request, by its own measurement over the last seconds.
+	DelayMs float64 `protobuf:"fixed64,30,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// Empty unless the node would serve clearly worse than another voter of its group. Otherwise the largest part of
+	// delay_ms: steal_time, scheduling, log_sync, disk_read, network, commit, apply, late_flush, damaged_table,
+	// lagging_partition or full_disk.
+	SlowReason    string `protobuf:"bytes,31,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +738,20 @@ func (x *NodeStatus) GetScrub() *ScrubStatus {
 		return x.Scrub
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDelayMs() float64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSlowReason() string {
+	if x != nil {
+		return x.SlowReason
+	}
+	return ""
 }
 
 // ScrubStatus describes how a node checks its stored files against their checksums.
@@ -2573,7 +2593,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12#\n" +
 	"\rrestore_count\x18\t \x01(\x04R\frestoreCount\x12'\n" +
 	"\x0fcommitted_index\x18\n" +
-	" \x01(\x04R\x0ecommittedIndex\"\xbb\a\n" +
+	" \x01(\x04R\x0ecommittedIndex\"\xf7\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2604,7 +2624,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"syncedTerm\x12!\n" +
 	"\fsynced_index\x18\x17 \x01(\x04R\vsyncedIndex\x12!\n" +
 	"\ffence_reason\x18\x18 \x01(\tR\vfenceReason\x12/\n" +
-	"\x05scrub\x18\x19 \x01(\v2\x19.bulkmover.v1.ScrubStatusR\x05scrub\"\xfc\x01\n" +
+	"\x05scrub\x18\x19 \x01(\v2\x19.bulkmover.v1.ScrubStatusR\x05scrub\x12\x19\n" +
+	"\bdelay_ms\x18\x1e \x01(\x01R\adelayMs\x12\x1f\n" +
+	"\vslow_reason\x18\x1f \x01(\tR\n" +
+	"slowReason\"\xfc\x01\n" +
 	"\vScrubStatus\x125\n" +
 	"\x17read_back_pending_bytes\x18\x01 \x01(\x04R\x14readBackPendingBytes\x12#\n" +
 	"\rchecked_bytes\x18\x02 \x01(\x04R\fcheckedBytes\x12/\n" +

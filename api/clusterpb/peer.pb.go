@@ -263,7 +263,8 @@ type ReplicaStatus struct {
 	// durably. Restoring a snapshot does not raise it.
 	TruncatedIndex uint64 `protobuf:"varint,16,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	// As in ReplicaMetadata.
-	RestoreCount  uint64 `protobuf:"varint,17,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	RestoreCount  uint64            `protobuf:"varint,17,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	Leadership    *LeadershipReport `protobuf:"bytes,20,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +409,13 @@ func (x *ReplicaStatus) GetRestoreCount() uint64 {
 		return x.RestoreCount
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetLeadership() *LeadershipReport {
+	if x != nil {
+		return x.Leadership
+	}
+	return nil
 }
 
 // PacingReport connects a group's members to its leader's pacing controller.
@@ -2277,7 +2285,7 @@ var File_clusterpb_peer_proto protoreflect.FileDescriptor
 
 const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x15clusterpb/store.proto\x1a\x17clusterpb/witness.proto\"'\n" +
+	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x17clusterpb/witness.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xc9\x01\n" +
 	"\x0fReadFileRequest\x12\x19\n" +
@@ -2286,7 +2294,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpriority\x18\x03 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12/\n" +
 	"\x14min_bytes_per_second\x18\x04 \x01(\x04R\x11minBytesPerSecond\"\x1f\n" +
 	"\tFileFrame\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xd8\x06\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xa0\a\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2305,7 +2313,10 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rlast_log_term\x18\x0e \x01(\x04R\vlastLogTerm\x12$\n" +
 	"\x0elast_log_index\x18\x0f \x01(\x04R\flastLogIndex\x12'\n" +
 	"\x0ftruncated_index\x18\x10 \x01(\x04R\x0etruncatedIndex\x12#\n" +
-	"\rrestore_count\x18\x11 \x01(\x04R\frestoreCount\x1an\n" +
+	"\rrestore_count\x18\x11 \x01(\x04R\frestoreCount\x12F\n" +
+	"\n" +
+	"leadership\x18\x14 \x01(\v2&.bulkmover.cluster.v1.LeadershipReportR\n" +
+	"leadership\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xaf\x01\n" +
@@ -2533,25 +2544,26 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*File)(nil),                               // 33: bulkmover.cluster.v1.File
 	(*Member)(nil),                             // 34: bulkmover.cluster.v1.Member
 	(*bulkmoverpb.NodeStatus)(nil),             // 35: bulkmover.v1.NodeStatus
-	(*LogState)(nil),                           // 36: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),                       // 37: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),                       // 38: bulkmover.cluster.v1.OutgoingMove
-	(*bulkmoverpb.MoveProgress)(nil),           // 39: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                            // 40: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),                    // 41: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),                        // 42: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                         // 43: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                           // 44: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                           // 45: bulkmover.cluster.v1.Transfer
-	(*AcknowledgedState)(nil),                  // 46: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),                      // 47: bulkmover.cluster.v1.SnapshotBound
-	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 48: bulkmover.v1.RemoveNodeRequest
-	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 49: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                            // 50: bulkmover.cluster.v1.Command
-	(*bulkmoverpb.Empty)(nil),                  // 51: bulkmover.v1.Empty
-	(*bulkmoverpb.GroupStatus)(nil),            // 52: bulkmover.v1.GroupStatus
-	(*bulkmoverpb.ListPartitionsResponse)(nil), // 53: bulkmover.v1.ListPartitionsResponse
-	(*DigestSamples)(nil),                      // 54: bulkmover.cluster.v1.DigestSamples
+	(*LeadershipReport)(nil),                   // 36: bulkmover.cluster.v1.LeadershipReport
+	(*LogState)(nil),                           // 37: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),                       // 38: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),                       // 39: bulkmover.cluster.v1.OutgoingMove
+	(*bulkmoverpb.MoveProgress)(nil),           // 40: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                            // 41: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),                    // 42: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),                        // 43: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                         // 44: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                           // 45: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                           // 46: bulkmover.cluster.v1.Transfer
+	(*AcknowledgedState)(nil),                  // 47: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),                      // 48: bulkmover.cluster.v1.SnapshotBound
+	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 49: bulkmover.v1.RemoveNodeRequest
+	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 50: bulkmover.v1.TransferLeaderRequest
+	(*Command)(nil),                            // 51: bulkmover.cluster.v1.Command
+	(*bulkmoverpb.Empty)(nil),                  // 52: bulkmover.v1.Empty
+	(*bulkmoverpb.GroupStatus)(nil),            // 53: bulkmover.v1.GroupStatus
+	(*bulkmoverpb.ListPartitionsResponse)(nil), // 54: bulkmover.v1.ListPartitionsResponse
+	(*DigestSamples)(nil),                      // 55: bulkmover.cluster.v1.DigestSamples
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	33, // 0: bulkmover.cluster.v1.ReadFileRequest.file:type_name -> bulkmover.cluster.v1.File
@@ -2561,84 +2573,85 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	29, // 4: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
 	35, // 5: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
 	5,  // 6: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	34, // 7: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
-	30, // 8: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	34, // 9: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	36, // 10: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
-	31, // 11: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
-	37, // 12: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	38, // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	39, // 14: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	40, // 15: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	40, // 16: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	34, // 17: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	41, // 18: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	42, // 19: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	43, // 20: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	18, // 21: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	44, // 22: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	44, // 23: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	44, // 24: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	32, // 25: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 26: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	45, // 27: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	43, // 28: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	33, // 29: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	33, // 30: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	24, // 31: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 32: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	24, // 33: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	22, // 34: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	45, // 35: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	43, // 36: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	46, // 37: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	46, // 38: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	47, // 39: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	1,  // 40: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 41: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	4,  // 42: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	8,  // 43: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	48, // 44: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	49, // 45: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	49, // 46: bulkmover.cluster.v1.Peer.PrepareHandover:input_type -> bulkmover.v1.TransferLeaderRequest
-	7,  // 47: bulkmover.cluster.v1.Peer.WarmCache:input_type -> bulkmover.cluster.v1.WarmCacheRequest
-	50, // 48: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	10, // 49: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	11, // 50: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	12, // 51: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	14, // 52: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	51, // 53: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.v1.Empty
-	16, // 54: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	19, // 55: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	21, // 56: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	23, // 57: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	25, // 58: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	26, // 59: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
-	51, // 60: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
-	3,  // 61: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
-	4,  // 62: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	51, // 63: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	51, // 64: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	51, // 65: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	51, // 66: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
-	51, // 67: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
-	9,  // 68: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	52, // 69: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	53, // 70: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	13, // 71: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	15, // 72: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	54, // 73: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
-	17, // 74: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	20, // 75: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	27, // 76: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	51, // 77: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	27, // 78: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	51, // 79: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	60, // [60:80] is the sub-list for method output_type
-	40, // [40:60] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	36, // 7: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
+	34, // 8: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	30, // 9: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	34, // 10: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	37, // 11: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	31, // 12: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
+	38, // 13: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	39, // 14: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	40, // 15: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	41, // 16: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	41, // 17: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	34, // 18: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	42, // 19: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	43, // 20: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	44, // 21: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	18, // 22: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	45, // 23: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	45, // 24: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	45, // 25: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	32, // 26: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 27: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	46, // 28: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	44, // 29: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	33, // 30: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	33, // 31: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	24, // 32: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 33: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	24, // 34: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	22, // 35: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	46, // 36: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	44, // 37: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	47, // 38: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	47, // 39: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	48, // 40: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	1,  // 41: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
+	2,  // 42: bulkmover.cluster.v1.Bulk.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	4,  // 43: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
+	8,  // 44: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
+	49, // 45: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	50, // 46: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	50, // 47: bulkmover.cluster.v1.Peer.PrepareHandover:input_type -> bulkmover.v1.TransferLeaderRequest
+	7,  // 48: bulkmover.cluster.v1.Peer.WarmCache:input_type -> bulkmover.cluster.v1.WarmCacheRequest
+	51, // 49: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	10, // 50: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	11, // 51: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	12, // 52: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	14, // 53: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	52, // 54: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.v1.Empty
+	16, // 55: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	19, // 56: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	21, // 57: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	23, // 58: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	25, // 59: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	26, // 60: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
+	52, // 61: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	3,  // 62: bulkmover.cluster.v1.Bulk.ReadFile:output_type -> bulkmover.cluster.v1.FileFrame
+	4,  // 63: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	52, // 64: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	52, // 65: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	52, // 66: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	52, // 67: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
+	52, // 68: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
+	9,  // 69: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	53, // 70: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	54, // 71: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	13, // 72: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	15, // 73: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	55, // 74: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
+	17, // 75: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	20, // 76: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	27, // 77: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	52, // 78: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	27, // 79: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	52, // 80: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	61, // [61:81] is the sub-list for method output_type
+	41, // [41:61] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -2648,6 +2661,7 @@ func file_clusterpb_peer_proto_init() {
 	}
 	file_clusterpb_catalog_proto_init()
 	file_clusterpb_digest_proto_init()
+	file_clusterpb_leadership_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_witness_proto_init()
 	file_clusterpb_peer_proto_msgTypes[20].OneofWrappers = []any{
