@@ -82,6 +82,8 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedMoveBytes), "purpose", "move")
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedRepairBytes), "purpose", "repair")
 	collectScrub(w, status.Node.Scrub)
+	w.add("warmed_bytes_total", "The bytes loaded into the cache before a cutover or a handover.",
+		float64(c.warming.loader.GetLoadedBytes()))
 	w.add("pacing_bytes_per_second", "The rate that the node permits its bulk work.", c.budget.GetRate())
 	w.add("pacing_limited", "1 if foreground latency is limiting the node's bulk work.", convertFlag(c.budget.GetLimit() != ""))
 	const unaryHelp = "The size of the unary reads and writes in progress."
