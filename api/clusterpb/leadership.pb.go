@@ -28,6 +28,8 @@ type DelayReport struct {
 	LeastNs  int64 `protobuf:"varint,1,opt,name=least_ns,json=leastNs,proto3" json:"least_ns,omitempty"`
 	MeanNs   int64 `protobuf:"varint,2,opt,name=mean_ns,json=meanNs,proto3" json:"mean_ns,omitempty"`
 	MedianNs int64 `protobuf:"varint,3,opt,name=median_ns,json=medianNs,proto3" json:"median_ns,omitempty"`
+	// The delay that five eighths of the long window reached.
+	SustainedNs int64 `protobuf:"varint,7,opt,name=sustained_ns,json=sustainedNs,proto3" json:"sustained_ns,omitempty"`
 	// The part of the delay that load can cause, which is all but steal time and faults.
 	LoadDependentNs int64 `protobuf:"varint,4,opt,name=load_dependent_ns,json=loadDependentNs,proto3" json:"load_dependent_ns,omitempty"`
 	// On a leader, the part of its delay that any other leader would have too.
@@ -85,6 +87,13 @@ func (x *DelayReport) GetMeanNs() int64 {
 func (x *DelayReport) GetMedianNs() int64 {
 	if x != nil {
 		return x.MedianNs
+	}
+	return 0
+}
+
+func (x *DelayReport) GetSustainedNs() int64 {
+	if x != nil {
+		return x.SustainedNs
 	}
 	return 0
 }
@@ -185,11 +194,12 @@ var File_clusterpb_leadership_proto protoreflect.FileDescriptor
 
 const file_clusterpb_leadership_proto_rawDesc = "" +
 	"\n" +
-	"\x1aclusterpb/leadership.proto\x12\x14bulkmover.cluster.v1\"\xb9\x01\n" +
+	"\x1aclusterpb/leadership.proto\x12\x14bulkmover.cluster.v1\"\xdc\x01\n" +
 	"\vDelayReport\x12\x19\n" +
 	"\bleast_ns\x18\x01 \x01(\x03R\aleastNs\x12\x17\n" +
 	"\amean_ns\x18\x02 \x01(\x03R\x06meanNs\x12\x1b\n" +
-	"\tmedian_ns\x18\x03 \x01(\x03R\bmedianNs\x12*\n" +
+	"\tmedian_ns\x18\x03 \x01(\x03R\bmedianNs\x12!\n" +
+	"\fsustained_ns\x18\a \x01(\x03R\vsustainedNs\x12*\n" +
 	"\x11load_dependent_ns\x18\x04 \x01(\x03R\x0floadDependentNs\x12\x17\n" +
 	"\arole_ns\x18\x05 \x01(\x03R\x06roleNs\x12\x14\n" +
 	"\x05cause\x18\x06 \x01(\tR\x05cause\"\xc3\x01\n" +

@@ -5,14 +5,19 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/porchester-graph/bulkmover/internal/logbuffer"
 	"github.com/porchester-graph/bulkmover/internal/node"
 	"github.com/porchester-graph/bulkmover/internal/storecopy"
 )
 
 func init() { registerCommand(newNodeCommand) }
+
+// logCloseTimeout is how long an exiting node waits for standard error to take its last log lines.
+const logCloseTimeout = time.Second
 
 func newNodeCommand() *cobra.Command {
 	config := node.Config{LogRetentionBytes: node.DefaultLogRetentionBytes}
@@ -52,7 +57,9 @@ disk needs the same command line and no other step: it catches up before it vote
 			}
 			// By default, a log line that is written after the reader of standard error has exited ends the process.
 			signal.Ignore(syscall.SIGPIPE)
-			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})).With("node", config.ID)
+			logWriter := logbuffer.New(cmd.ErrOrStderr())
+			defer logWriter.Close(logCloseTimeout)
+			config.Logger = slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: logLevel})).With("node", config.ID)
 			slog.SetDefault(config.Logger)
 			return node.Run(cmd.Context(), config)
 		},

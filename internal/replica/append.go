@@ -3,8 +3,8 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -108,9 +108,11 @@ func (a *appender) run(ctx context.Context) error {
 }
 
 func (a *appender) write(messages []*raftpb.Message, isSyncRequested bool) error {
-	a.replica.appendStartedAt.Store(new(time.Now()))
-	defer a.replica.appendStartedAt.Store(nil)
-	log, needsSync := a.replica.log, false
+	hasEntries := slices.ContainsFunc(messages, func(message *raftpb.Message) bool { return len(message.GetEntries()) > 0 })
+	if hasEntries && a.replica.syncTimer.Start(1) {
+		defer a.replica.syncTimer.Stop()
+	}
+	log, needsSync := a.replica.log, hasEntries
 	for _, message := range messages {
 		hardState := &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
 		if !raft.IsEmptyHardState(hardState) && (message.GetTerm() != a.term || message.GetVote() != a.vote) {
@@ -124,7 +126,6 @@ func (a *appender) write(messages []*raftpb.Message, isSyncRequested bool) error
 		if err := log.Append(hardState, message.GetEntries()); err != nil {
 			return err
 		}
-		needsSync = needsSync || len(message.GetEntries()) > 0
 	}
 	if isSyncRequested {
 		return a.replica.saveMetadata()

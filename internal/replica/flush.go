@@ -9,7 +9,7 @@ import (
 
 const (
 	flushRetryDelay = time.Second
-	// stalledFlushTimeout is how long a leader waits for a flush that another voter has completed. Pebble
+	// stalledFlushTimeout is the age at which an unfinished flush counts as a fault of the replica. Pebble
 	// blocks every write to a store whose memtables are full.
 	stalledFlushTimeout = 20 * time.Second
 )

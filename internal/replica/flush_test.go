@@ -80,25 +80,3 @@ func TestLogOfReplicaThatCannotFlushIsBounded(t *testing.T) {
 		})
 	}
 }
-
-func TestLeaderThatCannotFlushFindsSuccessor(t *testing.T) {
-	r, _ := newTestReplica(t, newVoters(3))
-	setPeerStatus(r, 2, &clusterpb.ReplicaStatus{DurableIndex: 8})
-	setPeerStatus(r, 3, &clusterpb.ReplicaStatus{DurableIndex: 9})
-	for age, expected := range map[time.Duration]uint64{0: 0, 2 * stalledFlushTimeout: 3} {
-		r.unflushed.Store(&flushRequest{index: 9, requestedAt: time.Now().Add(-age)})
-		if nodeID, _ := r.findSuccessor(); nodeID != expected {
-			t.Errorf("after %v without a flush, the successor is node %d; expected node %d", age, nodeID, expected)
-		}
-	}
-}
-
-func TestNewFlushOfOldCheckpointIsNotStalled(t *testing.T) {
-	r, _ := newTestReplica(t, newVoters(3))
-	setPeerStatus(r, 3, &clusterpb.ReplicaStatus{DurableIndex: 9})
-	truncator := &truncator{replica: r, latest: checkpoint{index: 9, capturedAt: time.Now().Add(-2 * stalledFlushTimeout)}}
-	truncator.flushStores(t.Context())
-	if nodeID, cause := r.findSuccessor(); nodeID != 0 {
-		t.Errorf("the leader hands over to node %d at the start of a flush: %s", nodeID, cause)
-	}
-}

@@ -11,24 +11,15 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
-const (
-	leaderTaskInterval = 100 * time.Millisecond
-	// stalledAppendFactor, in election timeouts, is how long a leader waits for its own disk.
-	stalledAppendFactor = 2
-)
+const leaderTaskInterval = 100 * time.Millisecond
 
-// runLeaderTasks promotes learners, completes replacements, and hands the leadership over while this
-// replica cannot serve.
+// runLeaderTasks promotes learners and completes replacements.
 func (r *Replica) runLeaderTasks(ctx context.Context) error {
 	return notify.RunPeriodically(ctx, leaderTaskInterval, func() error {
 		if !r.GetLeadership().IsLeader {
 			return nil
 		}
 		// Every step below is tried again at the next interval if it is refused.
-		if nodeID, cause := r.findSuccessor(); nodeID != 0 {
-			r.logger.Warn("handing over the leadership", "to", nodeID, "cause", cause)
-			_ = r.TransferLeader(ctx, nodeID)
-		}
 		for _, member := range r.GetMembers() {
 			switch {
 			case !member.Voter && member.ReplicaId != 0 && r.isCurrent(member):
@@ -39,46 +30,6 @@ func (r *Replica) runLeaderTasks(ctx context.Context) error {
 		}
 		return nil
 	})
-}
-
-// findSuccessor returns a current voter that lacks the fault that keeps this leader from serving, or 0.
-// Such a leader still sends heartbeats, so no election replaces it.
-func (r *Replica) findSuccessor() (nodeID uint64, cause string) {
-	var lacksFault func(*clusterpb.ReplicaStatus) bool
-	switch startedAt, unflushed := r.appendStartedAt.Load(), r.unflushed.Load(); {
-	case startedAt != nil && time.Since(*startedAt) > stalledAppendFactor*r.config.ElectionTimeout:
-		cause = "a write to the log has stalled"
-		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetAppliedIndex() > r.getAppliedIndex() }
-	case r.disk.Load().freeBytes < minFreeBytesForWrites:
-		cause = "the disk is full"
-		lacksFault = func(status *clusterpb.ReplicaStatus) bool {
-			return status.GetNode().GetFreeDiskBytes() >= minFreeBytesForWrites
-		}
-	case r.IsCatalogCurrent() && r.hasLaggingPartition():
-		cause = "a partition is lagging"
-		lacksFault = func(*clusterpb.ReplicaStatus) bool { return true }
-	case r.hasStalledStore():
-		cause = "a store has stopped applying the log"
-		lacksFault = func(status *clusterpb.ReplicaStatus) bool {
-			return status.GetNode().GetAppliedIndex() >= r.stalls.index
-		}
-	case unflushed != nil && time.Since(unflushed.requestedAt) > stalledFlushTimeout:
-		cause = "a flush of the stores has stalled"
-		lacksFault = func(status *clusterpb.ReplicaStatus) bool { return status.GetDurableIndex() >= unflushed.index }
-	case r.scrubber.GetStatus().DamagedTableCount > 0:
-		cause = "a table is damaged"
-		lacksFault = func(status *clusterpb.ReplicaStatus) bool {
-			return status.GetNode().GetScrub().GetDamagedTableCount() == 0
-		}
-	default:
-		return 0, ""
-	}
-	for _, member := range r.GetMembers() {
-		if member.Voter && member.NodeId != r.config.NodeID && r.isCurrent(member) && lacksFault(r.peers.getStatus(member)) {
-			return member.NodeId, cause
-		}
-	}
-	return 0, ""
 }
 
 // hasLaggingPartition reports whether the copy of a partition that the group owns is lagging.
@@ -105,8 +56,21 @@ func isOwnedStore(current *catalog.Catalog, id uint64) bool {
 	return err == nil && owned.StoreID == id
 }
 
-// TransferLeader hands the leadership to nodeID, or if that is 0 to any voter, a current one if possible.
+// TransferLeader hands the leadership to nodeID, or if that is 0 to any voter, a current one if possible. A leader
+// that is named here is replaced only if it stalls.
 func (r *Replica) TransferLeader(ctx context.Context, nodeID uint64) error {
+	if leader := r.GetLeadership(); leader.IsLeader && nodeID != 0 {
+		if nodeID == leader.NodeID {
+			r.succession.confirmedTerm.Store(leader.Term)
+		} else {
+			r.succession.requested.Store(&Leadership{NodeID: nodeID, Term: leader.Term + 1})
+		}
+	}
+	return r.handOver(ctx, nodeID)
+}
+
+// handOver is TransferLeader for a successor that the rule of package leadership may replace like any other.
+func (r *Replica) handOver(ctx context.Context, nodeID uint64) error {
 	if !r.GetLeadership().IsLeader {
 		return r.NewNotLeaderError()
 	}

@@ -38,6 +38,9 @@ type loop struct {
 	// hasFollowedLeader is false from the start until a leader is known; see isVoteSafe.
 	hasFollowedLeader bool
 	lastLeaderAt      time.Time
+	// The messages of deposedNodeID are ignored until deposedUntil; see leaderRejection.
+	deposedNodeID uint64
+	deposedUntil  time.Time
 	// lastID is the last ID given to a proposal or a read. It starts at a random value, so that the
 	// results of other processes do not match.
 	lastID uint64
@@ -83,11 +86,14 @@ func (l *loop) run(ctx context.Context) (err error) {
 			}
 			l.startReadBatch()
 		}
+		isTickDue := false
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-ticker.C:
-			l.tick()
+			isTickDue = true
+		case message := <-l.heartbeats:
+			err = l.receiveMessage(message)
 		case message := <-l.messages:
 			err = l.receiveMessage(message)
 		case appended := <-l.appender.completed:
@@ -97,6 +103,19 @@ func (l *loop) run(ctx context.Context) (err error) {
 		case request := <-l.requests:
 			request(l)
 		case <-l.reads.wake:
+		}
+		// A select picks at random, so a busy loop could miss ticks, which send heartbeats, or count ticks
+		// towards an election while the leader's heartbeat waits.
+		for count := len(l.heartbeats); count > 0 && err == nil; count-- {
+			err = l.receiveMessage(<-l.heartbeats)
+		}
+		select {
+		case <-ticker.C:
+			isTickDue = true
+		default:
+		}
+		if isTickDue {
+			l.tick()
 		}
 		// Whatever else has arrived shares this iteration's append and messages.
 		for count, startedAt := len(l.messages), time.Now(); count > 0 && err == nil && time.Since(startedAt) < tickInterval; count-- {
@@ -146,8 +165,13 @@ func (r *Replica) Deliver(ctx context.Context, message *raftpb.Message) error {
 	if !r.IsRunning() {
 		return nil
 	}
+	inbox := r.messages
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		inbox = r.heartbeats
+	}
 	select {
-	case r.messages <- message:
+	case inbox <- message:
 	case <-r.stopped.GetChannel():
 	case <-ctx.Done():
 	}
@@ -155,7 +179,7 @@ func (r *Replica) Deliver(ctx context.Context, message *raftpb.Message) error {
 }
 
 func (l *loop) receiveMessage(message *raftpb.Message) error {
-	if message.GetTo() != l.replicaID {
+	if message.GetTo() != l.replicaID || l.isFromDeposedLeader(message) {
 		return nil
 	}
 	switch message.GetType() {

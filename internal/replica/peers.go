@@ -42,6 +42,17 @@ type peer struct {
 	// earlierIndex is the peer's applied index in the answer before the latest.
 	earlierIndex uint64
 	lastError    string
+	// roundTrip is the duration of the latest exchange that has ended, and startedAt the start of the latest.
+	roundTrip time.Duration
+	startedAt time.Time
+}
+
+// getRoundTrip returns the duration of the latest exchange, or the age of the one in progress if that is more.
+func (p peer) getRoundTrip(now time.Time) time.Duration {
+	if p.isExchanging {
+		return max(p.roundTrip, now.Sub(p.startedAt))
+	}
+	return p.roundTrip
 }
 
 // peerSet is what a replica knows of its group outside the log: each member's address and status,
@@ -204,7 +215,7 @@ func (p *peerSet) run(ctx context.Context, getStatus func() *clusterpb.ReplicaSt
 				p.peers[node.Id] = &peer{previousIndex: own.AppliedIndex}
 			}
 			if known := p.peers[node.Id]; !known.isExchanging {
-				known.isExchanging = true
+				known.isExchanging, known.startedAt = true, time.Now()
 				exchanges.Go(func() { p.exchange(ctx, node, known, own) })
 			}
 			p.mutex.Unlock()
@@ -229,7 +240,7 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 	known.isLive, known.hasEnded, known.isExchanging = err == nil, true, false
 	known.isCatalogCurrent = err == nil && answer.LeaderNodeId != 0 && answer.AppliedIndex >= max(known.previousIndex, 1)
 	known.isCurrent = known.isCatalogCurrent && len(answer.LaggingStoreIds) == 0 && answer.Node.GetAppliedIndex() >= known.previousIndex
-	known.previousIndex = own.AppliedIndex
+	known.previousIndex, known.roundTrip = own.AppliedIndex, time.Since(known.startedAt)
 	if err == nil {
 		known.earlierIndex = cmp.Or(known.status, answer).AppliedIndex
 		known.status, known.lastError = answer, ""

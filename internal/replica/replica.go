@@ -23,6 +23,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
+	"github.com/porchester-graph/bulkmover/internal/leadership"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
@@ -60,6 +61,10 @@ type Config struct {
 	Logger    *slog.Logger
 	// GetGroupProgress calls the control group. It is nil in that group, whose replicas have only each other as witnesses.
 	GetGroupProgress func(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
+	// ReadTimer times the Engine's reads from the disk. It is nil if nothing does.
+	ReadTimer *leadership.Stopwatch
+	// WarmSuccessor returns once the cache of node nodeID is warm, or after timeout. It may be nil.
+	WarmSuccessor func(ctx context.Context, nodeID uint64, timeout time.Duration)
 	// An election starts after a time drawn from [ElectionTimeout, 2*ElectionTimeout).
 	ElectionTimeout time.Duration
 	// LogRetentionBytes is how much log is kept for a lagging follower. Writes are refused at
@@ -113,9 +118,11 @@ type Replica struct {
 	// has been enqueued. appliedBytes counts the bytes of all entries applied by this process.
 	appliedIndex, appliedTerm, appliedBytes uint64
 
-	messages  chan *raftpb.Message
-	proposals chan *proposal
-	requests  chan func(*loop)
+	// heartbeats holds the messages that keep or elect a leader, which the loop takes ahead of all other work.
+	heartbeats chan *raftpb.Message
+	messages   chan *raftpb.Message
+	proposals  chan *proposal
+	requests   chan func(*loop)
 	// writeLimiter counts the writes between admission and apply, by their encoded size.
 	writeLimiter writelimit.Limiter
 	reads        readQueue
@@ -125,11 +132,11 @@ type Replica struct {
 	// metadataMutex keeps an older copy of the metadata from being stored after a newer one.
 	metadataMutex sync.Mutex
 	disk          atomic.Pointer[diskSpace]
-	// appendStartedAt is nil unless the append worker is writing.
-	appendStartedAt atomic.Pointer[time.Time]
+	// syncTimer times the append worker's synced writes of entries.
+	syncTimer leadership.Stopwatch
 	// unflushed is a checkpoint that the stores are not durable through, or nil. It stays until they are.
-	unflushed atomic.Pointer[flushRequest]
-	stalls    stallDetector
+	unflushed  atomic.Pointer[flushRequest]
+	succession succession
 }
 
 // Open loads the replica's durable state and starts to open its stores.
@@ -137,8 +144,12 @@ func Open(config Config) (*Replica, error) {
 	if config.Resources == nil {
 		config.Resources = resources.NewBudget(defaultLimits)
 	}
+	if config.ReadTimer == nil {
+		config.ReadTimer = &leadership.Stopwatch{}
+	}
 	r := &Replica{
-		config: config, logger: config.Logger, catalog: catalog.New(nil), stopped: notify.NewLatch(),
+		heartbeats: make(chan *raftpb.Message, inboxLength),
+		config:     config, logger: config.Logger, catalog: catalog.New(nil), stopped: notify.NewLatch(),
 		messages: make(chan *raftpb.Message, inboxLength), proposals: make(chan *proposal, inboxLength), requests: make(chan func(*loop)),
 		reads:        readQueue{wake: make(chan struct{}, 1)},
 		writeLimiter: writelimit.Limiter{MaxCount: config.Resources.WriteCount, MaxWaitingBytes: config.Resources.WaitingWriteBytes},
@@ -230,6 +241,7 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return (&truncator{replica: r}).run(ctx) })
 	workers.Go(func() error { return r.runLostStateChecks(ctx) })
 	workers.Go(func() error { return r.runLeaderTasks(ctx) })
+	workers.Go(func() error { return r.runLeadershipRule(ctx) })
 	workers.Go(func() error { return r.runDigestSampling(ctx) })
 	workers.Go(func() error { return r.runDigestComparison(ctx) })
 	workers.Go(func() error { return r.scrubber.RunScrub(ctx) })

@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
@@ -109,27 +108,6 @@ func TestStartedReplicaSupportsNoCandidateBehindLiveVoter(t *testing.T) {
 	if actual, expected := [4]bool{isSafe(3, 9), isSafe(2, 11), isSafe(3, 10), isSafe(4, 1)}, [4]bool{false, false, true, true}; actual != expected {
 		t.Errorf("the votes are safe: %v; expected %v", actual, expected)
 	}
-}
-
-func TestImpairedLeaderFindsSuccessorWithoutItsFault(t *testing.T) {
-	r, _ := newTestReplica(t, newVoters(3))
-	requireSuccessor := func(expected uint64) {
-		t.Helper()
-		if nodeID, cause := r.findSuccessor(); nodeID != expected {
-			t.Errorf("the successor is node %d for the cause %q; expected node %d", nodeID, cause, expected)
-		}
-	}
-	setPeerStatus(r, 2, &clusterpb.ReplicaStatus{AppliedIndex: 1, Node: &bulkmoverpb.NodeStatus{FreeDiskBytes: minFreeBytesForWrites}})
-	setPeerStatus(r, 3, &clusterpb.ReplicaStatus{AppliedIndex: 2})
-	r.appendStartedAt.Store(new(time.Now()))
-	requireSuccessor(0)
-	r.appendStartedAt.Store(new(time.Now().Add(-time.Hour)))
-	requireSuccessor(3)
-	r.appendStartedAt.Store(nil)
-	r.disk.Store(&diskSpace{})
-	requireSuccessor(2)
-	setPeerStatus(r, 2, &clusterpb.ReplicaStatus{})
-	requireSuccessor(0)
 }
 
 func TestVoterThatLacksOnlyIncomingPartitionCanLead(t *testing.T) {

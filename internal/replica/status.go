@@ -3,12 +3,14 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
+	"github.com/porchester-graph/bulkmover/internal/leadership"
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
@@ -31,6 +33,9 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 		},
 	}
 	status.Node.Scrub = r.scrubber.GetStatus()
+	status.Leadership = r.getLeadershipReport()
+	status.Node.DelayMs = float64(leadership.GetExpectedDelay(status.Leadership.Delay)) / float64(time.Millisecond)
+	status.Node.SlowReason = r.getSlowReason(status.Leadership.Delay)
 	status.Node.SyncedTerm, status.Node.SyncedIndex = r.getSyncedState(metadata)
 	cache := r.config.Engine.GetCacheMetrics()
 	status.Node.CacheBytes, status.Node.CacheHitCount, status.Node.CacheMissCount = uint64(cache.Size), uint64(cache.Hits), uint64(cache.Misses)

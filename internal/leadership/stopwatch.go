@@ -1,0 +1,117 @@
+package leadership
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// idleValidity is how long the durations of a stopwatch's last operations describe its device.
+	idleValidity = 10 * time.Second
+	// typicalReadBytes is the largest read whose duration counts in full. A larger one, as for an export or a
+	// scrub, counts in proportion.
+	typicalReadBytes = 64 << 10
+)
+
+// weightedMean is a mean of durations, each weighted by itself. It is what a request that arrives at a random
+// time meets, and depends neither on the number of operations nor on the share that a cache answers.
+type weightedMean struct{ sum, sumOfSquares float64 }
+
+func (m *weightedMean) add(duration time.Duration) {
+	m.sum += float64(duration)
+	m.sumOfSquares += float64(duration) * float64(duration)
+}
+
+// take returns the mean, and empties it.
+func (m *weightedMean) take() time.Duration {
+	mean := time.Duration(m.sumOfSquares / max(m.sum, 1))
+	*m = weightedMean{}
+	return mean
+}
+
+// Stopwatch times the operations of one device, one at a time: an operation that starts while another is being
+// timed is not. The zero value is ready to use, and it is safe for concurrent use.
+type Stopwatch struct {
+	isTiming atomic.Bool
+
+	mutex sync.Mutex
+	// startedAt is zero unless an operation is being timed. Its duration is divided by divisor.
+	startedAt time.Time
+	divisor   time.Duration
+	completed weightedMean
+	// lastDelays are the latest two results of TakeDelay that had operations, the latest at lastAt.
+	lastDelays [2]time.Duration
+	lastAt     time.Time
+}
+
+// Start begins to time an operation that is as much work as workCount typical ones, unless another is being
+// timed. If it returns true, the caller must call Stop.
+func (s *Stopwatch) Start(workCount int) bool {
+	if !s.isTiming.CompareAndSwap(false, true) {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startedAt, s.divisor = time.Now(), time.Duration(max(workCount, 1))
+	return true
+}
+
+// Stop ends the operation.
+func (s *Stopwatch) Stop() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.completed.add(time.Since(s.startedAt) / s.divisor)
+	s.startedAt = time.Time{}
+	s.isTiming.Store(false)
+}
+
+// TakeDelay returns the duration of the operations since the previous call, or the age of the one in progress
+// if that is more. Without an operation it returns the lesser of its last two results, so that a device which is
+// seldom used stays slow, but not after a single slow operation.
+func (s *Stopwatch) TakeDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	completed := s.completed.take()
+	if completed > 0 {
+		s.lastDelays, s.lastAt = [2]time.Duration{s.lastDelays[1], completed}, time.Now()
+	} else if time.Since(s.lastAt) < idleValidity {
+		completed = min(s.lastDelays[0], s.lastDelays[1])
+	}
+	if s.startedAt.IsZero() {
+		return completed
+	}
+	return max(completed, time.Since(s.startedAt)/s.divisor)
+}
+
+// TimeReads returns fs with the reads of its tables timed by stopwatch.
+func TimeReads(fs vfs.FS, stopwatch *Stopwatch) vfs.FS { return &timedFS{fs, stopwatch} }
+
+type timedFS struct {
+	vfs.FS
+	stopwatch *Stopwatch
+}
+
+func (t *timedFS) Unwrap() vfs.FS { return t.FS }
+
+func (t *timedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := t.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &timedFile{file, t.stopwatch}, nil
+}
+
+type timedFile struct {
+	vfs.File
+	stopwatch *Stopwatch
+}
+
+func (t *timedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if t.stopwatch.Start(len(buffer) / typicalReadBytes) {
+		defer t.stopwatch.Stop()
+	}
+	return t.File.ReadAt(buffer, offset)
+}
