@@ -7,8 +7,6 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/resources"
 )
@@ -21,39 +19,16 @@ const (
 	minHeadroomBytes = 8 << 20
 )
 
-// limitHeap makes the Go runtime collect and return memory before the node reaches its limit, unless
-// $GOMEMLIMIT is set. The runtime does not see what malloc holds, so that is measured.
-func limitHeap(budget *resources.Budget) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(budget.GetHeapLimit(isPebbleInHeap, measureMallocBytes()))
-	}
-}
-
-// measureMallocBytes returns the anonymous resident memory outside the Go runtime, or 0 on a system without /proc.
-func measureMallocBytes() int64 {
-	process, err := procfs.Self()
-	if err != nil {
-		return 0
-	}
-	status, err := process.NewStatus()
-	if err != nil {
-		return 0
-	}
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(samples)
-	return max(int64(status.RssAnon)-int64(samples[0].Value.Uint64()-samples[1].Value.Uint64()), 0)
-}
-
-// tuneHeap repeats limitHeap, and sizes the garbage collector's headroom by the allocation rate unless $GOGC is
-// set. The default, a multiple of the live heap, fits no state of a node: a busy one with a small heap would
+// tuneHeap sizes the garbage collector's headroom by the allocation rate, unless $GOGC is set.
+// The default, a multiple of the live heap, fits no state of a node: a busy one with a small heap would
 // collect many times a second, and a move's buffers, or the block cache of a build without cgo, would count twice.
 func tuneHeap(ctx context.Context, budget *resources.Budget) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var previousAllocatedBytes uint64
 	_ = notify.RunPeriodically(ctx, heapTuningInterval, func() error {
-		if limitHeap(budget); os.Getenv("GOGC") != "" {
-			return nil
-		}
 		metrics.Read(samples)
 		liveBytes, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		debug.SetGCPercent(selectGCPercent(liveBytes, allocatedBytes-previousAllocatedBytes, uint64(budget.GarbageBytes)))

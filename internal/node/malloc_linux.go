@@ -16,5 +16,18 @@ __attribute__((constructor)) static void limitMallocArenas(void) {
 	}
 #endif
 }
+
+static void setMappingThreshold(int bytes) {
+#ifdef M_MMAP_THRESHOLD
+	mallopt(M_MMAP_THRESHOLD, bytes);
+	// The previous call also ends the automatic growth of this threshold, whose default is 128 KiB.
+	mallopt(M_TRIM_THRESHOLD, 8 * bytes);
+#endif
+}
 */
 import "C"
+
+// unmapLargeAllocations makes malloc return each allocation of 1 MiB or more to the kernel when it is freed.
+// glibc otherwise keeps those of up to 32 MiB, and the gaps between them took hundreds of MiB. Every such
+// allocation then costs its page faults; see journal/resource-budget.md.
+func unmapLargeAllocations() { C.setMappingThreshold(1 << 20) }

@@ -114,7 +114,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	if err != nil {
 		return err
 	}
-	limitHeap(resourceBudget)
+	configureAllocators(resourceBudget)
 
 	address := clusterpb.NewPeerAddress(config.Group, config.ID, config.getAddress())
 	transportConfig := transport.Config{
@@ -143,6 +143,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		RetainedChangeIndexBytes: config.ChangeIndexBytes,
 		FS:                       fs, Logger: n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
 		OpenTableCount: resourceBudget.OpenTableCount, ReadCount: resourceBudget.ReadCount, StoreCount: resourceBudget.StoreCount,
+		CompactionCount: resourceBudget.CompactionCount,
 		CompactionPacer: n.budget.NewCompactionPacer(),
 	})
 	defer n.engine.Close()

@@ -88,6 +88,7 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	background.Go(func() { n.load.run(ctx) })
 	background.Go(func() { n.warnOfChangedAddress(ctx) })
 	background.Go(func() { tuneHeap(ctx, n.resources) })
+	background.Go(func() { n.enforceMemoryLimit(ctx) })
 	background.Go(func() { n.tuneCache(ctx) })
 	background.Go(func() { tuneCores(ctx) })
 	background.Go(func() { n.publishHealth(ctx, healthServer) })

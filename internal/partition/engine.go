@@ -37,6 +37,8 @@ type EngineConfig struct {
 	OpenTableCount int
 	// ReadCount bounds the blocks that are being read from tables; further reads wait.
 	ReadCount int
+	// CompactionCount lowers the number of concurrent compactions, which otherwise follows the cores.
+	CompactionCount int
 	// StoreCount bounds the stores that are open or opening. The default is no limit.
 	StoreCount int
 	// RetainedChangeIndexBytes limits the change index of a store that a move needs.
@@ -93,7 +95,7 @@ func NewEngine(config EngineConfig) *Engine {
 		fileCache:          pebble.NewFileCache(min(coreCount, 8), cmp.Or(config.OpenTableCount, defaultOpenTableCount)),
 		blockReads:         fifo.NewSemaphore(int64(cmp.Or(config.ReadCount, defaultReadCount))),
 		storeSlots:         &storeSlots{limit: int64(cmp.Or(config.StoreCount, math.MaxInt))},
-		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8), compactionPacer),
+		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8, cmp.Or(config.CompactionCount, math.MaxInt)), compactionPacer),
 		stores:             make(map[*Store]struct{}),
 		releaseUnusedCache: func() {},
 		reclaimerWakeup:    make(chan struct{}, 1),

@@ -60,6 +60,8 @@ type Budget struct {
 	// ReadCount bounds the blocks that are being read from tables, and separately the scans in progress.
 	// The size of a block is unknown until it is read, and it can hold the largest value.
 	ReadCount int
+	// CompactionCount bounds the concurrent compactions, each of which holds about six copies of its largest value.
+	CompactionCount int
 	// StreamCount bounds the streams of clients, each of which has buffers in both directions.
 	StreamCount int
 
@@ -94,7 +96,7 @@ func (b *Budget) divideMemory() {
 		return min(mebibytesAtMinimum*(b.MemoryBytes+MinMemoryBytes)/(2*MinMemoryBytes), maxMebibytes) << 20
 	}
 	b.CacheBytes = minCacheBytes + (b.MemoryBytes-MinMemoryBytes)*2/5
-	b.MemtableBytes = scaleShare(96, 1024)
+	b.MemtableBytes = scaleShare(64, 1024)
 	b.BulkBytes = scaleShare(128, 1024)
 	b.LogCacheBytes, b.ApplyQueueBytes = scaleShare(8, 32), scaleShare(32, 128)
 	b.RequestBytes, b.ResponseBytes = scaleShare(56, 192), scaleShare(56, 512)
@@ -102,6 +104,7 @@ func (b *Budget) divideMemory() {
 	b.WriteCount, b.WaitingWriteBytes = int(b.CallBytes/(16<<10)), int(b.CallBytes*3/8)
 	b.GarbageBytes = max(192<<20, b.MemoryBytes/32)
 	b.ReadCount = int(b.MemoryBytes / (256 << 20))
+	b.CompactionCount = int(b.MemoryBytes / (512 << 20))
 	b.StreamCount = int(b.MemoryBytes / (32 << 20))
 }
 
@@ -111,7 +114,9 @@ func (b *Budget) divideDescriptors(existingStoreCount int) {
 		return int(min(int64(count), b.MemoryBytes/limitBytesPerItem))
 	}
 	remaining := b.DescriptorCount - fixedDescriptorCount
-	b.StoreCount = max(limitByMemory(remaining*2/3/descriptorsPerStore, 4<<20), existingStoreCount)
+	// A store that is written holds up to 2 MiB outside MemtableBytes. The first 512 MiB are for large messages.
+	storeCountByMemory := int((b.MemoryBytes - MinMemoryBytes/2) / (4 << 20))
+	b.StoreCount = max(min(remaining*2/3/descriptorsPerStore, storeCountByMemory), existingStoreCount)
 	remaining -= b.StoreCount * descriptorsPerStore
 	bulkCount := max(remaining/16, 32)
 	b.BulkDescriptors = semaphore.NewWeighted(int64(bulkCount))
@@ -122,10 +127,10 @@ func (b *Budget) divideDescriptors(existingStoreCount int) {
 	b.PendingConnectionCount = limitByMemory(max(remaining/8, 6), 8<<20)
 }
 
-// GetHeapLimit returns the soft limit of the Go runtime. A seventh of the memory beside the block cache is
+// GetHeapLimit returns the soft limit of the Go runtime. A quarter of the memory beside the block cache is
 // left for the executable, the kernel's buffers and the allocation that happens during a collection.
 func (b *Budget) GetHeapLimit(isPebbleInHeap bool, mallocBytes int64) int64 {
-	limitBytes := b.MemoryBytes - (b.MemoryBytes-b.CacheBytes)/7
+	limitBytes := b.MemoryBytes - (b.MemoryBytes-b.CacheBytes)/4
 	if isPebbleInHeap {
 		return limitBytes
 	}
@@ -133,6 +138,9 @@ func (b *Budget) GetHeapLimit(isPebbleInHeap bool, mallocBytes int64) int64 {
 	heapBytes := limitBytes - b.CacheBytes - b.MemtableBytes - int64(b.ReadCount)*bulkmoverpb.MaxValueBytes
 	return min(heapBytes, max(limitBytes-mallocBytes, heapBytes/2))
 }
+
+// GetPauseThreshold returns the resident memory above which the node pauses its clients to collect garbage.
+func (b *Budget) GetPauseThreshold() int64 { return b.MemoryBytes - (b.MemoryBytes-b.CacheBytes)/6 }
 
 // SelectCacheSize returns the capacity, at most CacheBytes, of a block cache that holds usedBytes. It keeps a
 // quarter of the machine available. It covers only an eighth of the distance, because other nodes do the same.

@@ -38,6 +38,8 @@ type ConnectionLimiter struct {
 	refusal error
 	// hasAbandonedMessages is true if a connection has closed with a message in transit since the last stall check.
 	hasAbandonedMessages atomic.Bool
+	// resumed is nil unless clients are paused, and is closed when they resume.
+	resumed atomic.Pointer[chan struct{}]
 
 	// mutex guards the fields below, and the fields of each connection that say so.
 	mutex sync.Mutex
@@ -63,6 +65,16 @@ func (l *ConnectionLimiter) GetClientCount() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.clients.Len()
+}
+
+// PauseClients stops passing on what clients send until resume is called. Pauses must not overlap.
+func (l *ConnectionLimiter) PauseClients() (resume func()) {
+	resumed := make(chan struct{})
+	l.resumed.Store(&resumed)
+	return func() {
+		l.resumed.Store(nil)
+		close(resumed)
+	}
 }
 
 type limitedListener struct {
@@ -178,6 +190,9 @@ func (c *limitedConnection) LocalAddr() net.Addr { return connectionAddress{c.Co
 func (c *limitedConnection) Read(data []byte) (int, error) {
 	byteCount, err := c.Conn.Read(data)
 	c.movedBytes.Add(int64(byteCount))
+	if resumed := c.limiter.resumed.Load(); resumed != nil && !c.hasPeerMarker.Load() {
+		<-*resumed
+	}
 	return byteCount, err
 }
 

@@ -250,3 +250,30 @@ func TestBatchCountsWithItsDecodedSize(t *testing.T) {
 	_, err = service.Batch(t.Context(), request)
 	requireSuccess(t, err)
 }
+
+func TestPauseDelaysClientsButNotPeers(t *testing.T) {
+	s := startSplitServer(t)
+	peerConfig := testConfig
+	peerConfig.Dial = AddPeerMarker(func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
+	connection, err := newTestPool(t, peerConfig).Get(s.address, ClassControl)
+	requireSuccess(t, err)
+	callPeer := func() {
+		_, err := clusterpb.NewPeerClient(connection).RemoveMember(t.Context(), &bulkmoverpb.RemoveNodeRequest{})
+		requireSuccess(t, err)
+	}
+	client, result := s.connectClient(), make(chan error, 1)
+	requireSuccess(t, s.putEmptyValue(client))
+	callPeer()
+	resume := s.connections.PauseClients()
+	go func() { result <- s.putEmptyValue(client) }()
+	for range 100 {
+		callPeer()
+	}
+	if len(result) > 0 {
+		t.Error("a client's call was answered during the pause")
+	}
+	resume()
+	requireSuccess(t, receiveValue(t, result))
+}
