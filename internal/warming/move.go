@@ -12,8 +12,12 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
-// roundInterval is the time between the updates of one destination replica.
-const roundInterval = time.Second
+const (
+	// roundInterval is the time between the updates of one destination replica.
+	roundInterval = time.Second
+	// maxWarmLag is how far a warm replica may be behind the reads.
+	maxWarmLag = 2 * roundInterval
+)
 
 // IncomingCopy is one destination replica's copy of a moving partition.
 type IncomingCopy struct {
@@ -61,10 +65,15 @@ func (m *Move) SetCopies(ctx context.Context, copies []IncomingCopy) {
 	}
 }
 
-// IsWarm reports whether there is no reason to wait for a node: it has warmed every range, or failed to.
+// IsWarm reports whether there is no reason to wait for a node: it has every range and is at most maxWarmLag
+// behind the reads, or its latest call has failed.
 func (m *Move) IsWarm(nodeID uint64) bool {
 	replica := m.replicas[nodeID]
-	return replica != nil && replica.isWarm.Load()
+	if replica == nil {
+		return false
+	}
+	warmAt := replica.warmAt.Load()
+	return warmAt != nil && time.Since(*warmAt) <= maxWarmLag
 }
 
 // Close stops the warming, and waits until its calls have ended.
@@ -80,7 +89,8 @@ type replicaWarmer struct {
 	wakeup  chan struct{}
 	// coverage is never nil.
 	coverage atomic.Pointer[keyrange.Set]
-	isWarm   atomic.Bool
+	// warmAt is the start of the latest round that had every range, or its end if it failed; nil until there is one.
+	warmAt atomic.Pointer[time.Time]
 }
 
 func (w *replicaWarmer) run(ctx context.Context, sender *Sender, partition string) {
@@ -88,7 +98,7 @@ func (w *replicaWarmer) run(ctx context.Context, sender *Sender, partition strin
 	var sentRanges keyrange.Set
 	var sentPosition uint64
 	for ctx.Err() == nil {
-		coverage, recent := *w.coverage.Load(), sender.Reads.takeSnapshot()
+		startedAt, coverage, recent := time.Now(), *w.coverage.Load(), sender.Reads.takeSnapshot()
 		newRanges, minPosition := keyrange.Subtract(coverage, sentRanges...), sentPosition
 		if len(newRanges) > 0 {
 			minPosition = 0
@@ -101,8 +111,12 @@ func (w *replicaWarmer) run(ctx context.Context, sender *Sender, partition strin
 		})
 		if err == nil {
 			sentRanges, sentPosition = coverage, recent.endPosition
+		} else {
+			startedAt = time.Now()
 		}
-		w.isWarm.Store(keyrange.IsFull(coverage))
-		_ = notify.WaitForWakeup(ctx, w.wakeup, roundInterval)
+		if keyrange.IsFull(coverage) {
+			w.warmAt.Store(&startedAt)
+		}
+		_ = notify.WaitForWakeup(ctx, w.wakeup, roundInterval-time.Since(startedAt))
 	}
 }

@@ -178,6 +178,24 @@ func TestMoveWaitsForACallButNotForItsRetry(t *testing.T) {
 	})
 }
 
+func TestAReplicaThatFallsBehindTheReadsIsNotWarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results := make(chan error)
+		sender := (&fakeReplica{handle: func(context.Context) error { return <-results }}).newSender(1 << 20)
+		move := sender.NewMove("p")
+		defer move.Close()
+		setCoverage(t, move, 1, keyrange.NewFull())
+		sender.Reads.RecordGet("p", []byte("a"))
+		if time.Sleep(2 * maxWarmLag); move.IsWarm(testAddress.GetNodeID()) {
+			t.Error("the replica is warm during a long call")
+		}
+		results <- nil
+		if synctest.Wait(); !move.IsWarm(testAddress.GetNodeID()) {
+			t.Error("the replica is not warm after it has caught up")
+		}
+	})
+}
+
 func BenchmarkRecordGet(b *testing.B) {
 	for name, keyCount := range map[string]int{"hot": 100, "distinct": 1 << 20} {
 		b.Run(name, func(b *testing.B) {
