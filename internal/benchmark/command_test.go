@@ -237,3 +237,17 @@ func TestTrafficShardsMerge(t *testing.T) {
 		t.Errorf("the reads of both shards are %+v; expected about 400 per second", reads)
 	}
 }
+
+func TestBenchChecksGraphTrafficBesideHugeValues(t *testing.T) {
+	t.Parallel()
+	stdout, _ := executeCommand(t, t.TempDir(), tinyBenchArguments+" --quick --json --shape graph --other-shape huge --reads 20 --writes 5")
+	run := decodeReport[Report](t, stdout).Runs[0]
+	if requestCount, _ := run.CountRequests(); run.CheckFailure != "" || requestCount == 0 {
+		t.Errorf("the run has %d requests and the check failure %q", requestCount, run.CheckFailure)
+	}
+	for _, node := range run.Nodes {
+		if node.Group == run.Moves[0].DestinationGroup && !(node.PeakDiskRatio > 0.1) {
+			t.Errorf("node %d has a peak disk ratio of %v; expected the size of a compressed copy", node.ID, node.PeakDiskRatio)
+		}
+	}
+}

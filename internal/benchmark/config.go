@@ -82,6 +82,8 @@ type Config struct {
 	MovingRates Rates   `json:"moving_rates"`
 	// OverwriteRate adds uniform writes of this many bytes per second to each moving partition.
 	OverwriteRate uint64 `json:"overwrite_rate"`
+	// SourceLoad, unless it is 0, scales MovingRates to this multiple of the highest rates that the sources can serve.
+	SourceLoad float64 `json:"source_load"`
 	// HotReads adds this many reads per second, over a hot set of HotSetSize bytes, to each moving partition.
 	HotReads   float64 `json:"hot_reads"`
 	HotSetSize uint64  `json:"hot_set_bytes"`
@@ -185,6 +187,9 @@ func (c *Config) Validate() error {
 	}
 	if c.Size == 0 || c.MoveCount < 1 {
 		errs = append(errs, fmt.Errorf("size %d and move count %d must be positive", c.Size, c.MoveCount))
+	}
+	if !(c.SourceLoad >= 0 && c.SourceLoad <= 10) || c.SourceLoad > 0 && (c.IsIdle || c.MovingRates == Rates{}) {
+		errs = append(errs, fmt.Errorf("source load is %v; it must be 0 to 10, and needs traffic on the moving partitions", c.SourceLoad))
 	}
 	if c.OtherShape != "" {
 		errs = append(errs, c.OtherShape.Validate())

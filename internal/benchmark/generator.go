@@ -98,8 +98,19 @@ const (
 	operationWrite = "write"
 )
 
-// addReadsAndWrites adds the streams name/read and name/write, which copy template.
+// addReadsAndWrites adds the streams name/read and name/write, which copy template. A graph divides the sum of
+// rates into 40% scans, 30% gets, 20% puts and deletes, and 10% batches.
 func (g *generator) addReadsAndWrites(name string, template workload.Stream, rates Rates) {
+	if template.Model.Shape == workload.ShapeGraph {
+		totalRate, multiKey := rates.Reads+rates.Writes, template
+		multiKey.IsMultiKey = true
+		g.addStreamPair(name, multiKey, Rates{Reads: 0.4, Writes: 0.1}.scale(totalRate))
+		rates = Rates{Reads: 0.3, Writes: 0.2}.scale(totalRate)
+	}
+	g.addStreamPair(name, template, rates)
+}
+
+func (g *generator) addStreamPair(name string, template workload.Stream, rates Rates) {
 	template.Rate = rates.Reads
 	g.addStream(name+"/"+operationRead, template)
 	template.Rate, template.IsWrite = rates.Writes, true

@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/porchester-graph/bulkmover/internal/faultinject"
 )
 
 const (
@@ -51,6 +54,10 @@ type nodeSample struct {
 	sentBytes, receivedBytes               counter
 	cacheHitCount, cacheMissCount          counter
 	peakCacheBytes                         uint64
+	term                                   uint64
+	// Disk use has an arbitrary origin. peakDiskBytes is valid if hasDiskSample.
+	firstDiskBytes, peakDiskBytes int64
+	hasDiskSample                 bool
 	// logGrowthBytes sums the increases of logBytes, so it omits a sample period with a truncation.
 	logBytes, logGrowthBytes uint64
 	peakResidentBytes        float64 // since the previous snapshot
@@ -87,6 +94,7 @@ func startMonitor(ctx context.Context, e *environment) *monitor {
 // sampleStatus skips a sample that fails, since the next one includes its counts.
 func (m *monitor) sampleStatus(ctx context.Context) {
 	groups, _ := m.environment.getGroups(ctx)
+	localDiskBytes := m.measureLocalDisks()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, group := range groups {
@@ -105,9 +113,33 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 			sample.cacheHitCount.update(float64(node.CacheHitCount))
 			sample.cacheMissCount.update(float64(node.CacheMissCount))
 			sample.peakCacheBytes = max(sample.peakCacheBytes, node.CacheBytes)
+			sample.term = max(sample.term, node.SyncedTerm)
+			diskBytes, isLocal := localDiskBytes[node.Id]
+			if !isLocal {
+				diskBytes = -int64(node.FreeDiskBytes)
+			}
+			sample.recordDiskUse(diskBytes)
 			m.nodes[node.Id] = sample
 		}
 	}
+}
+
+// measureLocalDisks returns the size of each local node's files, because those nodes share their free space.
+func (m *monitor) measureLocalDisks() map[uint64]int64 {
+	diskBytes := map[uint64]int64{}
+	if m.environment.local != nil {
+		for _, node := range m.environment.local.GetNodes() {
+			diskBytes[node.ID] = int64(faultinject.MeasureDirectory(node.DataDirectory))
+		}
+	}
+	return diskBytes
+}
+
+func (s *nodeSample) recordDiskUse(diskBytes int64) {
+	if !s.hasDiskSample {
+		s.firstDiskBytes, s.peakDiskBytes, s.hasDiskSample = diskBytes, diskBytes, true
+	}
+	s.peakDiskBytes = max(s.peakDiskBytes, diskBytes)
 }
 
 func (m *monitor) sampleProcesses() {
@@ -187,6 +219,7 @@ func (u *usagePeriods) summarizeNodes(result *RunResult) []NodeResult {
 			NetworkSentBytes:     uint64(last.sentBytes.total - first.sentBytes.total),
 			NetworkReceivedBytes: uint64(last.receivedBytes.total - first.receivedBytes.total),
 			PeakCacheBytes:       last.peakCacheBytes,
+			ElectionCount:        last.term - cmp.Or(first.term, last.term),
 			AddedCacheBytes:      last.peakCacheBytes - first.peakCacheBytes,
 			CacheHitRate:         Number(hitCount / (hitCount + missCount)),
 		}
@@ -197,6 +230,11 @@ func (u *usagePeriods) summarizeNodes(result *RunResult) []NodeResult {
 				storedBytes += float64(result.Moves[moveIndex].StoredBytes)
 			}
 		}
+		peakDiskBytes := float64(last.peakDiskBytes - last.firstDiskBytes)
+		for _, moveIndex := range outgoing {
+			peakDiskBytes += float64(result.Moves[moveIndex].SourceStoredBytes)
+		}
+		node.PeakDiskRatio = Number(peakDiskBytes / logicalBytes)
 		if last.hasProcess {
 			node.Process = u.summarizeProcess(id, storedBytes, logicalBytes)
 		}

@@ -63,6 +63,8 @@ type RunResult struct {
 	// The Unix seconds in [MoveStartSecond, MoveEndSecond) contain the moves.
 	MoveStartSecond int64 `json:"move_start_unix_second"`
 	MoveEndSecond   int64 `json:"move_end_unix_second"`
+	// MovingRates are Config.MovingRates, after any scaling by Config.SourceLoad.
+	MovingRates Rates `json:"moving_rates"`
 	// EndSecond is the end of the traffic.
 	EndSecond int64 `json:"end_unix_second"`
 	// CleanupSeconds runs from the end of the moves until their read-back, deletion and compactions have ended.
@@ -199,6 +201,11 @@ type NodeResult struct {
 	PeakCacheBytes  uint64 `json:"peak_cache_bytes"`
 	AddedCacheBytes uint64 `json:"added_cache_bytes"`
 	CacheHitRate    Number `json:"cache_hit_rate"`
+	// ElectionCount is the rise of the node's Raft term, which includes handovers.
+	ElectionCount uint64 `json:"election_count"`
+	// PeakDiskRatio is the most space that the moving partitions took on the node, per logical byte: their stored size
+	// before the run, plus the highest growth of the disk use since the traffic began.
+	PeakDiskRatio Number `json:"peak_disk_ratio"`
 	// Process is set for a local cluster.
 	Process *ProcessResult `json:"process,omitempty"`
 }

@@ -19,7 +19,7 @@ type run struct {
 	*benchmark
 	index  int
 	result *RunResult
-	// moveStart is a whole Unix second, and is fixed before the traffic starts.
+	// moveStart is a whole Unix second, and is fixed before the traffic starts. It is zero in measureSourceCapacity.
 	moveStart time.Time
 	// killedNodeID is 0 until this run kills a node.
 	killedNodeID atomic.Uint64
@@ -60,10 +60,18 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 			Partition: p.Partition, SourceGroup: source, DestinationGroup: destination, SourceStoredBytes: reported.StoredBytes,
 		})
 	}
+	r.result.MovingRates = b.MovingRates
+	if b.SourceLoad > 0 {
+		capacityFactor, err := r.measureSourceCapacity(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.result.MovingRates = b.MovingRates.scale(capacityFactor * b.SourceLoad)
+	}
 	ballastBytes := minBallastBytes * min(len(b.GroupIDs)-1, maxBallastFactor)
 	traffic := newGenerator(ctx, b.environment, workload.DeriveSeed(^b.Seed, uint64(index)), ballastBytes)
 	r.moveStart = getNextSecond().Add(b.Warmup + 2*b.Baseline)
-	err := r.startTraffic(traffic)
+	err := r.startTraffic(traffic, r.result.MovingRates, r.Warmup)
 	if err == nil {
 		err = r.measurePeriods(ctx)
 	}
@@ -84,7 +92,7 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 	return r.result, err
 }
 
-func (r *run) startTraffic(traffic *generator) error {
+func (r *run) startTraffic(traffic *generator, movingRates Rates, warmup time.Duration) error {
 	if r.IsIdle {
 		return nil
 	}
@@ -96,10 +104,10 @@ func (r *run) startTraffic(traffic *generator) error {
 	if err := errors.Join(otherError, movingError, overwriteError, historyError); err != nil {
 		return err
 	}
-	shares, getRampFactor := computeShares(len(r.GroupIDs), r.Skew), newWarmupRamp(r.Warmup)
+	shares, getRampFactor := computeShares(len(r.GroupIDs), r.Skew), newWarmupRamp(warmup)
 	for index, p := range r.others {
 		template := workload.Stream{Store: otherStore, Model: p.Model, GetRateFactor: getRampFactor}
-		if _, incoming := r.result.listMovesOfGroup(p.initialGroup); len(incoming) > 0 && r.hasJump() {
+		if _, incoming := r.result.listMovesOfGroup(p.initialGroup); len(incoming) > 0 && r.hasJump() && !r.moveStart.IsZero() {
 			template.GetRateFactor = func(now time.Time) float64 { return getRampFactor(now) * r.getJumpFactor(now) }
 		}
 		factor := shares[index/otherPartitionCount] * float64(len(r.GroupIDs)) / otherPartitionCount
@@ -109,14 +117,16 @@ func (r *run) startTraffic(traffic *generator) error {
 		name := formatMovingStream(moveIndex)
 		outgoing, _ := r.result.listMovesOfGroup(r.result.Moves[moveIndex].SourceGroup)
 		template := workload.Stream{Store: movingStore, Model: p.Model, GetRateFactor: getRampFactor}
-		traffic.addReadsAndWrites(name, template, r.MovingRates.scale(1/float64(len(outgoing))))
+		traffic.addReadsAndWrites(name, template, movingRates.scale(1/float64(len(outgoing))))
 		template.Rate, template.HotSetBytes = r.HotReads, r.HotSetSize
 		traffic.addStream(name+"/"+operationRead, template)
 		traffic.addStream(name+"/probe", workload.NewProbe(movingStore, p.Model, 0))
 		traffic.addStream(name+"/overwrite", workload.Stream{
 			Store: overwriteStore, Model: p.Model, IsWrite: true, IsUniform: true, Rate: float64(r.OverwriteRate) / r.Shape.GetMeanRecordBytes(),
 		})
-		traffic.addHistory(historyStore, p.Partition, r.moveStart)
+		if !r.moveStart.IsZero() {
+			traffic.addHistory(historyStore, p.Partition, r.moveStart)
+		}
 	}
 	return nil
 }

@@ -66,6 +66,10 @@ func (r *Report) FormatText() string {
 		b.addLine("the moves ran in Unix seconds %v", Interval{run.MoveStartSecond, run.MoveEndSecond})
 		b.addLine("clean-up took %v s; steal time was %v%% in the baseline and %v%% in the moves",
 			run.CleanupSeconds, run.BaselineStealPercent, run.MoveStealPercent)
+		if r.Config.SourceLoad > 0 {
+			b.addLine("the moving partitions of a source got %.0f requests/s, %v times what it can serve",
+				run.MovingRates.Reads+run.MovingRates.Writes, r.Config.SourceLoad)
+		}
 		b.addMoves(run)
 		b.addLatencies(run)
 		b.addWindows(run)
@@ -147,16 +151,16 @@ func (b *textBuilder) addGoodput(run *RunResult) {
 }
 
 func (b *textBuilder) addNodes(run *RunResult) {
-	b.addLine("\nnode\tgroup\tmove MB in\trepair MB in\tlog growth kB\tnetwork MB in/out\tcache MiB (added)\thit rate\tread MB\twritten/stored (added)\tCPU s/GB (added)\tpeak RSS MiB (added)")
+	b.addLine("\nnode\tgroup\tmove MB in\trepair MB in\tlog growth kB\tnetwork MB in/out\tcache MiB (added)\thit rate\telections\tpeak disk/logical\tread MB\twritten/stored (added)\tCPU s/GB (added)\tpeak RSS MiB (added)")
 	for _, node := range run.Nodes {
 		process := "-\t-\t-\t-"
 		if p := node.Process; p != nil {
 			process = fmt.Sprintf("%.0f\t%v (%v)\t%v (%v)\t%d (%d)", float64(p.DiskReadBytes)/1e6, p.WrittenPerStoredByte, p.AddedWrittenPerStoredByte,
 				p.CPUSecondsPerGB, p.AddedCPUSecondsPerGB, p.PeakRSSBytes>>20, p.AddedRSSBytes>>20)
 		}
-		b.addLine("%d\t%d\t%.0f\t%.0f\t%.0f\t%d/%d\t%d (%d)\t%v\t%s", node.ID, node.Group, float64(node.ReceivedMoveBytes)/1e6, float64(node.ReceivedRepairBytes)/1e6,
+		b.addLine("%d\t%d\t%.0f\t%.0f\t%.0f\t%d/%d\t%d (%d)\t%v\t%d\t%v\t%s", node.ID, node.Group, float64(node.ReceivedMoveBytes)/1e6, float64(node.ReceivedRepairBytes)/1e6,
 			float64(node.LogGrowthBytes)/1e3, node.NetworkReceivedBytes/1e6, node.NetworkSentBytes/1e6,
-			node.PeakCacheBytes>>20, node.AddedCacheBytes>>20, node.CacheHitRate, process)
+			node.PeakCacheBytes>>20, node.AddedCacheBytes>>20, node.CacheHitRate, node.ElectionCount, node.PeakDiskRatio, process)
 	}
 }
 

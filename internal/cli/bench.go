@@ -95,6 +95,7 @@ node. It ignores $` + endpointsVariable + `.`,
 		Example: `  bulkmover bench --profile reference --shape edges --runs 3 --output results
   bulkmover bench --size 500MB --other-size 100MB --baseline 5s --after 5s -- --cache-size 256MiB
   bulkmover bench --profile reference --groups 4 --moves 8 --size 1GB
+  bulkmover bench --profile reference --shape graph --source-load 1.2
   bulkmover bench --shape large --overwrite-rate 30MB/s
   bulkmover bench --profile reference --jump-factor 5
   bulkmover bench --profile reference --kill destination-follower
@@ -103,7 +104,7 @@ node. It ignores $` + endpointsVariable + `.`,
 	cluster := addBenchClusterFlags(cmd, &config.ClusterConfig, 2)
 	flags := cmd.Flags()
 	flags.StringVar(&outputDirectory, "output", "", "write report.json and a plot of each run, run-N.svg, into `DIR`")
-	flags.StringVar((*string)(&config.Shape), "shape", "blobs", "the moving records: blobs, edges, mixed, small (200 B), large (16 KiB) or huge (128 KiB)")
+	flags.StringVar((*string)(&config.Shape), "shape", "blobs", "the moving records: blobs, edges, graph, mixed, small (200 B), large (16 KiB) or huge (128 KiB)")
 	flags.StringVar((*string)(&config.OtherShape), "other-shape", "small", "the records of the other partitions, as for --shape")
 	flags.Var(newSizeValue(&config.Size), "size", "the logical size of each moving partition")
 	flags.Var(newSizeValue(&config.OtherSize), "other-size", "the logical size of each group's other partitions; 0 omits them and their traffic")
@@ -124,6 +125,7 @@ node. It ignores $` + endpointsVariable + `.`,
 	flags.Float64Var(&config.MovingRates.Reads, "moving-reads", 5000, "the reads/s of the partitions that leave one group")
 	flags.Float64Var(&config.MovingRates.Writes, "moving-writes", 750, "the writes/s of the partitions that leave one group")
 	flags.Var(newSizeValue(&config.OverwriteRate), "overwrite-rate", "also overwrite uniform keys of each moving partition at `RATE`")
+	flags.Float64Var(&config.SourceLoad, "source-load", 0, "scale those rates to `FACTOR` times the most that the source can serve, which each run measures")
 	flags.Float64Var(&config.HotReads, "hot-reads", 0, "the added reads/s of each moving partition's hot set (default: 10000 with --profile cold)")
 	flags.Var(newSizeValue(&config.HotSetSize), "hot-size", "the logical size of that hot set")
 	flags.BoolVar(&config.IsIdle, "idle", false, "send no traffic at all")

@@ -33,7 +33,7 @@ shard writes its own keys, and keeps the partitions. 'bench merge' combines the 
 	cluster := addBenchClusterFlags(cmd, &config.ClusterConfig, 1)
 	flags := cmd.Flags()
 	flags.StringVar(&outputPath, "output", "", "write the report, with its histograms and history, to `FILE`")
-	flags.StringVar((*string)(&config.Shape), "shape", "small", "the records: small (200 B), blobs, edges, mixed or large (16 KiB)")
+	flags.StringVar((*string)(&config.Shape), "shape", "small", "the records: small (200 B), blobs, edges, graph, mixed, large (16 KiB) or huge (128 KiB)")
 	flags.Var(newSizeValue(&config.Size), "size", "the logical size of each partition")
 	flags.IntVar(&config.PartitionsPerGroup, "partitions-per-group", 2, "the number of partitions in each group")
 	flags.Float64Var(&config.Rates.Reads, "reads", 100_000, "the total reads/s")

@@ -25,6 +25,7 @@ const (
 	ShapeSmall Shape = "small" // 200-byte records
 	ShapeLarge Shape = "large" // 16 KiB incompressible values
 	ShapeHuge  Shape = "huge"  // 128 KiB incompressible values
+	ShapeGraph Shape = "graph" // 64-byte edges of vertices with heavy-tailed degrees; see graph.go
 )
 
 // KeyBytes is the length of a key: a namespace, the big-endian key index and a hash of the index.
@@ -57,11 +58,15 @@ const (
 	saltKey = 1<<32 + iota
 	saltLoadState
 	saltGenerationMask
+	saltVertex
+	saltDeletion
+	saltBatch
 )
 
 var fixedValueBytes = map[Shape]int{
 	ShapeBlobs: 1 << 10,
 	ShapeEdges: edgeValueBytes,
+	ShapeGraph: graphValueBytes,
 	ShapeSmall: 200 - KeyBytes,
 	ShapeLarge: 16 << 10,
 	ShapeHuge:  128 << 10,
@@ -70,7 +75,7 @@ var fixedValueBytes = map[Shape]int{
 // Validate returns an error unless s is a known shape.
 func (s Shape) Validate() error {
 	if s != ShapeMixed && fixedValueBytes[s] == 0 {
-		return fmt.Errorf("shape %q is not one of blobs, edges, mixed, small, large or huge", s)
+		return fmt.Errorf("shape %q is not one of blobs, edges, graph, mixed, small, large or huge", s)
 	}
 	return nil
 }
@@ -151,7 +156,12 @@ func (d *Dataset) permuteIndex(rank uint64) uint64 {
 func (d *Dataset) appendKey(buffer []byte, index uint64) []byte {
 	hash := d.hashIndex(index, saltKey)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(mixBits(d.seed)))
-	buffer = binary.BigEndian.AppendUint64(buffer, index<<16|hash>>48)
+	if d.Shape == ShapeGraph {
+		vertex := d.findVertex(index)
+		buffer = binary.BigEndian.AppendUint64(buffer, vertex.start<<16|(index-vertex.start))
+	} else {
+		buffer = binary.BigEndian.AppendUint64(buffer, index<<16|hash>>48)
+	}
 	return binary.BigEndian.AppendUint32(buffer, uint32(hash))
 }
 
@@ -163,7 +173,11 @@ func (d *Dataset) parseKey(key []byte) (uint64, bool) {
 	if len(key) != KeyBytes {
 		return 0, false
 	}
-	index := binary.BigEndian.Uint64(key[namespaceBytes:]) >> 16
+	position := binary.BigEndian.Uint64(key[namespaceBytes:])
+	index := position >> 16
+	if d.Shape == ShapeGraph {
+		index += position & 0xffff
+	}
 	var buffer [KeyBytes]byte
 	return index, index < d.KeyCount && bytes.Equal(key, d.appendKey(buffer[:0], index))
 }
@@ -179,16 +193,19 @@ func (d *Dataset) getValueSize(index uint64, generation uint32) int {
 // appendValue appends a value: its generation, masked to be incompressible, then seeded bytes.
 func (d *Dataset) appendValue(buffer []byte, index uint64, generation uint32) []byte {
 	end := len(buffer) + d.getValueSize(index, generation)
-	randomEnd := end
-	if d.Shape == ShapeEdges {
-		randomEnd = len(buffer) + edgeRandomBytes
+	randomEnd, suffix := end, ""
+	switch d.Shape {
+	case ShapeEdges:
+		randomEnd, suffix = len(buffer)+edgeRandomBytes, edgeSuffix
+	case ShapeGraph:
+		randomEnd, suffix = len(buffer)+graphRandomBytes, graphSuffix
 	}
 	buffer = binary.LittleEndian.AppendUint32(buffer, generation^uint32(d.hashIndex(index, saltGenerationMask)))
 	for state := d.hashIndex(index, uint64(generation)); len(buffer) < randomEnd; {
 		state += splitMixIncrement
 		buffer = binary.LittleEndian.AppendUint64(buffer, mixBits(state))
 	}
-	return append(buffer[:randomEnd], edgeSuffix[:end-randomEnd]...)
+	return append(buffer[:randomEnd], suffix[:end-randomEnd]...)
 }
 
 // parseValue returns the generation of value, and whether value is exactly that generation's.

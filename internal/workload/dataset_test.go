@@ -13,7 +13,7 @@ import (
 )
 
 func TestLoadMatchesModelForEachShape(t *testing.T) {
-	for _, shape := range []Shape{ShapeBlobs, ShapeEdges, ShapeMixed, ShapeSmall, ShapeLarge} {
+	for _, shape := range []Shape{ShapeBlobs, ShapeEdges, ShapeMixed, ShapeSmall, ShapeLarge, ShapeGraph} {
 		t.Run(string(shape), func(t *testing.T) {
 			model, store := loadModel(t, shape, uint64(min(10000*shape.GetMeanRecordBytes(), 40e6)))
 			summary, violations := verifyModel(t, model, store)

@@ -24,12 +24,15 @@ const (
 	bulkRequestAttempts = 5
 )
 
-// Load writes every key in ascending order, then overwrites 10% and deletes 2% of them. Each batch of
-// that second pass changes one range of keys, and the ranges come in random order, so the files that
-// it leaves overlap all others. Load adds the bytes of each acknowledged batch to writtenBytes.
+// Load writes every key, in ascending order unless the shape is ShapeGraph. It then overwrites 10% and deletes 2% of
+// them. Each batch of that second pass changes one range of keys, and the ranges come in random order, so the
+// files that it leaves overlap all others. Load adds the bytes of each acknowledged batch to writtenBytes.
 func (m *Model) Load(ctx context.Context, store Store, writtenBytes *atomic.Uint64) error {
 	spans := m.listSpans(uint64(min(loadBatchBytes/m.Shape.GetMeanRecordBytes(), loadBatchKeys)))
 	err := m.writeBatches(ctx, store, writtenBytes, spans, func(batch *loadBatch, index uint64) {
+		if m.Shape == ShapeGraph {
+			index = m.permuteIndex(index)
+		}
 		batch.addPut(m.Dataset, index, 0)
 		if generation, isLive := m.getLoadedState(index); isLive {
 			batch.liveKeyCount++

@@ -161,18 +161,25 @@ func (m *Model) confirmWrite(shard *modelShard, state keyState, id writeID) {
 	if id.generation < state.highestConfirmed {
 		return
 	}
-	previous, wasLive := state.highestConfirmed, true
-	if previous < firstTrafficGeneration {
-		previous, wasLive = m.getLoadedState(id.index)
-	}
-	if wasLive {
-		m.liveBytes.Add(-int64(KeyBytes + m.getValueSize(id.index, previous)))
-	} else {
-		m.liveKeyCount.Add(1)
-	}
-	m.liveBytes.Add(int64(KeyBytes + m.getValueSize(id.index, id.generation)))
+	m.addToTotals(id.index, state.highestConfirmed, -1)
+	m.addToTotals(id.index, id.generation, 1)
 	state.highestConfirmed = id.generation
 	shard.keys[id.index] = state
+}
+
+// getConfirmedState returns the state of the key at index whose highest confirmed generation is confirmed.
+func (m *Model) getConfirmedState(index uint64, confirmed uint32) (generation uint32, isLive bool) {
+	if confirmed < firstTrafficGeneration {
+		return m.getLoadedState(index)
+	}
+	return confirmed, !m.isDeletion(writeID{index, confirmed})
+}
+
+func (m *Model) addToTotals(index uint64, confirmed uint32, sign int64) {
+	if generation, isLive := m.getConfirmedState(index, confirmed); isLive {
+		m.liveKeyCount.Add(sign)
+		m.liveBytes.Add(sign * int64(KeyBytes+m.getValueSize(index, generation)))
+	}
 }
 
 // beginRead returns the highest confirmed generation, which checkRead needs.
@@ -197,10 +204,10 @@ func (m *Model) checkRead(index uint64, confirmedBefore uint32, value []byte, fo
 		m.checkTrafficGeneration(writeID{index, generation}, confirmedBefore)
 		return
 	}
-	expected, isLive := m.getLoadedState(index)
-	if confirmedBefore >= firstTrafficGeneration {
-		expected, isLive = confirmedBefore, true
+	if !found && m.hasVisibleDeletion(index, confirmedBefore) {
+		return
 	}
+	expected, isLive := m.getConfirmedState(index, confirmedBefore)
 	switch {
 	case isLive && !found:
 		m.addViolation(index, "the key is missing; expected generation %d", expected)
@@ -211,15 +218,18 @@ func (m *Model) checkRead(index uint64, confirmedBefore uint32, value []byte, fo
 	}
 }
 
+func (s *modelShard) getSuccessor(id writeID) uint32 {
+	if successor, isStored := s.successors[id]; isStored {
+		return successor
+	}
+	return id.generation + 1
+}
+
 func (m *Model) checkTrafficGeneration(id writeID, confirmedBefore uint32) {
 	shard, state := m.lockKey(id.index)
 	defer shard.mutex.Unlock()
-	successor, isStored := shard.successors[id]
-	if !isStored {
-		successor = id.generation + 1
-	}
-	switch {
-	case id.generation >= state.nextGeneration:
+	switch successor := shard.getSuccessor(id); {
+	case id.generation >= state.nextGeneration || m.isDeletion(id):
 		m.addViolation(id.index, "generation %d was never sent", id.generation)
 	case successor == successorRefused:
 		m.addViolation(id.index, "generation %d was refused but is visible", id.generation)
@@ -244,6 +254,11 @@ func (m *Model) readKey(ctx context.Context, store Store, index uint64, scratch 
 // writeKey writes the next generation of the key at index. It overwrites *scratch.
 func (m *Model) writeKey(ctx context.Context, store Store, index uint64, scratch *[]byte) error {
 	id := m.beginWrite(index)
+	if m.isDeletion(id) {
+		err := m.deleteKey(ctx, store, index)
+		m.finishWrite(id, err)
+		return err
+	}
 	*scratch = m.appendValue(m.appendKey((*scratch)[:0], index), index, id.generation)
 	err := store.Put(ctx, m.Partition, (*scratch)[:KeyBytes], (*scratch)[KeyBytes:])
 	m.finishWrite(id, err)

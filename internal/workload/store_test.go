@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -36,6 +37,10 @@ func (s *memoryStore) Put(ctx context.Context, partition string, key, value []by
 	return s.Batch(ctx, partition, mutations)
 }
 
+func (s *memoryStore) Delete(ctx context.Context, partition string, key []byte) error {
+	return s.Batch(ctx, partition, []*bulkmoverpb.Mutation{{Key: key, Delete: true}})
+}
+
 func (s *memoryStore) Batch(_ context.Context, _ string, mutations []*bulkmoverpb.Mutation) error {
 	if err := bulkmoverpb.ValidateMutations(mutations); err != nil {
 		return err
@@ -59,10 +64,11 @@ func (s *memoryStore) Scan(_ context.Context, request *bulkmoverpb.ScanRequest) 
 	defer s.mutex.Unlock()
 	page := &bulkmoverpb.ScanResponse{Version: s.version}
 	for _, key := range slices.Sorted(maps.Keys(s.records)) {
-		if key < string(request.StartKey) || len(request.EndKey) > 0 && key >= string(request.EndKey) {
+		if key < string(request.StartKey) || len(request.EndKey) > 0 && key >= string(request.EndKey) ||
+			!bytes.HasPrefix([]byte(key), request.Prefix) {
 			continue
 		}
-		if len(page.Records) == pageRecordCount {
+		if len(page.Records) == cmp.Or(int(request.Limit), pageRecordCount) {
 			page.NextKey = []byte(key)
 			break
 		}

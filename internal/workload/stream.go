@@ -35,6 +35,8 @@ type Stream struct {
 	Model   *Model
 	Seed    uint64
 	IsWrite bool
+	// IsMultiKey selects scans of one vertex instead of gets, or batches instead of single writes. Scans need ShapeGraph.
+	IsMultiKey bool
 	// Rate is in requests per second, and must be positive.
 	Rate float64
 	// GetRateFactor, if set, returns a positive multiplier of Rate at a scheduled time.
@@ -183,8 +185,13 @@ func (r *streamRun) drawInterval(random *rand.Rand, previous time.Time) time.Dur
 func (r *streamRun) sendRequest(ctx context.Context, next request) {
 	defer r.inFlightCount.Add(-1)
 	send := r.Model.readKey
-	if r.IsWrite {
+	switch {
+	case r.IsWrite && r.IsMultiKey:
+		send = r.Model.writeEdgeBatch
+	case r.IsWrite:
 		send = r.Model.writeKey
+	case r.IsMultiKey:
+		send = r.Model.scanVertex
 	}
 	resources := r.resources.Get().(*requestResources)
 	defer r.resources.Put(resources)

@@ -88,30 +88,49 @@ func (m *Model) scanDataset(ctx context.Context, store Store, isResuming bool) (
 func (m *Model) verifySpan(ctx context.Context, store Store, start, end uint64, isResuming bool) (Summary, error) {
 	var summary Summary
 	var scratch []byte
-	next := start
-	checkAbsentUntil := func(index uint64) {
-		for ; next < index; next++ {
-			m.checkRead(next, m.beginRead(next), nil, false, &scratch)
-		}
-	}
+	checker := scanChecker{Model: m, remaining: keySpan{start, end}, getConfirmed: m.beginRead, isResuming: isResuming}
 	err := scanRange(ctx, store, m.Partition, m.appendKey(nil, start), m.appendKey(nil, end), func(key, value []byte) {
 		summary.addRecord(key, value, &scratch)
-		index, isValid := m.parseKey(key)
-		if !isValid || index < next || index >= end {
-			m.addViolation(next, "the scan returned key %x, which is unknown, out of order or out of range", key)
-			return
-		}
-		checkAbsentUntil(index)
-		if isResuming {
-			m.adoptValue(index, value, &scratch)
-		}
-		m.checkRead(index, m.beginRead(index), value, true, &scratch)
-		next++
+		checker.checkRecord(key, value)
 	})
 	if err == nil {
-		checkAbsentUntil(end)
+		checker.checkAbsentUntil(end)
 	}
 	return summary, err
+}
+
+// scanChecker checks the records of one scan, and the keys that it skips.
+type scanChecker struct {
+	*Model
+	remaining keySpan
+	// getConfirmed returns a generation that was confirmed before the scan began.
+	getConfirmed func(index uint64) uint32
+	// isResuming makes the model adopt any state that traffic could have left.
+	isResuming bool
+	scratch    []byte
+}
+
+func (c *scanChecker) checkRecord(key, value []byte) {
+	index, isValid := c.parseKey(key)
+	if !isValid || index < c.remaining.start || index >= c.remaining.end {
+		c.addViolation(c.remaining.start, "the scan returned key %x, which is unknown, out of order or out of range", key)
+		return
+	}
+	c.checkAbsentUntil(index)
+	if c.isResuming {
+		c.adoptValue(index, value, &c.scratch)
+	}
+	c.checkRead(index, c.getConfirmed(index), value, true, &c.scratch)
+	c.remaining.start++
+}
+
+func (c *scanChecker) checkAbsentUntil(end uint64) {
+	for ; c.remaining.start < end; c.remaining.start++ {
+		if c.isResuming {
+			c.adoptDeletion(c.remaining.start)
+		}
+		c.checkRead(c.remaining.start, c.getConfirmed(c.remaining.start), nil, false, &c.scratch)
+	}
 }
 
 // SummarizeOtherKeys returns the summary of the partition's records outside the dataset's key range.
