@@ -29,6 +29,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} has had a member down or lagging for 30 minutes."}
 
+      - alert: BulkmoverNodeSlow
+        # The reason can change while a node stays slow, and one short recovery does not end the alert.
+        expr: avg_over_time((sum without (reason) (bulkmover_slow))[15m:30s]) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} is slower than its group's best; status names the reason."}
+
       - alert: BulkmoverDamageNotRepaired
         expr: bulkmover_damaged_tables > 0
         for: 10m

@@ -162,3 +162,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, node: "5"}
             exp_annotations: {summary: Node 5 has replaced damaged data in the last hour.}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bulkmover_slow{node="4", reason="steal_time"}', values: 1x10 stale}
+      - {series: 'bulkmover_slow{node="4", reason="log_sync"}', values: _x11 1x19}
+      - {series: 'bulkmover_slow{node="5", reason="none"}', values: 0x14 stale _x4 0x10}
+      - {series: 'bulkmover_slow{node="5", reason="network"}', values: _x15 1x4 stale}
+    alert_rule_test:
+      - alertname: BulkmoverNodeSlow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "4"}
+            exp_annotations: {summary: Node 4 is slower than its group's best; status names the reason.}

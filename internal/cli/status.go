@@ -42,6 +42,9 @@ type nodeView struct {
 	ReceivedMoveBytes     uint64 `json:"received_move_bytes"`
 	ReceivedRepairBytes   uint64 `json:"received_repair_bytes"`
 
+	DelayMs    float64 `json:"delay_ms"`
+	SlowReason string  `json:"slow_reason,omitempty"`
+
 	Scrub scrubView `json:"scrub"`
 }
 
@@ -69,6 +72,7 @@ func newNodeView(node *bulkmoverpb.NodeStatus) nodeView {
 		FreeDiskBytes: node.FreeDiskBytes, AvailableDiskBytes: node.AvailableDiskBytes,
 		LogBytes: node.LogBytes, StagingBytes: node.StagingBytes,
 		ReceivedMoveBytes: node.ReceivedMoveBytes, ReceivedRepairBytes: node.ReceivedRepairBytes,
+		DelayMs: node.DelayMs, SlowReason: node.SlowReason,
 		Scrub: newScrubView(node.Scrub),
 	}
 }
@@ -163,6 +167,8 @@ func describeNode(group groupView, node nodeView) (role, health string) {
 		return role, "down"
 	case node.LaggingPartitionCount > 0:
 		return role, fmt.Sprintf("lagging (%d partitions)", node.LaggingPartitionCount)
+	case node.SlowReason != "":
+		return role, fmt.Sprintf("slow (%s)", textformat.EscapeText(node.SlowReason))
 	case !node.Current:
 		return role, "lagging"
 	}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,9 @@ type limitedConnection struct {
 	// readMutex admits one consumer to inbound, and writeMutex one producer to outbound.
 	readMutex, writeMutex sync.Mutex
 	inbound, outbound     *delayLine
+
+	// hasOversizedWrite is set by the first write over Faults.MaxPeerWriteBytes.
+	hasOversizedWrite atomic.Bool
 
 	closeOnce sync.Once
 	closed    chan struct{}
@@ -70,7 +74,8 @@ func (c *limitedConnection) receiveSegments(input io.Reader) error {
 		}
 		byteCount, err := input.Read(buffer[:])
 		if byteCount > 0 {
-			dueAt := c.link.ingress.reserve(time.Now(), int64(byteCount)).completesAt.Add(c.link.delay)
+			delay := c.link.delay + c.injector.faults.Load().NetworkDelay
+			dueAt := c.link.ingress.reserve(time.Now(), int64(byteCount)).completesAt.Add(delay)
 			if byteCount < minPooledBytes {
 				c.inbound.pushSegment(copySegment(buffer[:byteCount], dueAt))
 			} else {
@@ -100,11 +105,16 @@ func (c *limitedConnection) sendSegments() error {
 	}
 }
 
+// isBlocked requires c.link.
+func (c *limitedConnection) isBlocked(faults *Faults, direction direction) bool {
+	return c.link.isBlocked(faults, direction) || direction == outbound && faults.MaxPeerWriteBytes > 0 && c.hasOversizedWrite.Load()
+}
+
 // waitUntilUnblocked requires c.link.
 func (c *limitedConnection) waitUntilUnblocked(direction direction) error {
 	for {
 		faults := c.injector.faults.Load()
-		if !c.link.isBlocked(&faults.Faults, direction) {
+		if !c.isBlocked(&faults.Faults, direction) {
 			return nil
 		}
 		c.injector.incrementCount(&c.injector.status.StalledTransferCount)
@@ -146,13 +156,16 @@ func (c *limitedConnection) Write(data []byte) (byteCount int, err error) {
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	if limit := c.injector.faults.Load().MaxPeerWriteBytes; limit > 0 && len(data) > limit && c.link.peer != nil {
+		c.hasOversizedWrite.Store(true)
+	}
 	for part := range slices.Chunk(data, segmentBytes) {
 		isEmpty, err := c.outbound.waitForSpace(connectionQueueBytes)
 		if err != nil {
 			return byteCount, err
 		}
 		dueAt := c.link.egress.reserve(time.Now(), int64(len(part))).completesAt
-		if isEmpty && isDue(dueAt) && !c.link.isBlocked(&c.injector.faults.Load().Faults, outbound) {
+		if isEmpty && isDue(dueAt) && !c.isBlocked(&c.injector.faults.Load().Faults, outbound) {
 			if writtenBytes, err := c.Conn.Write(part); err != nil {
 				return byteCount + writtenBytes, err
 			}

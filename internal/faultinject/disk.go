@@ -111,6 +111,13 @@ func (f *limitedFile) Read(data []byte) (int, error) {
 }
 
 func (f *limitedFile) ReadAt(data []byte, offset int64) (int, error) {
+	if f.injector.faults.Load().ReadDelay > 0 {
+		f.injector.incrementCount(&f.injector.status.SlowedDiskOperationCount)
+		// The delay is read again in each iteration, so that clearing the fault ends a long delay.
+		for start := time.Now(); !sleepAtMost(pollInterval, start.Add(f.injector.faults.Load().ReadDelay)); {
+			continue
+		}
+	}
 	return f.chargeRead(func() (int, error) { return f.File.ReadAt(data, offset) })
 }
 

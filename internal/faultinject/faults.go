@@ -32,7 +32,16 @@ type Faults struct {
 	BlockOutbound []uint64 `json:"block_outbound,omitempty"`
 	// BlockClients stalls both directions of every connection that is not from a node.
 	BlockClients bool `json:"block_clients,omitempty"`
+	// MaxPeerWriteBytes, unless 0, stalls a connection to a node at its first larger write, as a path does that
+	// drops large packets.
+	MaxPeerWriteBytes int `json:"max_peer_write_bytes,omitempty"`
 
+	// NetworkBytesPerSecond replaces the profile's value, unless 0. NetworkDelay is added to every inbound byte.
+	NetworkBytesPerSecond uint64        `json:"network_bytes_per_second,omitempty"`
+	NetworkDelay          time.Duration `json:"network_delay_ns,omitempty"`
+
+	// ReadDelay is added to every read at an offset, even one that the page cache answers.
+	ReadDelay time.Duration `json:"read_delay_ns,omitempty"`
 	// DiskBytesPerSecond and SyncDelay replace the profile's values, unless 0.
 	DiskBytesPerSecond uint64        `json:"disk_bytes_per_second,omitempty"`
 	SyncDelay          time.Duration `json:"sync_delay_ns,omitempty"`
@@ -69,7 +78,7 @@ type Status struct {
 	Revision int64 `json:"revision"`
 	// StalledTransferCount counts the reads and writes that waited on a blocked direction.
 	StalledTransferCount uint64 `json:"stalled_transfer_count"`
-	// SlowedDiskOperationCount counts the operations under DiskBytesPerSecond or SyncDelay.
+	// SlowedDiskOperationCount counts the operations under DiskBytesPerSecond, SyncDelay or ReadDelay.
 	SlowedDiskOperationCount uint64 `json:"slowed_disk_operation_count"`
 	// RejectedWriteCount counts the operations that failed with ENOSPC.
 	RejectedWriteCount uint64 `json:"rejected_write_count"`

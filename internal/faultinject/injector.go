@@ -23,6 +23,7 @@
 package faultinject
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"sync"
@@ -114,8 +115,6 @@ func New(config Config) (*Injector, error) {
 		return nil, err
 	}
 	i := &Injector{config: config, profile: profiles[config.Profile], closed: make(chan struct{})}
-	i.ingress.setRate(i.profile.networkBytesPerSecond)
-	i.egress.setRate(i.profile.networkBytesPerSecond)
 	i.applyFaults(Faults{})
 	if config.FaultFile != "" {
 		if err := i.startWatcher(); err != nil {
@@ -151,6 +150,9 @@ func (i *Injector) applyFaults(faults Faults) {
 	}
 	i.diskReads.setRate(diskRate)
 	i.diskWrites.setRate(diskRate)
+	networkRate := cmp.Or(faults.NetworkBytesPerSecond, i.profile.networkBytesPerSecond)
+	i.ingress.setRate(networkRate)
+	i.egress.setRate(networkRate)
 	i.space.setCapacity(faults.DataDirectory, faults.DiskCapacityBytes)
 	if previous := i.faults.Swap(&activeFaults{Faults: faults, replaced: make(chan struct{})}); previous != nil {
 		close(previous.replaced)

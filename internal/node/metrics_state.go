@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -81,6 +82,9 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	const receivedHelp = "The bytes received as staged files."
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedMoveBytes), "purpose", "move")
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedRepairBytes), "purpose", "repair")
+	w.add("delay_seconds", "How much the node's machine would delay a request.", status.Node.DelayMs/1000)
+	w.add("slow", "1 if the node would serve clearly worse than another voter of its group.",
+		convertFlag(status.Node.SlowReason != ""), "reason", cmp.Or(status.Node.SlowReason, "none"))
 	collectScrub(w, status.Node.Scrub)
 	w.add("warmed_bytes_total", "The bytes loaded into the cache before a cutover or a handover.",
 		float64(c.warming.loader.GetLoadedBytes()))

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/leadership"
 )
@@ -19,18 +20,20 @@ type leaderRejection struct {
 	rejected         Leadership
 	successorID      uint64
 	remainingSamples int
-	// silentSamples counts the consecutive samples in which the leader answered no status exchange, and this
-	// replica stayed at appliedIndex.
+	// silentSamples counts the consecutive samples in which the leader's latest answer stayed leaderStatus, and
+	// this replica stayed at appliedIndex.
 	silentSamples int
+	leaderStatus  *clusterpb.ReplicaStatus
 	appliedIndex  uint64
 }
 
 // update returns the term whose leader this replica rejects after latest, or 0.
 func (j *leaderRejection) update(latest *decision) (rejectedTerm uint64) {
 	leader, appliedIndex := latest.leader, j.getAppliedIndex()
+	leaderStatus := j.peers.getPeer(leader.NodeID).status
 	j.silentSamples++
-	if leader.NodeID == 0 || j.peers.getPeer(leader.NodeID).isLive || appliedIndex != j.appliedIndex {
-		j.silentSamples, j.appliedIndex = 0, appliedIndex
+	if leader.NodeID == 0 || leaderStatus != j.leaderStatus || appliedIndex != j.appliedIndex {
+		j.silentSamples, j.leaderStatus, j.appliedIndex = 0, leaderStatus, appliedIndex
 	}
 	var successorID uint64
 	switch {
