@@ -31,6 +31,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	config.needsFaultFiles = config.getFaultKind() != FaultKill
 	b := &benchmark{Config: config}
 	if err := b.definePartitions(); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -11,12 +12,13 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/workload"
 )
 
-// KillTarget names the node that a run kills, by its role in the first move.
+// KillTarget names the node that a run kills or gives another fault, by its role in the first move.
 type KillTarget string
 
 // The kill targets. The empty target kills no node.
 const (
 	KillSourceLeader        KillTarget = "source-leader"
+	KillSourceFollower      KillTarget = "source-follower"
 	KillDestinationLeader   KillTarget = "destination-leader"
 	KillDestinationFollower KillTarget = "destination-follower"
 )
@@ -44,6 +46,8 @@ type ClusterConfig struct {
 	SettleTimeout time.Duration `json:"settle_timeout_ns"`
 	// OnStep receives one line of text per step, from any goroutine.
 	OnStep func(line string) `json:"-"`
+
+	needsFaultFiles bool
 }
 
 // Rates are requests per second.
@@ -96,7 +100,10 @@ type Config struct {
 	JumpStart    time.Duration `json:"jump_start_ns"`
 	JumpDuration time.Duration `json:"jump_duration_ns"`
 
-	// Kill ends a node once the first move has copied KillFraction of its bytes.
+	// The node Kill gets Fault for RestartAfter, once the first move has copied KillFraction of its bytes.
+	// FaultCommand, if set, is a program that applies it instead of the local cluster.
+	Fault        FaultKind     `json:"fault,omitempty"`
+	FaultCommand string        `json:"fault_command,omitempty"`
 	Kill         KillTarget    `json:"kill,omitempty"`
 	KillFraction float64       `json:"kill_fraction"`
 	RestartAfter time.Duration `json:"restart_after_ns"`
@@ -176,6 +183,8 @@ func validateSeconds(name string, duration, minimum time.Duration) error {
 	return nil
 }
 
+func (c *Config) getFaultKind() FaultKind { return cmp.Or(c.Fault, FaultKill) }
+
 func (c *Config) hasJump() bool { return c.JumpFactor != 0 && c.JumpFactor != 1 }
 
 // Validate returns an error that names each invalid setting.
@@ -209,11 +218,16 @@ func (c *Config) Validate() error {
 		}
 	}
 	switch {
+	case localFaults[c.getFaultKind()] == nil:
+		errs = append(errs, fmt.Errorf("fault %q is not one of %s", c.Fault, FormatFaultKinds()))
+	case c.Kill == "" && (c.Fault != "" || c.FaultCommand != ""):
+		errs = append(errs, errors.New("a fault needs a node; set --fault-node"))
 	case c.Kill == "":
-	case !slices.Contains([]KillTarget{KillSourceLeader, KillDestinationLeader, KillDestinationFollower}, c.Kill):
-		errs = append(errs, fmt.Errorf("kill target %q is not one of source-leader, destination-leader or destination-follower", c.Kill))
-	case !c.isLocal():
-		errs = append(errs, errors.New("killing a node needs a local cluster, but endpoints are set"))
+	case !slices.Contains([]KillTarget{KillSourceLeader, KillSourceFollower, KillDestinationLeader, KillDestinationFollower}, c.Kill):
+		errs = append(errs, fmt.Errorf(
+			"kill target %q is not one of source-leader, source-follower, destination-leader or destination-follower", c.Kill))
+	case !c.isLocal() && c.FaultCommand == "":
+		errs = append(errs, errors.New("a fault needs a local cluster or --fault-command, but only endpoints are set"))
 	case !(c.KillFraction >= 0 && c.KillFraction <= 1):
 		errs = append(errs, fmt.Errorf("kill fraction is %v; it must be 0 to 1", c.KillFraction))
 	}

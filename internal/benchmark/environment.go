@@ -80,7 +80,7 @@ func (e *environment) startLocalCluster(ctx context.Context, profile string) (er
 	}
 	e.local, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: e.config.Binary, Directory: e.directory, GroupCount: len(e.config.GroupIDs),
-		Profile: profile, TLS: e.config.TLS, NodeArguments: nodeArguments,
+		Profile: profile, TLS: e.config.TLS, EnableFaults: e.config.needsFaultFiles, NodeArguments: nodeArguments,
 		OnNodeExit: func(_ uint64, err error) { e.printf("%v", err) },
 	})
 	if err == nil {

@@ -178,12 +178,25 @@ type LatencyResult struct {
 	timeline workload.Timeline
 }
 
-// KillResult times a node's outage, in seconds from the start of the moves.
+// KillResult describes a node's fault. Its times are in seconds from the start of the moves.
 type KillResult struct {
-	NodeID             uint64  `json:"node_id"`
-	KilledAtSeconds    float64 `json:"killed_at_seconds"`
-	RestartedAtSeconds float64 `json:"restarted_at_seconds"`
-	CurrentAtSeconds   float64 `json:"current_at_seconds"`
+	Kind               FaultKind `json:"kind"`
+	Group              uint64    `json:"group"`
+	NodeID             uint64    `json:"node_id"`
+	KilledAtSeconds    float64   `json:"killed_at_seconds"`
+	RestartedAtSeconds float64   `json:"restarted_at_seconds"`
+	CurrentAtSeconds   float64   `json:"current_at_seconds"`
+
+	// WriteGapMs is that of one of the group's other partitions, and FailureCount covers all traffic.
+	WriteGapMs   Number `json:"write_gap_ms"`
+	FailureCount uint64 `json:"failure_count"`
+	// RecoverySeconds is the time until the group's p99 is back within twice its baseline, and EndRatio the
+	// p99 ratio of the fault's last seconds. Each is the worse of reads and writes.
+	RecoverySeconds Number `json:"recovery_seconds"`
+	EndRatio        Number `json:"end_ratio"`
+	// The first move's MB/s in the 5 s before the fault, and from 5 s after its start.
+	RateBefore Number `json:"mb_per_second_before"`
+	RateDuring Number `json:"mb_per_second_during"`
 }
 
 // NodeResult is one node's work from the start of the moves through the period after.

@@ -21,7 +21,7 @@ type run struct {
 	result *RunResult
 	// moveStart is a whole Unix second, and is fixed before the traffic starts. It is zero in measureSourceCapacity.
 	moveStart time.Time
-	// killedNodeID is 0 until this run kills a node.
+	// killedNodeID is 0 until this run applies its fault.
 	killedNodeID atomic.Uint64
 }
 
@@ -112,6 +112,9 @@ func (r *run) startTraffic(traffic *generator, movingRates Rates, warmup time.Du
 		}
 		factor := shares[index/otherPartitionCount] * float64(len(r.GroupIDs)) / otherPartitionCount
 		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template, r.OtherRates.scale(factor))
+		if r.Kill != "" && index%otherPartitionCount == 0 {
+			traffic.addStream(formatGroupStream(p.initialGroup)+"/probe", workload.NewProbe(otherStore, p.Model, 0))
+		}
 	}
 	for moveIndex, p := range r.moving {
 		name := formatMovingStream(moveIndex)
@@ -166,7 +169,7 @@ func (r *run) measurePeriods(ctx context.Context) error {
 		cancelFaults()
 		_ = faults.Wait()
 	}()
-	if err := r.performMoves(ctx, func() { faults.Go(func() error { return r.killAndRestartNode(faultContext) }) }); err != nil {
+	if err := r.performMoves(ctx, func() { faults.Go(func() error { return r.performFault(faultContext) }) }); err != nil {
 		return err
 	}
 	usage.afterMove = monitor.takeSnapshot()

@@ -51,6 +51,7 @@ func (r *RunResult) listMovesOfGroup(group uint64) (outgoing, incoming []int) {
 func (r *RunResult) computeScore(config *Config, roofline *Roofline) {
 	r.computeLatencies(config)
 	r.computeCutoverLatencies()
+	r.computeFaultFigures()
 	r.SendDelayP99Ms = computeSendDelayP99(r.Streams)
 	r.Rate, r.ZeroScoreReasons = math.Inf(1), []string{}
 	if r.CheckFailure != "" {

@@ -89,8 +89,10 @@ func (b *textBuilder) addMoves(run *RunResult) {
 			move.KeysPerSecond, move.CutoverMs, move.WriteGapMs, move.describeMainLimit())
 	}
 	if kill := run.Kill; kill != nil {
-		b.addLine("node %d was killed at %.1f s, restarted at %.1f s and current at %.1f s",
-			kill.NodeID, kill.KilledAtSeconds, kill.RestartedAtSeconds, kill.CurrentAtSeconds)
+		b.addLine("node %d had the fault %s from %.1f s to %.1f s, and was current at %.1f s",
+			kill.NodeID, kill.Kind, kill.KilledAtSeconds, kill.RestartedAtSeconds, kill.CurrentAtSeconds)
+		b.addLine("fault: write gap %v ms, %d failed requests, recovery %v s, end ratio %v, %v MB/s before and %v during",
+			kill.WriteGapMs, kill.FailureCount, kill.RecoverySeconds, kill.EndRatio, kill.RateBefore, kill.RateDuring)
 	}
 }
 
