@@ -62,6 +62,7 @@ All together on 200 partitions killed nodes:
 | malloc unmaps from 1 MiB; 2 compactions; a Go limit 53 MiB lower, updated every 100 ms | 946 MiB, 3 rounds | Killed in 1 of 3 |
 | Memtables 96 to 64 MiB; partitions 256 to 128 (126 written) | 983 MiB, 6 rounds | Killed in 1 of 6 |
 | Pause and collect above 869 MiB; a Go limit 46 MiB lower | 922 MiB, 6 rounds | 812 MiB, 6 rounds |
+| A repeated pause takes at most half of the time (the current code) | 893 MiB, 4 rounds | **Killed in 1 of 4** |
 
 I did not measure the changes of one row separately, except the malloc threshold. In one pair of runs it lowered the peak of large reads
 from 840 to 768 MiB and their rate by 18 to 47%, so only nodes under 3 GiB use it.
@@ -69,6 +70,10 @@ from 840 to 768 MiB and their rate by 18 to 47%, so only nodes under 3 GiB use i
 A heap profile showed 350 to 380 MB of memtables against a share of 96 MiB, apparently because the stores all double theirs at the same time.
 The last kills took less time than one sample of the heap. My explanation is that the runtime stops enforcing its limit once collections take
 half of the CPU time, while each refused read still allocates a block. The pause is a backstop that reacts in 10 ms, not a proof of the bound.
+
+**Still open:** without cgo, all overloads at once killed one node in the last run; no single kind has. I did not find the cause. The
+candidates are the limit on repeated pauses, `PauseBlockReads` timing out under CPU overload, and the watching goroutine waiting for a
+processor after its read of `/proc`. Refusing a large read before its block is loaded would remove most of the garbage.
 
 With the `reference` profile and its traffic, a move of 400 MB and the repair of an emptied follower peaked at 564 MiB with cgo and 552 MiB without.
 No request failed. Their p99 ratios were 1.5 to 4.3 at a load average of 55, which says nothing about the limit's effect on pacing.
