@@ -107,7 +107,7 @@ func (s *Supervisor) runMover(ctx context.Context, id uint64) {
 			running.IsWarm = destinationCaches.IsWarm
 		}
 		isDone := running.Step(move, s.replica.GetGroupAddress())
-		destinationCaches.SetCopies(ctx, running.ListCopiesToWarm())
+		destinationCaches.SetCopy(ctx, running.FindCopyToWarm())
 		s.progress.Store(id, running.GetProgress())
 		return isDone
 	})

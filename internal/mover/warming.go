@@ -11,20 +11,19 @@ import (
 // warmingTimeout is how long a cutover waits for the cache of the destination's leader, once a majority is current.
 const warmingTimeout = 5 * time.Second
 
-// ListCopiesToWarm returns the destination's copies while the move is heading for a cutover.
-func (m *Mover) ListCopiesToWarm() (copies []warming.IncomingCopy) {
-	if m.move.Decision != catalog.Undecided || m.move.Spec.Options.GetPaused() {
+// FindCopyToWarm returns the copy on the destination's leader while the move is heading for a cutover, or else nil.
+// Followers serve no reads, and a handover warms the one that it chooses.
+func (m *Mover) FindCopyToWarm() *warming.IncomingCopy {
+	leader := m.destination.getLeader()
+	if m.move.Decision != catalog.Undecided || m.move.Spec.Options.GetPaused() || leader == nil {
 		return nil
 	}
-	for _, replica := range m.destination.watcher.Replicas {
-		// The latest report counts even if it is old, so that a missed poll does not start the warming again.
-		if report := replica.Report; report.GetState() != nil && report.Partition.GetIncoming().GetId() == m.move.Spec.Id {
-			copies = append(copies, warming.IncomingCopy{
-				Address: replica.Address, StoreID: report.Partition.StoreId, Coverage: report.State.Coverage,
-			})
-		}
+	// The latest report counts even if it is old, so that a missed poll does not start the warming again.
+	report := leader.Report
+	if report.GetState() == nil || report.Partition.GetIncoming().GetId() != m.move.Spec.Id {
+		return nil
 	}
-	return copies
+	return &warming.IncomingCopy{Address: leader.Address, StoreID: report.Partition.StoreId, Coverage: report.State.Coverage}
 }
 
 // findWarmingWaitReason returns why the destination's leader should not serve the partition yet, or "".

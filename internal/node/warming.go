@@ -18,8 +18,9 @@ const (
 	// shutdownWarmingTimeout that at shutdown, which must end within shutdownTimeout.
 	requestedWarmingTimeout = 8 * time.Second
 	shutdownWarmingTimeout  = 3 * time.Second
-	maxRecentReadBytes      = 32 << 20
-	maxWarmingWorkerCount   = 4
+	// maxRecentReadBytes lets all recent reads fit in one message.
+	maxRecentReadBytes    = bulkmoverpb.MaxBatchBytes / 2
+	maxWarmingWorkerCount = 4
 )
 
 // cacheWarming holds both ends of warming: the node's own reads, and the loader of another node's.

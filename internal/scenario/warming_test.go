@@ -15,7 +15,9 @@ func (c *testCluster) countMissesOfHotReads(model *workload.Model, group uint64)
 	leader, ctx := c.getLeader(group), c.newContext()
 	missCountBefore := c.getReplicaStatus(leader).Node.CacheMissCount
 	stride := model.KeyCount / (3 * hotReadCount)
-	for index := uint64(0); index < 3*hotReadCount; index += 3 {
+	// Three reads make a key hot.
+	for sequence := range uint64(3 * hotReadCount) {
+		index := sequence % hotReadCount * 3
 		_, _, err := c.client.Get(ctx, model.Partition, model.GetKey(index*stride))
 		c.requireNoError(err)
 		_, err = c.client.MultiGet(ctx, model.Partition, [][]byte{model.GetKey((index + 1) * stride)})

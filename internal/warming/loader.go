@@ -17,14 +17,18 @@ import (
 
 const (
 	// A step holds a view and a disk slot. It ends after this much work, and only then waits for the pacer.
-	maxStepBytes     = 1 << 20
+	maxStepBytes     = 128 << 10
 	maxStepReadCount = 1024
+	// If this many keys in a row each need a block of their own, the range is sparse. Of the next sparseSkipCount
+	// keys, only the hot ones are then read.
+	sparseLoadCount, sparseSkipCount = 4, 128
 )
 
 // Loader repeats another node's reads on this node. It is safe for concurrent use.
 //
-// Each of the sender's recent reads may load an equal share of limitBytes. Reads of a hot range share their
-// blocks, so all of them fit. Reads that are scattered over more data than a cache can hold are mostly skipped.
+// Most keys are read once, and loading a block for each would read the whole partition in vain. It therefore loads
+// the blocks with several recent reads: those of a hot key, and those of a range in which neighboring keys share
+// blocks. Each recent read may load an equal share of limitBytes, which bounds the total.
 type Loader struct {
 	limitBytes  int64
 	workerCount int
@@ -53,31 +57,56 @@ func (l *Loader) RepeatReads(
 	if len(reads.Keys) == 0 {
 		return nil
 	}
-	sorted := make([]read, len(reads.Keys))
+	sorted := make([]keyReads, len(reads.Keys))
 	for index, key := range reads.Keys {
-		sorted[index] = read{key: key, scannedBytes: min(reads.ScannedBytes[index], maxScannedBytes)}
+		sorted[index] = keyReads{key: key, count: 1, scannedBytes: min(reads.ScannedBytes[index], maxScannedBytes)}
 	}
-	slices.SortFunc(sorted, func(a, b read) int { return bytes.Compare(a.key, b.key) })
+	slices.SortFunc(sorted, func(a, b keyReads) int { return bytes.Compare(a.key, b.key) })
+	keys := mergeEqualKeys(sorted)
 	workers, ctx := errgroup.WithContext(ctx)
-	for share := range slices.Chunk(sorted, (len(sorted)+l.workerCount-1)/l.workerCount) {
+	for share := range slices.Chunk(keys, (len(keys)+l.workerCount-1)/l.workerCount) {
 		worker := &loadWorker{Loader: l, store: store, remaining: share, bytesPerRead: float64(l.limitBytes) / float64(totalReadCount)}
 		workers.Go(func() error { return worker.run(ctx, pacer) })
 	}
 	return workers.Wait()
 }
 
+// keyReads is all recent reads of one key.
+type keyReads struct {
+	key []byte
+	// scannedBytes is that of the longest.
+	scannedBytes, count uint32
+}
+
+// mergeEqualKeys overwrites sorted with one element for each key.
+func mergeEqualKeys(sorted []keyReads) []keyReads {
+	merged := sorted[:1]
+	for _, next := range sorted[1:] {
+		if last := &merged[len(merged)-1]; bytes.Equal(last.key, next.key) {
+			last.scannedBytes, last.count = max(last.scannedBytes, next.scannedBytes), last.count+next.count
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
 // loadWorker repeats the reads of one key range, in ascending order.
 type loadWorker struct {
 	*Loader
 	store        *partition.Store
-	remaining    []read
+	remaining    []keyReads
 	bytesPerRead float64
 	// creditBytes is the shares of the reads so far, less what they have loaded.
 	creditBytes float64
+	// loadCount is the number of consecutive keys that have each loaded a block.
+	loadCount int
+	// skipCount is the number of keys that are still taken to be in a sparse range.
+	skipCount int
 }
 
 func (w *loadWorker) run(ctx context.Context, pacer pacing.Pacer) error {
-	for len(w.remaining) > 0 {
+	for w.skipKeys(); len(w.remaining) > 0; w.skipKeys() {
 		loadedBytes, err := w.runStep(ctx)
 		w.loadedBytes.Add(uint64(loadedBytes))
 		if err == nil && loadedBytes > 0 {
@@ -90,6 +119,26 @@ func (w *loadWorker) run(ctx context.Context, pacer pacing.Pacer) error {
 	return nil
 }
 
+// isNextKeySelected reports whether the first remaining key is to be read.
+func (w *loadWorker) isNextKeySelected() bool {
+	return len(w.remaining) > 0 && (w.skipCount == 0 || w.remaining[0].count >= hotReadCount) && w.creditBytes >= 0
+}
+
+func (w *loadWorker) takeNextKey() keyReads {
+	next := w.remaining[0]
+	w.remaining, w.skipCount = w.remaining[1:], max(w.skipCount-1, 0)
+	w.creditBytes += w.bytesPerRead * float64(next.count)
+	return next
+}
+
+func (w *loadWorker) skipKeys() {
+	for len(w.remaining) > 0 && !w.isNextKeySelected() {
+		w.takeNextKey()
+	}
+}
+
+// runStep reads selected keys while they are close together. Pebble reads ahead of an iterator, also across gaps
+// of many blocks, so any sign of a gap ends the step, and its iterator.
 func (w *loadWorker) runStep(ctx context.Context) (stepBytes int, _ error) {
 	if err := w.diskSlots.Acquire(ctx, 1); err != nil {
 		return 0, err
@@ -105,18 +154,23 @@ func (w *loadWorker) runStep(ctx context.Context) (stepBytes int, _ error) {
 		return 0, err
 	}
 	defer blocks.Close()
-	for count := 0; count < maxStepReadCount && stepBytes < maxStepBytes && len(w.remaining) > 0; count++ {
-		next := w.remaining[0]
-		w.remaining = w.remaining[1:]
-		if w.creditBytes += w.bytesPerRead; w.creditBytes <= 0 {
-			continue
-		}
+	for range maxStepReadCount {
+		isSparse, next := w.skipCount > 0, w.takeNextKey()
 		loadedBytes, err := blocks.Load(next.key, int(next.scannedBytes))
 		if err != nil {
 			return stepBytes, err
 		}
 		w.creditBytes -= float64(loadedBytes)
 		stepBytes += loadedBytes
+		if w.loadCount++; loadedBytes == 0 || isSparse {
+			w.loadCount = 0
+		}
+		if w.loadCount == sparseLoadCount {
+			w.loadCount, w.skipCount = 0, sparseSkipCount
+		}
+		if isSparse || w.skipCount > 0 || w.loadCount > 1 || stepBytes >= maxStepBytes || !w.isNextKeySelected() {
+			break
+		}
 	}
 	return stepBytes, nil
 }

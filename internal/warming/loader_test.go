@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -22,9 +23,13 @@ func formatTestKey(index int) []byte { return fmt.Appendf(nil, "%08d", index) }
 
 // openColdStore returns a store whose records are in tables, and an engine that has cached none of them.
 func openColdStore(t *testing.T) (*partition.Engine, *partition.Store) {
-	engine := partition.NewEngine(partition.EngineConfig{FS: vfs.NewMem()})
+	return openColdStoreIn(t, vfs.NewMem())
+}
+
+func openColdStoreIn(t *testing.T, fs vfs.FS) (*partition.Engine, *partition.Store) {
+	engine := partition.NewEngine(partition.EngineConfig{FS: fs})
 	t.Cleanup(engine.Close)
-	store, err := engine.Open("store")
+	store, err := engine.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -85,10 +90,63 @@ func TestAHotRangeIsLoadedAndChargedOnce(t *testing.T) {
 	}
 }
 
-func TestScatteredReadsLoadAtMostTheLimit(t *testing.T) {
+// repeatEachRead returns reads that make each key hot.
+func repeatEachRead(reads *clusterpb.WarmCacheRequest_Reads) *clusterpb.WarmCacheRequest_Reads {
+	return &clusterpb.WarmCacheRequest_Reads{
+		Keys: slices.Repeat(reads.Keys, hotReadCount), ScannedBytes: slices.Repeat(reads.ScannedBytes, hotReadCount),
+	}
+}
+
+func TestScatteredKeysAreLoadedOnlyIfHotAndWithLittleReadahead(t *testing.T) {
+	const blockBytes, stride = 16 << 10, 40
+	fs := &countingFS{FS: vfs.NewMem()}
+	_, store := openColdStoreIn(t, fs)
+	loader, reads := NewLoader(1<<30, 1), listReads(0, testRecordCount, stride, 0)
+	if chargedBytes := measureChargedBytes(t, loader, store, reads); chargedBytes > len(reads.Keys)*blockBytes/15 {
+		t.Errorf("%d keys that were read once loaded %d bytes", len(reads.Keys), chargedBytes)
+	}
+	measureChargedBytes(t, loader, store, repeatEachRead(reads))
+	if loadedBytes := int(loader.GetLoadedBytes()); loadedBytes < len(reads.Keys)*blockBytes*9/10 {
+		t.Errorf("%d hot keys loaded only %d bytes", len(reads.Keys), loadedBytes)
+	}
+	// A miss that follows hits on cached blocks still looks sequential to Pebble.
+	if prefetchedBytes := fs.prefetchedBytes.Swap(0); prefetchedBytes > int64(loader.GetLoadedBytes()/10) {
+		t.Errorf("Pebble read %d bytes ahead of scattered keys", prefetchedBytes)
+	}
+	_, store = openColdStoreIn(t, fs)
+	if measureChargedBytes(t, loader, store, listReads(0, 2000, 1, 0)); fs.prefetchedBytes.Load() == 0 {
+		t.Error("Pebble did not read ahead in a hot range")
+	}
+}
+
+// countingFS counts the bytes that are read ahead.
+type countingFS struct {
+	vfs.FS
+	prefetchedBytes atomic.Int64
+}
+
+type countingFile struct {
+	vfs.File
+	fs *countingFS
+}
+
+func (c *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := c.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return countingFile{file, c}, nil
+}
+
+func (c countingFile) Prefetch(_, length int64) error {
+	c.fs.prefetchedBytes.Add(length)
+	return nil
+}
+
+func TestHotKeysLoadAtMostTheLimit(t *testing.T) {
 	_, store := openColdStore(t)
 	const limitBytes = 2 << 20
-	chargedBytes := measureChargedBytes(t, NewLoader(limitBytes, 2), store, listReads(0, testRecordCount, 20, 0))
+	chargedBytes := measureChargedBytes(t, NewLoader(limitBytes, 2), store, repeatEachRead(listReads(0, testRecordCount, 20, 0)))
 	if chargedBytes < limitBytes*9/10 || chargedBytes > limitBytes*11/10 {
 		t.Errorf("the pacer admitted %d bytes; expected about the limit of %d", chargedBytes, limitBytes)
 	}
@@ -96,7 +154,7 @@ func TestScatteredReadsLoadAtMostTheLimit(t *testing.T) {
 
 func TestAScanLoadsItsLengthUpToTheMaximum(t *testing.T) {
 	_, store := openColdStore(t)
-	chargedBytes := measureChargedBytes(t, NewLoader(1<<30, 1), store, listReads(0, 10_000, 1000, 1<<30))
+	chargedBytes := measureChargedBytes(t, NewLoader(1<<30, 1), store, repeatEachRead(listReads(0, 10_000, 1000, 1<<30)))
 	if chargedBytes < 10*maxScannedBytes || chargedBytes > 20*maxScannedBytes {
 		t.Errorf("the pacer admitted %d bytes for 10 scans of at most %d", chargedBytes, maxScannedBytes)
 	}

@@ -2,7 +2,6 @@ package warming
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,13 +12,15 @@ import (
 )
 
 const (
-	// roundInterval is the time between the updates of one destination replica.
+	// roundInterval is the time between the checks for new ranges.
 	roundInterval = time.Second
-	// maxWarmLag is how far a warm replica may be behind the reads.
-	maxWarmLag = 2 * roundInterval
+	// All ranges are warmed again every copyRefreshInterval during the copy. After it, they are whenever the
+	// new reads exceed the recent ones divided by refreshDivisor.
+	copyRefreshInterval = 2 * recentPeriod
+	refreshDivisor      = 4
 )
 
-// IncomingCopy is one destination replica's copy of a moving partition.
+// IncomingCopy is a destination replica's copy of a moving partition.
 type IncomingCopy struct {
 	Address clusterpb.PeerAddress
 	StoreID uint64
@@ -28,95 +29,82 @@ type IncomingCopy struct {
 }
 
 // Move warms each range of a moving partition soon after it arrives, so little is left for the cutover to wait
-// for. It then keeps that range warm with the later reads. One goroutine at a time may use it.
+// for. One goroutine at a time may use it.
 type Move struct {
 	sender    *Sender
 	partition string
-	replicas  map[uint64]*replicaWarmer // by node ID
-	workers   sync.WaitGroup
+	// target is nil while no copy is being warmed.
+	target  *copyWarmer
+	workers sync.WaitGroup
 }
 
-// NewMove returns a Move that warms no replica yet.
-func (s *Sender) NewMove(partition string) *Move {
-	return &Move{sender: s, partition: partition, replicas: map[uint64]*replicaWarmer{}}
-}
+// NewMove returns a Move that warms no copy yet.
+func (s *Sender) NewMove(partition string) *Move { return &Move{sender: s, partition: partition} }
 
-// SetCopies starts to warm copies until ctx ends, and stops warming any other. It does not block.
-func (m *Move) SetCopies(ctx context.Context, copies []IncomingCopy) {
-	for nodeID, replica := range m.replicas {
-		isSame := func(c IncomingCopy) bool { return c.Address == replica.address && c.StoreID == replica.storeID }
-		if !slices.ContainsFunc(copies, isSame) {
-			replica.stop()
-			delete(m.replicas, nodeID)
-		}
+// SetCopy starts to warm incoming until ctx ends, and stops warming any other copy. incoming may be nil. It does
+// not block.
+func (m *Move) SetCopy(ctx context.Context, incoming *IncomingCopy) {
+	if m.target != nil && (incoming == nil || incoming.Address != m.target.address || incoming.StoreID != m.target.storeID) {
+		m.target.stop()
+		m.target = nil
 	}
-	for _, incoming := range copies {
-		replica := m.replicas[incoming.Address.GetNodeID()]
-		if replica == nil {
-			workerContext, stop := context.WithCancel(ctx)
-			replica = &replicaWarmer{address: incoming.Address, storeID: incoming.StoreID, stop: stop, wakeup: make(chan struct{}, 1)}
-			replica.coverage.Store(&incoming.Coverage)
-			m.replicas[incoming.Address.GetNodeID()] = replica
-			m.workers.Go(func() { replica.run(workerContext, m.sender, m.partition) })
-		}
-		if previous := replica.coverage.Swap(&incoming.Coverage); keyrange.IsFull(incoming.Coverage) && !keyrange.IsFull(*previous) {
-			notify.Wake(replica.wakeup)
+	switch {
+	case incoming == nil:
+	case m.target == nil:
+		ctx, stop := context.WithCancel(ctx)
+		target := &copyWarmer{address: incoming.Address, storeID: incoming.StoreID, stop: stop, wakeup: make(chan struct{}, 1)}
+		target.coverage.Store(&incoming.Coverage)
+		m.target = target
+		m.workers.Go(func() { target.run(ctx, m.sender, m.partition) })
+	default:
+		previous := m.target.coverage.Swap(&incoming.Coverage)
+		if keyrange.IsFull(incoming.Coverage) && !keyrange.IsFull(*previous) {
+			notify.Wake(m.target.wakeup)
 		}
 	}
 }
 
-// IsWarm reports whether there is no reason to wait for a node: it has every range and is at most maxWarmLag
-// behind the reads, or its latest call has failed.
+// IsWarm reports whether there is no reason to wait for a node: it has warmed every range, or has failed to.
 func (m *Move) IsWarm(nodeID uint64) bool {
-	replica := m.replicas[nodeID]
-	if replica == nil {
-		return false
-	}
-	warmAt := replica.warmAt.Load()
-	return warmAt != nil && time.Since(*warmAt) <= maxWarmLag
+	return m.target != nil && m.target.address.GetNodeID() == nodeID && m.target.isWarm.Load()
 }
 
 // Close stops the warming, and waits until its calls have ended.
 func (m *Move) Close() {
-	m.SetCopies(context.Background(), nil)
+	m.SetCopy(context.Background(), nil)
 	m.workers.Wait()
 }
 
-type replicaWarmer struct {
+type copyWarmer struct {
 	address clusterpb.PeerAddress
 	storeID uint64
 	stop    context.CancelFunc
 	wakeup  chan struct{}
 	// coverage is never nil.
 	coverage atomic.Pointer[keyrange.Set]
-	// warmAt is the start of the latest round that had every range, or its end if it failed; nil until there is one.
-	warmAt atomic.Pointer[time.Time]
+	isWarm   atomic.Bool
 }
 
-func (w *replicaWarmer) run(ctx context.Context, sender *Sender, partition string) {
-	// The replica has repeated the reads before sentPosition whose keys are in sentRanges.
+func (w *copyWarmer) run(ctx context.Context, sender *Sender, partition string) {
+	// sentRanges were warmed since refreshedAt. sentCount is the listedCount at the latest of them.
 	var sentRanges keyrange.Set
-	var sentPosition uint64
-	for ctx.Err() == nil {
-		startedAt, coverage, recent := time.Now(), *w.coverage.Load(), sender.Reads.takeSnapshot()
-		newRanges, minPosition := keyrange.Subtract(coverage, sentRanges...), sentPosition
-		if len(newRanges) > 0 {
-			minPosition = 0
+	var sentCount int
+	for refreshedAt := time.Now(); ctx.Err() == nil; {
+		coverage, recent := *w.coverage.Load(), sender.Reads.takeSnapshot()
+		isRefreshDue := time.Since(refreshedAt) > copyRefreshInterval && !keyrange.IsFull(coverage)
+		if keyrange.IsFull(sentRanges) {
+			isRefreshDue = recent.listedCount-sentCount > recent.readCount/refreshDivisor
 		}
-		err := sender.sendReads(ctx, w.address, []string{partition}, recent, minPosition, func(position uint64, key []byte) bool {
-			if position < sentPosition {
-				return keyrange.ContainsKey(newRanges, key)
+		if isRefreshDue {
+			sentRanges, refreshedAt = nil, time.Now()
+			w.isWarm.Store(false)
+		}
+		if newRanges := keyrange.Subtract(coverage, sentRanges...); len(newRanges) > 0 {
+			if sender.sendReads(ctx, w.address, []string{partition}, recent, newRanges) == nil {
+				sentRanges, sentCount = coverage, recent.listedCount
 			}
-			return keyrange.ContainsKey(coverage, key)
-		})
-		if err == nil {
-			sentRanges, sentPosition = coverage, recent.endPosition
-		} else {
-			startedAt = time.Now()
+			w.isWarm.Store(keyrange.IsFull(coverage))
 		}
-		if keyrange.IsFull(coverage) {
-			w.warmAt.Store(&startedAt)
-		}
-		_ = notify.WaitForWakeup(ctx, w.wakeup, roundInterval-time.Since(startedAt))
+		_ = notify.WaitForWakeup(ctx, w.wakeup, roundInterval)
 	}
 }

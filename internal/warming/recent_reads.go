@@ -12,14 +12,19 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	// segmentBytes is the unit in which old reads are forgotten. It exceeds the longest key.
 	segmentBytes = 64 << 10
-	// A key is listed at most once per duplicateWindowBytes of the list, so hot keys do not displace all others.
-	duplicateWindowBytes = 128 << 10
-	duplicateSlotCount   = 16 << 10
+	// recentPeriod is how long a read counts as recent.
+	recentPeriod = time.Minute
+	// A key is hot if it has hotReadCount recent reads. It is listed only that often in each duplicatePeriod, so
+	// hot keys do not displace all others.
+	hotReadCount       = 3
+	duplicatePeriod    = recentPeriod / 3
+	duplicateSlotCount = 16 << 10
 	// maxScannedBytes is the part of a scan that is repeated. Longer scans are mostly exports, which read data once.
 	maxScannedBytes = 64 << 10
 	// headerBytes precede each key: the partition's tag, the scanned bytes and the key's length.
@@ -38,29 +43,34 @@ type read struct {
 
 // segment holds encoded reads. It is only appended to, so a copy of the struct is a snapshot.
 type segment struct {
-	// startPosition is the number of bytes that were listed before this segment.
-	startPosition uint64
-	readCount     int
-	data          []byte
+	// appendedAt is the time of the newest read, from RecentReads.createdAt.
+	appendedAt time.Duration
+	readCount  int
+	data       []byte
 }
 
 // RecentReads lists the keys that a node has served, in a fixed amount of memory. It is safe for concurrent use.
 type RecentReads struct {
 	seed            maphash.Seed
 	maxSegmentCount int
-	// endPosition is the number of bytes ever listed. It changes only under mutex.
-	endPosition atomic.Uint64
-	// duplicates is a direct-mapped cache. A slot has the high half of a read's hash, and the low half of its position.
+	createdAt       time.Time
+	// duplicates is a direct-mapped cache. A slot has a hash of a read and of its duplicatePeriod, and in its
+	// lowest byte the number of times that the read was listed.
 	duplicates [duplicateSlotCount]atomic.Uint64
 
 	mutex sync.Mutex
 	// segments is never empty, and ends with the newest.
 	segments []segment
+	// listedCount is the number of reads ever listed.
+	listedCount int
 }
 
-// NewRecentReads returns an empty list that keeps about limitBytes.
+// NewRecentReads returns an empty list that keeps about limitBytes. A WarmCache request is at most that large.
 func NewRecentReads(limitBytes int64) *RecentReads {
-	return &RecentReads{seed: maphash.MakeSeed(), maxSegmentCount: max(int(limitBytes/segmentBytes), 2), segments: []segment{{}}}
+	return &RecentReads{
+		seed: maphash.MakeSeed(), maxSegmentCount: max(int(limitBytes/segmentBytes), 2), createdAt: time.Now(),
+		segments: []segment{{}},
+	}
 }
 
 // RecordGet lists a point read.
@@ -76,67 +86,66 @@ func (r *RecentReads) getTag(partition string) uint32 {
 }
 
 func (r *RecentReads) record(partition string, key []byte, scannedUnits uint16) {
-	tag := r.getTag(partition)
+	tag, now := r.getTag(partition), time.Since(r.createdAt)
 	hash := maphash.Bytes(r.seed, key) ^ (uint64(tag)<<32 | uint64(scannedUnits))
-	slot := &r.duplicates[hash%duplicateSlotCount]
+	slot, identity := &r.duplicates[hash%duplicateSlotCount], (hash>>16+uint64(now/duplicatePeriod))<<8
 	previous := slot.Load()
-	isDuplicate := previous>>32 == hash>>32 && uint32(r.endPosition.Load())-uint32(previous) < duplicateWindowBytes
-	if isDuplicate || headerBytes+len(key) > segmentBytes {
+	if previous&^0xff != identity {
+		previous = identity
+	}
+	if previous-identity >= hotReadCount || headerBytes+len(key) > segmentBytes {
 		return
 	}
+	slot.Store(previous + 1)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	position := r.endPosition.Load()
 	newest := &r.segments[len(r.segments)-1]
 	if len(newest.data)+headerBytes+len(key) > cap(newest.data) {
 		if len(r.segments) == r.maxSegmentCount {
 			r.segments = slices.Delete(r.segments, 0, 1)
 		}
-		r.segments = append(r.segments, segment{startPosition: position, data: make([]byte, 0, segmentBytes)})
+		r.segments = append(r.segments, segment{data: make([]byte, 0, segmentBytes)})
 		newest = &r.segments[len(r.segments)-1]
 	}
 	data := binary.LittleEndian.AppendUint32(newest.data, tag)
 	data = binary.LittleEndian.AppendUint16(data, scannedUnits)
 	data = binary.LittleEndian.AppendUint16(data, uint16(len(key)))
-	newest.data, newest.readCount = append(data, key...), newest.readCount+1
-	r.endPosition.Store(position + uint64(headerBytes+len(key)))
-	slot.Store(hash>>32<<32 | uint64(uint32(position)))
+	newest.data, newest.appendedAt = append(data, key...), now
+	newest.readCount++
+	r.listedCount++
 }
 
-// snapshot is the list at one time.
+// snapshot is the recent reads at one time.
 type snapshot struct {
-	segments    []segment
-	endPosition uint64
-	readCount   int
+	segments []segment
+	// readCount is the number of reads in segments, and listedCount the number ever listed.
+	readCount, listedCount int
 }
 
 func (r *RecentReads) takeSnapshot() snapshot {
+	now := time.Since(r.createdAt)
 	r.mutex.Lock()
-	taken := snapshot{segments: slices.Clone(r.segments), endPosition: r.endPosition.Load()}
-	r.mutex.Unlock()
-	for _, s := range taken.segments {
-		taken.readCount += s.readCount
+	defer r.mutex.Unlock()
+	taken := snapshot{listedCount: r.listedCount}
+	for _, s := range r.segments {
+		if now-s.appendedAt <= recentPeriod {
+			taken.segments, taken.readCount = append(taken.segments, s), taken.readCount+s.readCount
+		}
 	}
 	return taken
 }
 
-// visitReads visits the reads at or after minPosition, from the newest segment to the oldest, until visit fails.
-// minPosition is 0 or the endPosition of an earlier snapshot. The keys must not be modified.
-func (s snapshot) visitReads(minPosition uint64, visit func(position uint64, next read) error) error {
-	for _, current := range slices.Backward(s.segments) {
-		for offset := max(minPosition, current.startPosition) - current.startPosition; offset < uint64(len(current.data)); {
-			entry := current.data[offset:]
+// visitReads visits every read. The keys must not be modified.
+func (s snapshot) visitReads(visit func(read)) {
+	for _, current := range s.segments {
+		for entry := current.data; len(entry) > 0; {
 			entryBytes := headerBytes + int(binary.LittleEndian.Uint16(entry[6:]))
-			next := read{
+			visit(read{
 				partitionTag: binary.LittleEndian.Uint32(entry),
 				scannedBytes: uint32(binary.LittleEndian.Uint16(entry[4:])) * scannedBytesUnit,
 				key:          entry[headerBytes:entryBytes],
-			}
-			if err := visit(current.startPosition+offset, next); err != nil {
-				return err
-			}
-			offset += uint64(entryBytes)
+			})
+			entry = entry[entryBytes:]
 		}
 	}
-	return nil
 }

@@ -72,7 +72,7 @@ func warmPartitions(t *testing.T, sender *Sender, partitions ...string) {
 	}
 }
 
-func TestReplicaReceivesEachReadOfTheNamedPartitionsOnce(t *testing.T) {
+func TestReplicaReceivesTheReadsOfTheNamedPartitions(t *testing.T) {
 	replica := &fakeReplica{}
 	sender := replica.newSender(1 << 20)
 	for range 1000 {
@@ -84,10 +84,10 @@ func TestReplicaReceivesEachReadOfTheNamedPartitionsOnce(t *testing.T) {
 	sender.Reads.RecordScan("a", []byte("hot"), 100)
 	sender.Reads.RecordScan("b", []byte("export"), 2<<20)
 	warmPartitions(t, sender, "a", "b")
-	replica.expectReads(t, "a//16", "a/hot/0", "a/hot/112", "b/export/65552", "b/hot/0")
+	replica.expectReads(t, "a//16", "a/hot/0", "a/hot/0", "a/hot/0", "a/hot/112", "b/export/65552", "b/hot/0")
 }
 
-func TestOldReadsAreForgottenAndHotKeysAreSentFirst(t *testing.T) {
+func TestOldReadsAreForgottenButHotKeysAreNot(t *testing.T) {
 	const limitBytes, keyCount = 8 << 20, 1_000_000
 	replica := &fakeReplica{}
 	sender := replica.newSender(limitBytes)
@@ -103,12 +103,10 @@ func TestOldReadsAreForgottenAndHotKeysAreSentFirst(t *testing.T) {
 	readers.Wait()
 	warmPartitions(t, sender, "p")
 	if !slices.ContainsFunc(replica.requests[0].Reads[0].Keys, func(key []byte) bool { return string(key) == "hot" }) {
-		t.Error("the first request lacks the hot key")
+		t.Error("the request lacks the hot key")
 	}
-	for index, request := range replica.requests {
-		if size := proto.Size(request); size > maxRequestBytes || index == 0 && size > firstRequestBytes {
-			t.Errorf("request %d has %d bytes", index, size)
-		}
+	if size := proto.Size(replica.requests[0]); size > limitBytes {
+		t.Errorf("the request has %d bytes; the limit is %d", size, limitBytes)
 	}
 	totalCount, maxCount := int(replica.requests[0].TotalReadCount), limitBytes/(headerBytes+16)
 	if count := len(replica.takeReads()); count != totalCount || count < maxCount*98/100 || count > maxCount*101/100 {
@@ -116,8 +114,26 @@ func TestOldReadsAreForgottenAndHotKeysAreSentFirst(t *testing.T) {
 	}
 }
 
+func TestAReadExpiresUnlessItIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replica := &fakeReplica{}
+		sender := replica.newSender(1 << 20)
+		for range 2 * hotReadCount {
+			sender.Reads.RecordGet("p", []byte("a"))
+		}
+		time.Sleep(recentPeriod + time.Second)
+		warmPartitions(t, sender, "p")
+		replica.expectReads(t)
+		sender.Reads.RecordGet("p", []byte("a"))
+		warmPartitions(t, sender, "p")
+		if !slices.Contains(replica.takeReads(), "p/a/0") {
+			t.Error("a repeated read was not listed again")
+		}
+	})
+}
+
 func setCoverage(t *testing.T, move *Move, storeID uint64, coverage keyrange.Set) {
-	move.SetCopies(t.Context(), []IncomingCopy{{Address: testAddress, StoreID: storeID, Coverage: coverage}})
+	move.SetCopy(t.Context(), &IncomingCopy{Address: testAddress, StoreID: storeID, Coverage: coverage})
 	synctest.Wait()
 }
 
@@ -140,7 +156,7 @@ func TestMoveWarmsEachRangeOnceItArrives(t *testing.T) {
 		sender.Reads.RecordGet("p", []byte("b"))
 		sender.Reads.RecordGet("p", []byte("y"))
 		waitForRound()
-		replica.expectReads(t, "p/b/0")
+		replica.expectReads(t)
 		if move.IsWarm(testAddress.GetNodeID()) {
 			t.Error("the replica is warm before it has every range")
 		}
@@ -178,20 +194,25 @@ func TestMoveWaitsForACallButNotForItsRetry(t *testing.T) {
 	})
 }
 
-func TestAReplicaThatFallsBehindTheReadsIsNotWarm(t *testing.T) {
+func TestAHeldMoveIsWarmedAgainAfterManyNewReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		results := make(chan error)
-		sender := (&fakeReplica{handle: func(context.Context) error { return <-results }}).newSender(1 << 20)
+		replica := &fakeReplica{handle: func(context.Context) error { return <-results }}
+		sender := replica.newSender(1 << 20)
 		move := sender.NewMove("p")
 		defer move.Close()
 		setCoverage(t, move, 1, keyrange.NewFull())
-		sender.Reads.RecordGet("p", []byte("a"))
-		if time.Sleep(2 * maxWarmLag); move.IsWarm(testAddress.GetNodeID()) {
-			t.Error("the replica is warm during a long call")
+		for index := range 2 * refreshDivisor {
+			sender.Reads.RecordGet("p", formatTestKey(index))
+		}
+		if waitForRound(); move.IsWarm(testAddress.GetNodeID()) {
+			t.Error("the replica is warm during the call")
 		}
 		results <- nil
-		if synctest.Wait(); !move.IsWarm(testAddress.GetNodeID()) {
-			t.Error("the replica is not warm after it has caught up")
+		sender.Reads.RecordGet("p", []byte("one more"))
+		waitForRound()
+		if count := len(replica.takeReads()); count != 2*refreshDivisor || !move.IsWarm(testAddress.GetNodeID()) {
+			t.Errorf("the replica received %d reads; expected %d, and no further call", count, 2*refreshDivisor)
 		}
 	})
 }
