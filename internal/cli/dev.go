@@ -51,7 +51,7 @@ Arguments after -- are passed to every node.`,
 	flags.StringVar(&config.Directory, "dir", "", "the directory for data, logs and cluster.json (required)")
 	flags.IntVar(&config.BasePort, "base-port", defaultBasePort,
 		"group G listens on `P`+10G+1 to P+10G+3 and serves HTTP 5 ports higher; 0 selects free ports")
-	flags.StringVar(&config.Profile, "profile", "", "disk, network and core limits for every node: native, reference or slow")
+	flags.StringVar(&config.Profile, "profile", "", "disk, network and core limits for every node: native, reference, cold or slow")
 	flags.BoolVar(&config.TLS, "tls", false, "use mutual TLS, with certificates in DIR/certs")
 	flags.BoolVar(&config.EnableFaults, "enable-faults", false, "make every node watch the fault file DIR/node-ID.faults.json")
 	return cmd
