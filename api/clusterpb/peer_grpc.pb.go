@@ -119,117 +119,6 @@ var RaftTransport_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Bulk_ReadFile_FullMethodName = "/bulkmover.cluster.v1.Bulk/ReadFile"
-)
-
-// BulkClient is the client API for Bulk service.
-//
-// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
-//
-// Bulk carries file contents.
-type BulkClient interface {
-	// ReadFile streams a file that the node holds as an export or in staging.
-	ReadFile(ctx context.Context, in *ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FileFrame], error)
-}
-
-type bulkClient struct {
-	cc grpc.ClientConnInterface
-}
-
-func NewBulkClient(cc grpc.ClientConnInterface) BulkClient {
-	return &bulkClient{cc}
-}
-
-func (c *bulkClient) ReadFile(ctx context.Context, in *ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FileFrame], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Bulk_ServiceDesc.Streams[0], Bulk_ReadFile_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ReadFileRequest, FileFrame]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Bulk_ReadFileClient = grpc.ServerStreamingClient[FileFrame]
-
-// BulkServer is the server API for Bulk service.
-// All implementations must embed UnimplementedBulkServer
-// for forward compatibility.
-//
-// Bulk carries file contents.
-type BulkServer interface {
-	// ReadFile streams a file that the node holds as an export or in staging.
-	ReadFile(*ReadFileRequest, grpc.ServerStreamingServer[FileFrame]) error
-	mustEmbedUnimplementedBulkServer()
-}
-
-// UnimplementedBulkServer must be embedded to have
-// forward compatible implementations.
-//
-// NOTE: this should be embedded by value instead of pointer to avoid a nil
-// pointer dereference when methods are called.
-type UnimplementedBulkServer struct{}
-
-func (UnimplementedBulkServer) ReadFile(*ReadFileRequest, grpc.ServerStreamingServer[FileFrame]) error {
-	return status.Error(codes.Unimplemented, "method ReadFile not implemented")
-}
-func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
-func (UnimplementedBulkServer) testEmbeddedByValue()              {}
-
-// UnsafeBulkServer may be embedded to opt out of forward compatibility for this service.
-// Use of this interface is not recommended, as added methods to BulkServer will
-// result in compilation errors.
-type UnsafeBulkServer interface {
-	mustEmbedUnimplementedBulkServer()
-}
-
-func RegisterBulkServer(s grpc.ServiceRegistrar, srv BulkServer) {
-	// If the following call panics, it indicates UnimplementedBulkServer was
-	// embedded by pointer and is nil.  This will cause panics if an
-	// unimplemented method is ever invoked, so we test this at initialization
-	// time to prevent it from happening at runtime later due to I/O.
-	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
-		t.testEmbeddedByValue()
-	}
-	s.RegisterService(&Bulk_ServiceDesc, srv)
-}
-
-func _Bulk_ReadFile_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ReadFileRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(BulkServer).ReadFile(m, &grpc.GenericServerStream[ReadFileRequest, FileFrame]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Bulk_ReadFileServer = grpc.ServerStreamingServer[FileFrame]
-
-// Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
-// It's only intended for direct use with grpc.RegisterService,
-// and not to be introspected or modified (even as a copy)
-var Bulk_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "bulkmover.cluster.v1.Bulk",
-	HandlerType: (*BulkServer)(nil),
-	Methods:     []grpc.MethodDesc{},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "ReadFile",
-			Handler:       _Bulk_ReadFile_Handler,
-			ServerStreams: true,
-		},
-	},
-	Metadata: "clusterpb/peer.proto",
-}
-
-const (
 	Peer_ExchangeStatus_FullMethodName     = "/bulkmover.cluster.v1.Peer/ExchangeStatus"
 	Peer_Join_FullMethodName               = "/bulkmover.cluster.v1.Peer/Join"
 	Peer_RemoveMember_FullMethodName       = "/bulkmover.cluster.v1.Peer/RemoveMember"
@@ -286,7 +175,7 @@ type PeerClient interface {
 	WatchStore(ctx context.Context, in *WatchStoreRequest, opts ...grpc.CallOption) (*StoreReport, error)
 	// SplitRange divides the start of a key range into ranges of about one chunk each.
 	SplitRange(ctx context.Context, in *SplitRangeRequest, opts ...grpc.CallOption) (*SplitRangeResponse, error)
-	// Export builds a chunk or change batch, and holds its file in memory for ReadFile.
+	// Export builds a chunk or change batch, and holds its file in memory for downloads.
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CallProgress], error)
 	ReleaseExport(ctx context.Context, in *ReleaseExportRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// StageFile returns once this replica has fetched the file and made it durable.
@@ -537,7 +426,7 @@ type PeerServer interface {
 	WatchStore(context.Context, *WatchStoreRequest) (*StoreReport, error)
 	// SplitRange divides the start of a key range into ranges of about one chunk each.
 	SplitRange(context.Context, *SplitRangeRequest) (*SplitRangeResponse, error)
-	// Export builds a chunk or change batch, and holds its file in memory for ReadFile.
+	// Export builds a chunk or change batch, and holds its file in memory for downloads.
 	Export(*ExportRequest, grpc.ServerStreamingServer[CallProgress]) error
 	ReleaseExport(context.Context, *ReleaseExportRequest) (*bulkmoverpb.Empty, error)
 	// StageFile returns once this replica has fetched the file and made it durable.

@@ -1,4 +1,3 @@
-// Package bulk carries the files of moves and repairs between nodes.
 package bulk
 
 import (
@@ -12,9 +11,9 @@ import (
 // limitedStepsPerSecond is how often a download at the operator's limit advances, if its blocks can be that small.
 const limitedStepsPerSecond = 20
 
-// RateLimits holds the downloads of each store to the rate that the operator has set for its move. The zero
+// rateLimits holds the downloads of each store to the rate that the operator has set for its move. The zero
 // value is ready to use, and it is safe for concurrent use.
-type RateLimits struct {
+type rateLimits struct {
 	mutex sync.Mutex
 	// stores has an entry for each store with a download in progress.
 	stores map[uint64]*storeLimit
@@ -25,8 +24,8 @@ type storeLimit struct {
 	downloadCount int
 }
 
-// SetRate changes the limit of a store's downloads in progress. 0 removes it.
-func (r *RateLimits) SetRate(storeID, bytesPerSecond uint64) {
+// setRate changes the limit of a store's downloads in progress. 0 removes it.
+func (r *rateLimits) setRate(storeID, bytesPerSecond uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if store := r.stores[storeID]; store != nil {
@@ -34,19 +33,19 @@ func (r *RateLimits) SetRate(storeID, bytesPerSecond uint64) {
 	}
 }
 
-// DownloadLimit is one file's view of its store's limit.
-type DownloadLimit struct {
+// downloadLimit is one file's view of its store's limit.
+type downloadLimit struct {
 	limiter *pacing.Limiter
 	pacer   pacing.Pacer
 	// logicalBytesPerByte converts the file's bytes to those that the limit counts.
 	logicalBytesPerByte float64
 }
 
-// BeginDownload returns the limit for request's file, and a function to call once the download has ended.
+// beginDownload returns the limit for request's file, and a function to call once the download has ended.
 // The limit of a move applies neither to a cutover nor to a repair.
-func (r *RateLimits) BeginDownload(request *clusterpb.StageFileRequest) (limit DownloadLimit, end func()) {
+func (r *rateLimits) beginDownload(request *clusterpb.StageFileRequest) (limit downloadLimit, end func()) {
 	if request.Priority == clusterpb.Priority_PRIORITY_CUTOVER || request.Priority == clusterpb.Priority_PRIORITY_REPAIR {
-		return DownloadLimit{limiter: pacing.NewLimiter()}, func() {}
+		return downloadLimit{limiter: pacing.NewLimiter()}, func() {}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -60,7 +59,7 @@ func (r *RateLimits) BeginDownload(request *clusterpb.StageFileRequest) (limit D
 	}
 	store.downloadCount++
 	store.limiter.SetRate(request.MaxBytesPerSecond)
-	limit = DownloadLimit{store.limiter, store.limiter.NewPacer(request), float64(max(request.LogicalBytes, 1)) / float64(request.File.GetSize())}
+	limit = downloadLimit{store.limiter, store.limiter.NewPacer(request), float64(max(request.LogicalBytes, 1)) / float64(request.File.GetSize())}
 	return limit, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -70,8 +69,8 @@ func (r *RateLimits) BeginDownload(request *clusterpb.StageFileRequest) (limit D
 	}
 }
 
-// AdmitBytes waits until the limit admits some of the file's next maxBytes, and returns how many.
-func (l DownloadLimit) AdmitBytes(ctx context.Context, maxBytes int) (int, error) {
+// admitBytes waits until the limit admits some of the file's next maxBytes, and returns how many.
+func (l downloadLimit) admitBytes(ctx context.Context, maxBytes int) (int, error) {
 	rate := float64(l.limiter.GetRate())
 	if rate == 0 {
 		return maxBytes, nil

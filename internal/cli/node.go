@@ -89,6 +89,8 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.Var(newSizeValue(&config.ChangeIndexBytes), "change-index-size", "the limit on the list of written keys that a partition keeps for a move or its reversal (default 4GiB)")
 	flags.Var(newSizeValue(&config.MaxChunkBytes), "chunk-size", "for tests: a lower limit on the size of a transfer's files")
 	flags.Var(newSizeValue(&config.FixedBulkRate), "fixed-bulk-rate", "for benchmarks: a constant rate in place of the pacing controller")
+	flags.StringVar(&config.PacingMode, "pace-only-by", "", "for benchmarks: use one half of the pacing controller, capacity or pauses")
+	flags.BoolVar(&config.IsDirect, "direct-moves", false, "for benchmarks: every source replica exports, and no destination replica forwards")
 	flags.IntVar(&config.LogChunkCount, "log-chunks", 0, "for benchmarks: move data through the Raft log, with this many 1 MiB chunks in flight (1 to 8)")
 	flags.StringVar(&config.Profile, "profile", "", "for benchmarks: emulate the disk, network and cores of native, reference or slow")
 	flags.StringVar(&config.FaultFile, "fault-file", "", "for tests: apply the faults that this file lists")

@@ -42,7 +42,6 @@ var permittedRoles = map[string][]string{
 	"/bulkmover.v1.Admin/GetStatus":                                  {"admin", "node"},
 	"/bulkmover.cluster.v1.Peer/GetGroupStatus":                      {"node"},
 	"/bulkmover.cluster.v1.RaftTransport/Send":                       {"node"},
-	"/bulkmover.cluster.v1.Bulk/ReadFile":                            {"node"},
 }
 
 // issueCertificate returns a new certificate directory from the CA in authorityDirectory, which it creates if necessary.

@@ -23,8 +23,6 @@ const (
 	// A replica that lacks more than this gets no new files from the source: it fetches or repairs
 	// from its own group, and would otherwise receive the same bytes twice.
 	maxReceiverLagBytes = 2 * transfer.WindowChunks * transfer.ChunkBytes
-	// The leader exports fewer chunks for leaderExportPause after its own requests have limited the move.
-	leaderExportPause = 20 * time.Second
 	// A staged item that cannot be proposed is exported again before staging collects its file.
 	stagedItemTimeout = 30 * time.Second
 	// A repair ends on a snapshot with no more coverage than its own, so chunks pause for a repair
@@ -46,9 +44,9 @@ type copyState struct {
 	// proposedAt holds the items in the Applying phase.
 	proposedAt map[*transfer.Item]time.Time
 
-	lastChangesAt, leaderSparedUntil time.Time
-	rateLimit                        rateLimit
-	repairPauseStartAt               time.Time
+	lastChangesAt      time.Time
+	rateLimit          rateLimit
+	repairPauseStartAt time.Time
 	// allBlockedSince is zero unless a majority is live and no replica can apply.
 	allBlockedSince time.Time
 	// changesLostAt is zero unless every exporter lacks the changes after the checkpoint.
@@ -76,7 +74,6 @@ func (m *Mover) stepCopy() {
 	if m.waitReason = m.findCopyWaitReason(); m.waitReason != "" {
 		return
 	}
-	m.spareLeader(hasChunksLeft)
 	if !hasChunksLeft {
 		m.copy.stragglers.recordLag(m.calls.Now, m.session.HasChangeBacklog(),
 			getIncrease(state.Move.GetChangesThrough(), m.sources.GetNewestReport().GetState().GetAppliedIndex()))
@@ -86,17 +83,6 @@ func (m *Mover) stepCopy() {
 	m.startChanges(copyChangesInterval)
 	if m.waitReason = m.pauseForRepair(); m.waitReason == "" {
 		m.startChunks()
-	}
-}
-
-// spareLeader always spares it in a catch-up. Its link can be saturated without a limit from pacing, if it was
-// so in the baseline too, and the minimum rate would ignore that limit.
-func (m *Mover) spareLeader(hasChunksLeft bool) {
-	if leader := m.sources.Find(m.config.Address.GetNodeID()); leader.GetState() != nil && leader.Report.LimitedBy != "" {
-		m.copy.leaderSparedUntil = m.calls.Now.Add(leaderExportPause)
-	}
-	if m.session.SparedExporter = (clusterpb.PeerAddress{}); !hasChunksLeft || m.calls.Now.Before(m.copy.leaderSparedUntil) {
-		m.session.SparedExporter = m.config.Address
 	}
 }
 
@@ -126,6 +112,11 @@ func (m *Mover) stepWindow() bool {
 	if !hasChunksLeft || m.isBacklogOverThreshold() {
 		position.WrittenBytesPerSecond = m.sources.GetNewestReport().GetWrittenBytesPerSecond()
 	}
+	m.session.ReceivingLeader = clusterpb.PeerAddress{}
+	if leader := m.destination.getLeader(); leader != nil {
+		m.session.ReceivingLeader = leader.Address
+	}
+	m.session.SparedExporter = m.config.Address
 	m.stepRateLimit()
 	m.session.Step(position, m.listExporters(hasChunksLeft), m.listReceivers())
 	m.proposeStagedItems()

@@ -37,6 +37,10 @@ type Config struct {
 	// because the destination writes each byte several times, and its other partitions' writes queue
 	// behind the chunks. Turn it on only for that comparison. See journal/transfer.md.
 	LogChunkCount int
+	// IsDirect makes all source replicas export, and send each chunk to every destination replica. It uses more
+	// links, which gains rate where one pair of machines is slower than half of the move. It is off because the
+	// source's leader, which serves the hot partition, then does a third of the work. See journal/bulk-transport.md.
+	IsDirect bool
 }
 
 // Mover drives one outgoing move until its record is finished.
@@ -214,7 +218,7 @@ func (m *Mover) proposeBeginIncoming(begin *clusterpb.BeginIncoming) {
 		m.destination.resumeIndex = response.StoreLastIndex
 		m.session = transfer.NewSession(m.calls, transfer.SessionConfig{
 			ExporterStoreID: m.move.StoreId, ReceiverStoreID: response.StoreId, Priority: clusterpb.Priority_PRIORITY_MOVE,
-			InlineChunkCount: m.config.LogChunkCount,
+			InlineChunkCount: m.config.LogChunkCount, IsDirect: m.config.IsDirect,
 		})
 		m.session.OnExport = m.chargeRateLimit
 	})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/resources"
 	"github.com/porchester-graph/bulkmover/internal/security"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
@@ -32,6 +33,9 @@ const (
 	minChunkBytes               = 16 << 10
 	minElectionTimeout          = 50 * time.Millisecond
 )
+
+// The values of Config.PacingMode, which is empty to use both.
+const pacingByCapacity, pacingByPauses = "capacity", "pauses"
 
 // Config describes a node. Its errors name the flags of "bulkmover node".
 type Config struct {
@@ -64,6 +68,10 @@ type Config struct {
 	LogChunkCount int
 	// FixedBulkRate is pacing.Config.FixedBytesPerSecond.
 	FixedBulkRate uint64
+	// PacingMode selects the halves of the pacing controller; see pacing.Config.WithoutCapacity.
+	PacingMode string
+	// IsDirect is mover.Config.IsDirect.
+	IsDirect bool
 	// MaxMovesPerGroup and MaxMoves apply on the control group's leader; 0 selects the default.
 	MaxMovesPerGroup, MaxMoves int
 
@@ -103,6 +111,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--chunk-size is %d bytes; the minimum is %d", c.MaxChunkBytes, minChunkBytes)
 	case c.LogChunkCount < 0 || c.LogChunkCount > transfer.WindowChunks:
 		return fmt.Errorf("--log-chunks is %d; it must be 0 to %d", c.LogChunkCount, transfer.WindowChunks)
+	case c.PacingMode != "" && c.PacingMode != pacingByCapacity && c.PacingMode != pacingByPauses:
+		return fmt.Errorf("--pace-only-by is %q; it must be %s or %s", c.PacingMode, pacingByCapacity, pacingByPauses)
 	case c.ElectionTimeout < minElectionTimeout:
 		return fmt.Errorf("--election-timeout is %v; the minimum is %v", c.ElectionTimeout, minElectionTimeout)
 	case c.MaxMovesPerGroup < 0 || c.MaxMoves < 0:
@@ -148,6 +158,13 @@ func (c *Config) openListener(ctx context.Context, address string) (net.Listener
 		return nil
 	}}
 	return listenConfig.Listen(ctx, "tcp", address)
+}
+
+func (c *Config) getPacingConfig() pacing.Config {
+	return pacing.Config{
+		FixedBytesPerSecond: c.FixedBulkRate, Logger: c.Logger,
+		WithoutCapacity: c.PacingMode == pacingByPauses, WithoutPauses: c.PacingMode == pacingByCapacity,
+	}
 }
 
 // getAddress returns the address that other nodes dial, or "" if Peers lacks this node.

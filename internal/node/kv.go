@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -17,10 +18,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
-const (
-	// The latency of a larger request says more about its size than about the node.
-	maxSampledRequestBytes = 64 << 10
-)
+const ()
 
 // kvServer implements the data API. The router has validated each request.
 type kvServer struct {
@@ -28,11 +26,14 @@ type kvServer struct {
 	*node
 }
 
-func (s kvServer) recordRequest(name string, signal pacing.Signal, startedAt time.Time, byteCount int) {
-	latency := time.Since(startedAt)
-	s.load.record(name, signal, latency, byteCount)
-	if byteCount <= maxSampledRequestBytes {
-		s.budget.RecordLatency(signal, latency)
+// recordRequest counts a request that has ended with err. A failure counts for pacing if load can cause it.
+func (s kvServer) recordRequest(name string, signal pacing.Signal, startedAt time.Time, byteCount int, err error) {
+	switch {
+	case err == nil:
+		s.load.record(name, signal, time.Since(startedAt), byteCount)
+		s.budget.RecordRequest(signal, startedAt, false)
+	case status.Code(err) == codes.DeadlineExceeded || bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED:
+		s.budget.RecordRequest(signal, startedAt, true)
 	}
 }
 
@@ -43,9 +44,7 @@ func (s kvServer) readStore(ctx context.Context, name string, read func(*partiti
 		byteCount, err = read(store)
 		return err
 	})
-	if err == nil {
-		s.recordRequest(name, pacing.ReadLatency, startedAt, byteCount)
-	}
+	s.recordRequest(name, pacing.ReadLatency, startedAt, byteCount, err)
 	return err
 }
 
@@ -124,9 +123,7 @@ func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (parti
 		byteCount += len(mutation.Key) + len(mutation.Value)
 	}
 	result, err := s.replica.Write(ctx, write, 0)
-	if err == nil {
-		s.recordRequest(write.Partition, pacing.WriteLatency, startedAt, byteCount)
-	}
+	s.recordRequest(write.Partition, pacing.WriteLatency, startedAt, byteCount, err)
 	return result, err
 }
 

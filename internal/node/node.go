@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/bulk"
 	"github.com/porchester-graph/bulkmover/internal/control"
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
@@ -36,7 +37,7 @@ type node struct {
 	pool    *transport.Pool
 	budget  *pacing.Budget
 	staging *staging.Area
-	exports *transfer.Exports
+	bulk    *bulk.Service
 	replica *replica.Replica
 	movers  *mover.Supervisor
 	load    *loadTracker
@@ -122,8 +123,8 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		Dial: transport.AddPeerMarker(injector.Dial),
 	}
 	n := &node{
-		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), exports: transfer.NewExports(), load: newLoadTracker(),
-		requests: newRequestMetrics(), budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: config.FixedBulkRate, Logger: config.Logger}),
+		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), load: newLoadTracker(),
+		requests: newRequestMetrics(), budget: pacing.NewBudget(config.getPacingConfig()),
 		beginShutdown: beginShutdown, resources: resourceBudget, viewSlots: semaphore.NewWeighted(int64(resourceBudget.ReadCount)),
 		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
 	}
@@ -131,14 +132,20 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	n.multiplexer = kvServer{node: n}.newMultiplexer()
 	defer n.multiplexer.Close()
 	defer n.pool.Close()
-	defer n.exports.Close()
 	if n.router, err = newRouter(config, n.pool); err != nil {
 		return err
 	}
 	defer n.router.close()
-	if n.staging, err = staging.Open(fs, fs.PathJoin(config.DataDirectory, "staging")); err != nil {
+	if n.staging, err = staging.Open(fs, fs.PathJoin(config.DataDirectory, "staging"), staging.WithWriteQueue(n.budget.RunWrite)); err != nil {
 		return err
 	}
+	bulkTransport := transportConfig
+	bulkTransport.Dial = transport.AddBulkMarker(injector.Dial)
+	n.bulk = bulk.NewService(bulk.Config{
+		Transport: bulkTransport, Staging: n.staging, Budget: n.budget,
+		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors,
+	})
+	defer n.bulk.Close()
 	n.engine = partition.NewEngine(partition.EngineConfig{
 		RetainedChangeIndexBytes: config.ChangeIndexBytes,
 		FS:                       fs, Logger: n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
@@ -149,7 +156,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	defer n.engine.Close()
 	replicaConfig := replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
-		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Pool: n.pool, Budget: n.budget, Logger: n.logger,
+		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Bulk: n.bulk, Pool: n.pool, Budget: n.budget, Logger: n.logger,
 		Resources:       resourceBudget,
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes, MaxChunkBytes: config.MaxChunkBytes,
 		ScrubInterval: config.ScrubInterval,
@@ -171,7 +178,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	}()
 	n.movers = mover.NewSupervisor(n.replica, mover.Config{
 		Address: address, FreezeTimeout: config.getFreezeTimeout(), MaxChunkBytes: config.MaxChunkBytes,
-		LogChunkCount: config.LogChunkCount,
+		LogChunkCount: config.LogChunkCount, IsDirect: config.IsDirect,
 	}, transfer.NewPeerExecutor(n.pool), &n.warming.Sender, n.logger)
 	if config.Group == controlGroupID {
 		n.control = control.New(control.Config{

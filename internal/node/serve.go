@@ -39,7 +39,6 @@ func (n *node) registerPeerServices(server *grpc.Server) {
 		clusterpb.RegisterControlWitnessServer(server, control.WitnessServer{Service: n.control})
 	}
 	transport.RegisterRaftReceiver(server, n.replica.Deliver)
-	transport.RegisterFileSource(server, n.sendFile)
 }
 
 func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {
@@ -68,7 +67,7 @@ func (n *node) newClientServer(config transport.Config, healthServer *health.Ser
 func (n *node) serve(shutdown context.Context, transportConfig transport.Config, listener, httpListener net.Listener) error {
 	healthServer := health.NewServer()
 	serverForClients, serverForPeers := n.newClientServer(transportConfig, healthServer), n.newPeerServer(transportConfig)
-	clientListener, peerListener := transport.SplitListener(n.connections.WrapListener(listener))
+	clientListener, peerListener, bulkListener := transport.SplitListener(n.connections.WrapListener(listener))
 	httpServer := &http.Server{Handler: n.newHTTPHandler(), ReadHeaderTimeout: 10 * time.Second}
 	running, stop := context.WithCancel(context.WithoutCancel(shutdown))
 	defer stop()
@@ -83,6 +82,7 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	}
 	var background sync.WaitGroup
 	defer background.Wait()
+	background.Go(func() { n.bulk.Serve(bulkListener) })
 	background.Go(func() { n.budget.Run(ctx) })
 	background.Go(func() { n.movers.Run(ctx) })
 	background.Go(func() { n.load.run(ctx) })

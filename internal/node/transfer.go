@@ -3,8 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +22,6 @@ const (
 	catchUpTimeout   = 2 * time.Second
 	maxWatchWait     = time.Second
 	maxPlannedRanges = 256
-	sendBlockBytes   = 64 << 10
 )
 
 // getCopy returns this replica's copy of store id, after a short wait for the catalog to list it.
@@ -112,12 +109,12 @@ func (s peerServer) Export(request *clusterpb.ExportRequest, stream grpc.ServerS
 		return local.OpenView(ctx, request.MinIndex)
 	}
 	return runWithProgress(stream, func(readBytes *atomic.Uint64) (*clusterpb.ExportResponse, error) {
-		return s.exports.Export(ctx, request, openView, pacing.Counting{Pacer: s.budget.NewReadPacer(request), AdmittedBytes: readBytes})
+		return s.bulk.Export(ctx, request, openView, pacing.Counting{Pacer: s.budget.NewReadPacer(request), AdmittedBytes: readBytes})
 	})
 }
 
 func (s peerServer) ReleaseExport(_ context.Context, request *clusterpb.ReleaseExportRequest) (*bulkmoverpb.Empty, error) {
-	s.exports.Release(request.File)
+	s.bulk.Release(request.File)
 	return &bulkmoverpb.Empty{}, nil
 }
 
@@ -129,35 +126,11 @@ func (s peerServer) StageFile(request *clusterpb.StageFileRequest, stream grpc.S
 		return err
 	}
 	return runWithProgress(stream, func(arrivedBytes *atomic.Uint64) (*clusterpb.ExportResponse, error) {
-		return nil, s.replica.GetCopies().StageFile(stream.Context(), request, arrivedBytes)
+		return nil, s.bulk.StageFile(stream.Context(), request, arrivedBytes)
 	})
 }
 
 func (s peerServer) LimitStagingRate(_ context.Context, request *clusterpb.LimitStagingRateRequest) (*bulkmoverpb.Empty, error) {
-	s.replica.GetCopies().LimitStagingRate(request)
+	s.bulk.LimitStagingRate(request)
 	return &bulkmoverpb.Empty{}, nil
-}
-
-// sendFile streams a file that this node holds as an export or in staging.
-func (n *node) sendFile(ctx context.Context, request *clusterpb.ReadFileRequest, send func([]byte) error) (err error) {
-	file, isExport := n.exports.OpenFile(request.File)
-	if !isExport {
-		if file, err = n.staging.OpenFile(request.StoreId, request.File); err != nil {
-			return bulkmoverpb.NewUnavailable("node %d does not hold file %s: %v", n.config.ID, request.File.FormatChecksum(), err)
-		}
-	}
-	defer file.Close()
-	pacer, block := n.budget.NewSendPacer(request), make([]byte, sendBlockBytes)
-	for {
-		byteCount, readErr := io.ReadFull(file, block)
-		if err := pacer.Wait(ctx, byteCount); err != nil {
-			return err
-		}
-		if err := send(block[:byteCount]); err != nil || errors.Is(readErr, io.EOF) || errors.Is(readErr, io.ErrUnexpectedEOF) {
-			return err
-		}
-		if readErr != nil {
-			return readErr
-		}
-	}
 }

@@ -12,24 +12,30 @@ import (
 )
 
 const (
-	// burstDuration is the credit that an idle bucket keeps. It covers the delay of a timer.
-	burstDuration = 2 * time.Millisecond
 	// A waiter this old goes first, so that no stream is silent long enough to time out.
 	starvationTimeout = time.Second
 	// maxSurplusDuration bounds how long a job's bytes above its minimum rate count towards that rate.
 	maxSurplusDuration = 100 * time.Millisecond
 )
 
+// burstDuration is the credit that an idle bucket keeps. It covers the delay of a timer or of a busy machine.
+const burstDuration = 10 * time.Millisecond
+
 // bucket admits bytes at a rate: repair first, then the jobs in turn, and within a job the oldest
 // stream first. Files therefore finish one after another, not all at once, and the window refills
 // evenly. A job whose share is below its minimum rate gets the difference in addition.
 type bucket struct {
+	// sharesAmongStreams admits a job's streams in turn instead, which spreads its bytes over all of its peers.
+	sharesAmongStreams bool
+
 	mutex          sync.Mutex
 	bytesPerSecond float64
 	// nextAt is when the bytes admitted so far are within the rate.
-	nextAt  time.Time
-	waiters []*waiter
-	timer   *time.Timer
+	nextAt time.Time
+	// resumeAt is the end of the latest pause.
+	resumeAt time.Time
+	waiters  []*waiter
+	timer    *time.Timer
 	// lastSequence numbers both streams and admissions. turns maps each job that was admitted since
 	// the last takeUsage to its latest admission.
 	lastSequence uint64
@@ -117,30 +123,41 @@ func (b *bucket) admitWaitersLocked() {
 			b.timer.Reset(admitAt.Sub(now))
 			return
 		}
-		if !b.nextAt.After(now) {
-			b.nextAt = addTransferTime(b.nextAt, now, next.byteCount, b.bytesPerSecond)
+		if regularAt := b.getRegularTimeLocked(); !regularAt.After(now) {
+			b.nextAt = addTransferTime(regularAt, now, next.byteCount, b.bytesPerSecond)
 		}
 		if next.minBytesPerSecond > 0 && b.dueAt[next.jobID].Sub(now) < maxSurplusDuration {
 			b.dueAt[next.jobID] = addTransferTime(b.dueAt[next.jobID], now, next.byteCount, next.minBytesPerSecond)
 		}
 		b.lastSequence++
-		b.turns[next.jobID] = b.lastSequence
+		if b.turns[next.jobID] = b.lastSequence; b.sharesAmongStreams {
+			next.sequence = b.lastSequence
+		}
 		b.admittedBytes += next.byteCount
 		b.removeWaiterLocked(next)
 		close(next.admitted)
 	}
 }
 
+// getRegularTimeLocked returns when the bucket next admits bytes that have no minimum rate.
+func (b *bucket) getRegularTimeLocked() time.Time {
+	if b.resumeAt.After(b.nextAt) {
+		return b.resumeAt
+	}
+	return b.nextAt
+}
+
 // selectWaiterLocked returns the waiter to admit next, and the time for that.
 func (b *bucket) selectWaiterLocked(now time.Time) (next *waiter, admitAt time.Time) {
-	next, admitAt = b.waiters[0], b.nextAt
+	next, admitAt = b.waiters[0], b.getRegularTimeLocked()
+	isRegularDue := !admitAt.After(now)
 	if now.Sub(next.arrivedAt) < starvationTimeout {
 		next = slices.MinFunc(b.waiters, func(x, y *waiter) int {
 			return cmp.Or(cmp.Compare(y.rank, x.rank), cmp.Compare(b.turns[x.jobID], b.turns[y.jobID]), cmp.Compare(x.sequence, y.sequence))
 		})
 	}
 	for _, queued := range b.waiters {
-		if queued.minBytesPerSecond == 0 || !b.nextAt.After(now) {
+		if queued.minBytesPerSecond == 0 || isRegularDue {
 			continue
 		}
 		if dueAt := b.dueAt[queued.jobID]; cmp.Or(dueAt.Compare(admitAt), cmp.Compare(queued.sequence, next.sequence)) < 0 {
@@ -156,6 +173,18 @@ func addTransferTime(endsAt, now time.Time, byteCount int, bytesPerSecond float6
 		endsAt = earliest
 	}
 	return endsAt.Add(time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second)))
+}
+
+func (b *bucket) pauseUntil(resumeAt time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.resumeAt = resumeAt
+}
+
+func (b *bucket) getRate() float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.bytesPerSecond
 }
 
 func (b *bucket) setRate(bytesPerSecond float64) {

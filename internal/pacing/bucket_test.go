@@ -14,6 +14,7 @@ import (
 const (
 	movePriority   = clusterpb.Priority_PRIORITY_MOVE
 	testBlockBytes = 100_000
+	megabyte       = 1e6
 )
 
 // measureStreams returns the bytes that each stream is admitted in duration, if all are always waiting.

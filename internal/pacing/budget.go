@@ -1,31 +1,29 @@
 package pacing
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/histogram"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
 
 const (
-	controlInterval = 100 * time.Millisecond
 	// A peer's report is ignored after reportLifetime.
 	reportLifetime = time.Second
-	// A group is busy while a member's usage is above this, and for settleDuration afterwards.
-	busyBytesPerSecond = 3 * minBytesPerSecond
-	settleDuration     = 250 * time.Millisecond
-	// deletionBytesPerSecond paces the removal of files, which moves no data.
-	deletionBytesPerSecond = 512 << 20
 	// compactionBytesPerSecond spreads out the compactions of stores that are not behind. One can rewrite
 	// hundreds of megabytes, which at the full rate raises latency as much as a move does.
 	compactionBytesPerSecond = 12 << 20
 )
+
+// deletionBytesPerSecond paces the removal of files, which moves no data.
+const deletionBytesPerSecond = 512 * (1 << 20)
 
 // Signal is a kind of foreground request.
 type Signal int
@@ -45,33 +43,36 @@ type Config struct {
 	// wrong whenever the hardware or the traffic differs from what it was chosen for. Use it to
 	// measure the controller, or where latency does not matter. See journal/pacing.md.
 	FixedBytesPerSecond uint64
-	Logger              *slog.Logger
+	// WithoutCapacity leaves only the comparison with pauses, and WithoutPauses only the limits of each node's
+	// devices. The first needs no measurement of queues but misses a disk's cap, and the second saves the time of
+	// the pauses but misses any harm to the CPU. Use them only to measure either half. See journal/pacing.md.
+	WithoutCapacity, WithoutPauses bool
+	Logger                         *slog.Logger
 }
 
-// Budget is the one limit on a node's bulk work. It is safe for concurrent use.
-//
-// A group's leader measures its requests' latency and sets the rate of every member: a request waits for the
-// followers too, and a move waits for its slowest receiver.
+// Budget paces all of a node's bulk work. It is safe for concurrent use.
 type Budget struct {
-	config    Config
-	resources resources
+	config                         Config
+	writes, reads, sends, receives *resource
+	disk                           *diskQueue
+	egress, ingress                linkQueue
 	// These have constant rates.
 	deletion, compaction *bucket
 
+	// latencyMutex guards clock and latencies. It is ordered after mutex.
 	latencyMutex sync.Mutex
-	// latencies holds the current interval.
-	latencies [signalCount]*histogram.Histogram
+	clock        groupClock
+	latencies    latencyHistory
 
-	mutex      sync.Mutex
-	sensor     sensor
-	controller controller
+	mutex sync.Mutex
+	// controller is in use while no other member leads.
+	controller groupController
 	// report is replaced, never modified.
 	report *clusterpb.PacingReport
 	peers  map[uint64]peerReport
-	// idleDuration is the time since the group last used the rate, probes excepted.
-	idleDuration time.Duration
-	// groupBusyAt is when any member was last busy.
-	groupBusyAt time.Time
+	// tickStartedAt is the time of the latest step, and isPaused describes the tick that began then.
+	tickStartedAt time.Time
+	isPaused      bool
 }
 
 type peerReport struct {
@@ -80,42 +81,61 @@ type peerReport struct {
 	receivedAt time.Time
 }
 
-// NewBudget returns a budget whose rate is constant until Run is called.
+// NewBudget returns a budget whose rates are constant until Run is called.
 func NewBudget(config Config) *Budget {
-	rate := cmp.Or(float64(config.FixedBytesPerSecond), initialBytesPerSecond)
-	b := &Budget{
-		config: config, resources: newResources(),
-		deletion: newBucket(deletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
-		latencies: [signalCount]*histogram.Histogram{{}, {}}, controller: newController(initialBytesPerSecond),
-		report: &clusterpb.PacingReport{BytesPerSecond: rate}, peers: map[uint64]peerReport{},
+	rate := float64(startBytesPerSecond)
+	if config.FixedBytesPerSecond > 0 {
+		rate = float64(config.FixedBytesPerSecond)
 	}
-	b.resources.setRate(rate)
+	b := &Budget{
+		config: config, disk: newDiskQueue(), controller: newGroupController(config.Logger),
+		deletion: newBucket(deletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
+		report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{}, tickStartedAt: time.Now(),
+	}
+	b.writes = &resource{name: "disk", bucket: newBucket(rate), queue: b.disk}
+	b.reads = &resource{bucket: newBucket(rate)}
+	b.sends = &resource{name: "outgoing link", bucket: newBucket(rate), queue: &b.egress}
+	b.receives = &resource{name: "incoming link", bucket: newBucket(rate), queue: &b.ingress}
+	b.writes.bucket.sharesAmongStreams, b.sends.bucket.sharesAmongStreams, b.receives.bucket.sharesAmongStreams = true, true, true
 	return b
 }
 
-// NewCompactionPacer returns the pacer for compactions. They belong to the baseline: the foreground causes
-// them with or without a move, and its reads slow down if they are held back.
-func (b *Budget) NewCompactionPacer() Pacer {
-	return b.compaction.newStream(0, clusterpb.Priority_PRIORITY_MOVE)
+func (b *Budget) listResources() []*resource {
+	return []*resource{b.writes, b.sends, b.receives, b.reads}
 }
 
-// NewDeletionPacer returns the pacer for the removal of files.
-func (b *Budget) NewDeletionPacer() Pacer {
-	return b.deletion.newStream(0, clusterpb.Priority_PRIORITY_MOVE)
-}
-
-// RecordLatency counts a foreground request that this node served.
-func (b *Budget) RecordLatency(signal Signal, latency time.Duration) {
+// RecordRequest counts a foreground request of any size that began at startedAt and has just ended. isFailed is
+// true if it timed out or was refused because of the load.
+func (b *Budget) RecordRequest(signal Signal, startedAt time.Time, isFailed bool) {
+	latency := failedLatency
+	if !isFailed {
+		latency = time.Since(startedAt)
+	}
 	b.latencyMutex.Lock()
 	defer b.latencyMutex.Unlock()
-	b.latencies[signal].Record(latency)
+	if tick, elapsed := b.clock.getTick(startedAt); settleTime <= elapsed && elapsed < tickDuration-resumeTime {
+		b.latencies.recordRequest(tick, signal, latency)
+	}
 }
 
-// GetReport returns what this node tells the other members. The caller must not modify it.
+// RecordSendDelay and RecordReceiveDelay take how much longer than the fastest a block of a file has travelled.
+func (b *Budget) RecordSendDelay(delay time.Duration) { b.egress.recordDelay(delay) }
+
+// RecordReceiveDelay is described at RecordSendDelay.
+func (b *Budget) RecordReceiveDelay(delay time.Duration) { b.ingress.recordDelay(delay) }
+
+// RunWrite runs one bulk write once few others are in progress.
+func (b *Budget) RunWrite(ctx context.Context, write func() error) error {
+	return b.disk.runWrite(ctx, write)
+}
+
+// GetReport returns what this node tells the other members.
 func (b *Budget) GetReport() *clusterpb.PacingReport {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.report
+	report := proto.CloneOf(b.report)
+	report.UnixNanoseconds = time.Now().UnixNano()
+	return report
 }
 
 // ObservePeer takes another member's report, which may be nil.
@@ -123,86 +143,89 @@ func (b *Budget) ObservePeer(nodeID uint64, isLeader bool, report *clusterpb.Pac
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.peers[nodeID] = peerReport{report, isLeader, time.Now()}
+	if isLeader && report != nil {
+		b.latencyMutex.Lock()
+		defer b.latencyMutex.Unlock()
+		b.clock.observeLeader(time.Unix(0, report.UnixNanoseconds), time.Now())
+	}
 }
 
-// GetLimit returns the signal that limits this node's bulk work, or "".
+// GetLimit returns the device or the signal that limits this node's bulk work, or "".
 func (b *Budget) GetLimit() string { return b.GetReport().Limit }
 
-// GetRate returns the rate in bytes per second.
-func (b *Budget) GetRate() float64 { return b.GetReport().BytesPerSecond }
-
-// Run adjusts the rate until ctx ends.
-func (b *Budget) Run(ctx context.Context) {
-	if b.config.FixedBytesPerSecond > 0 {
-		return
-	}
-	_ = notify.RunPeriodically(ctx, controlInterval, func() error {
-		b.step(time.Now(), b.resources.takeUsage())
-		return nil
-	})
+// GetRate returns the bytes per second that this node may stage now.
+func (b *Budget) GetRate() float64 {
+	return min(b.writes.bucket.getRate(), b.receives.bucket.getRate())
 }
 
-func (b *Budget) step(now time.Time, usedBytes int) {
-	b.latencyMutex.Lock()
-	intervals := b.latencies
-	b.latencies = [signalCount]*histogram.Histogram{{}, {}}
-	b.latencyMutex.Unlock()
+// Run adjusts the rates until ctx ends.
+func (b *Budget) Run(ctx context.Context) {
+	for b.config.FixedBytesPerSecond == 0 && notify.Sleep(ctx, b.step(time.Now())) == nil {
+	}
+}
 
+// step ends one tick and begins the next. It returns the time until that ends.
+func (b *Budget) step(now time.Time) (remaining time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	usedBytesPerSecond := float64(usedBytes) / controlInterval.Seconds()
-	report := &clusterpb.PacingReport{UsedBytesPerSecond: usedBytesPerSecond, Busy: usedBytesPerSecond > busyBytesPerSecond}
-	highestUsage, isGroupBusy := report.UsedBytesPerSecond, report.Busy
-	var leader *clusterpb.PacingReport
-	maps.DeleteFunc(b.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receivedAt) > reportLifetime })
-	for _, peer := range b.peers {
-		highestUsage, isGroupBusy = max(highestUsage, peer.GetUsedBytesPerSecond()), isGroupBusy || peer.GetBusy()
-		if peer.isLeader {
-			leader = peer.PacingReport
+	b.latencyMutex.Lock()
+	defer b.latencyMutex.Unlock()
+	// After a small correction of the clock, a step can come just before its tick.
+	tick, elapsed := b.clock.getTick(now.Add(tickDuration / 4))
+	remaining = tickDuration + tickDuration/4 - elapsed
+
+	report := &clusterpb.PacingReport{}
+	for _, r := range b.listResources() {
+		r.addTick(max(now.Sub(b.tickStartedAt), tickDuration/4), b.isPaused)
+		report.UsedBytesPerSecond = max(report.UsedBytesPerSecond, r.usage)
+	}
+	b.decideForGroup(now, tick, report)
+	b.tickStartedAt, b.report = now, report
+	b.isPaused = pause{report.PauseStartTick, report.PauseTickCount}.containsTick(tick)
+
+	groupLimit := report.GroupBytesPerSecond
+	if groupLimit == 0 {
+		groupLimit = math.Inf(1)
+	}
+	for _, r := range b.listResources() {
+		if b.config.WithoutCapacity {
+			r.capacity = capacity{}
+		}
+		r.bucket.setRate(r.selectRate(groupLimit))
+		if b.isPaused {
+			r.bucket.pauseUntil(now.Add(remaining + time.Millisecond))
+		}
+		switch {
+		case r.isBoundBy(groupLimit):
+			report.Limit = report.GroupSignal
+		case r.isBoundBy(r.capacity.getLimit()) && report.Limit == "":
+			report.Limit = r.name
 		}
 	}
-	if isGroupBusy {
-		b.groupBusyAt = now
-	}
-	measured := b.sensor.step(intervals, now.Sub(b.groupBusyAt) > settleDuration, b.controller.isRateCut())
-	if leader.GetBytesPerSecond() > 0 {
-		b.controller = newController(leader.BytesPerSecond)
-		report.Limit, report.Probing = leader.Limit, leader.Probing
-	} else {
-		report.Limit, report.Probing = b.control(measured, highestUsage), b.sensor.isProbing()
-	}
-	report.BytesPerSecond, b.report = b.controller.getRate(), report
-	rate := report.BytesPerSecond
-	if report.Probing {
-		rate = minBytesPerSecond
-	}
-	b.resources.setRate(rate)
+	return remaining
 }
 
-// control advances the controller by one interval, and returns the limit.
-func (b *Budget) control(measured reading, usedBytesPerSecond float64) (limit string) {
-	switch {
-	case b.sensor.isProbing():
-		b.config.Logger.Debug("pacing probe")
-		return "measuring baseline latency"
-	case measured.hasProbeEnded:
-		b.controller.resumeAfterProbe(measured)
-		b.idleDuration = 0
+// decideForGroup sets the group's limit and pause in report: the leader's, or else those of this node's controller.
+func (b *Budget) decideForGroup(now time.Time, tick int64, report *clusterpb.PacingReport) {
+	maps.DeleteFunc(b.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receivedAt) > reportLifetime })
+	highestUsage := report.UsedBytesPerSecond
+	for _, peer := range b.peers {
+		highestUsage = max(highestUsage, peer.GetUsedBytesPerSecond())
+		if peer.isLeader {
+			report.GroupBytesPerSecond, report.GroupSignal = peer.GetGroupBytesPerSecond(), peer.GetGroupSignal()
+			report.PauseStartTick, report.PauseTickCount = peer.GetPauseStartTick(), peer.GetPauseTickCount()
+			// If this node leads next, it continues from the same limit.
+			b.controller.adoptLimit(report.GroupBytesPerSecond)
+			return
+		}
 	}
-	// A short pause, such as a probe of the move's other group, leaves the rate as it is.
-	if b.idleDuration += controlInterval; usedBytesPerSecond > min(busyBytesPerSecond, b.controller.getRate()/2) {
-		b.idleDuration = 0
+	b.clock = groupClock{}
+	if b.config.WithoutPauses {
+		return
 	}
-	if b.idleDuration == 0 || b.idleDuration > probeTimeout {
-		b.controller.step(usedBytesPerSecond, measured.excess)
+	b.controller.step(tick, highestUsage, &b.latencies)
+	if limit, signal := b.controller.getLimit(); !math.IsInf(limit, 1) {
+		report.GroupBytesPerSecond, report.GroupSignal = limit, signal.String()
 	}
-	if usedBytesPerSecond > busyBytesPerSecond {
-		b.config.Logger.Debug("pacing", "rate_mb", int(b.controller.getRate()/1e6), "used_mb", int(usedBytesPerSecond/1e6),
-			"excess_percent", int(100*measured.excess), "signal", measured.signal.String(), "ceiling_period", b.controller.ceiling.period,
-			"baseline_read_ms", float32(b.sensor.monitors[ReadLatency].baselineMs), "baseline_write_ms", float32(b.sensor.monitors[WriteLatency].baselineMs))
-	}
-	if b.controller.isLimiting() {
-		return measured.signal.String()
-	}
-	return ""
+	report.PauseStartTick, report.PauseTickCount = b.controller.scheduled.startTick, b.controller.scheduled.tickCount
 }

@@ -1,4 +1,10 @@
-// Package pacing limits a node's bulk work so that foreground latency stays near its baseline.
+// Package pacing limits a node's bulk work so that it harms foreground requests little.
+//
+// Each node keeps its own disk and link just below their capacity, which it measures whenever a queue
+// persists there. In addition, a group pauses all bulk work for a moment every few seconds. Its leader
+// compares the latency in each pause with the latency around it, and lowers every member's rate while
+// that ratio is above the target. Latency that has another cause is the same on both sides of the
+// comparison, and so costs a move nothing. See journal/pacing.md.
 package pacing
 
 import "context"

@@ -15,7 +15,7 @@ const (
 type Work interface {
 	GetStoreId() uint64 //nolint:revive // The name is generated.
 	GetPriority() clusterpb.Priority
-	// GetMinBytesPerSecond returns a rate that holds through probes and high latency; see journal/catch-up.md.
+	// GetMinBytesPerSecond returns a rate that holds through pauses and high latency; see journal/catch-up.md.
 	GetMinBytesPerSecond() uint64
 }
 
@@ -26,26 +26,41 @@ func (b *Budget) getMinRate(work Work) float64 {
 	return float64(min(work.GetMinBytesPerSecond(), maxCatchUpBytesPerSecond))
 }
 
-// GetWriteRate returns the bytes per second at which the file of work can be expected to be staged.
-func (b *Budget) GetWriteRate(work Work) float64 {
+// GetReceiveRate returns the bytes per second at which the file of work may arrive, together with the node's others.
+func (b *Budget) GetReceiveRate(work Work) float64 {
 	if work.GetPriority() == clusterpb.Priority_PRIORITY_CUTOVER {
 		return cutoverBytesPerSecond
 	}
-	// A bucket's rate is low during a probe, which a file outlasts.
-	return max(b.GetRate(), b.getMinRate(work))
+	return max(b.receives.bucket.getRate(), b.getMinRate(work))
+}
+
+// NewReceivePacer returns the pacer for requesting the blocks of one file.
+func (b *Budget) NewReceivePacer(work Work) Pacer {
+	return b.receives.bucket.newPacer(work, b.getMinRate(work))
 }
 
 // NewWritePacer returns the pacer for staging one file.
 func (b *Budget) NewWritePacer(work Work) Pacer {
-	return b.resources.writes.newPacer(work, b.getMinRate(work))
+	return b.writes.bucket.newPacer(work, b.getMinRate(work))
 }
 
 // NewSendPacer returns the pacer for sending one file.
 func (b *Budget) NewSendPacer(work Work) Pacer {
-	return b.resources.sends.newPacer(work, catchUpSendFactor*b.getMinRate(work))
+	return b.sends.bucket.newPacer(work, catchUpSendFactor*b.getMinRate(work))
 }
 
 // NewReadPacer returns the pacer for one export or scan.
 func (b *Budget) NewReadPacer(work Work) Pacer {
-	return b.resources.reads.newPacer(work, catchUpReadFactor*b.getMinRate(work))
+	return b.reads.bucket.newPacer(work, catchUpReadFactor*b.getMinRate(work))
+}
+
+// NewCompactionPacer returns the pacer for compactions. They are no bulk work: the foreground causes
+// them with or without a move, and its reads slow down if they are held back.
+func (b *Budget) NewCompactionPacer() Pacer {
+	return b.compaction.newStream(0, clusterpb.Priority_PRIORITY_MOVE)
+}
+
+// NewDeletionPacer returns the pacer for the removal of files.
+func (b *Budget) NewDeletionPacer() Pacer {
+	return b.deletion.newStream(0, clusterpb.Priority_PRIORITY_MOVE)
 }

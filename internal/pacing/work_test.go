@@ -9,11 +9,11 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-func TestEachCatchUpGetsItsMinimumRateDuringAProbe(t *testing.T) {
+func TestEachCatchUpGetsItsMinimumRateAtTheLowestLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)})
-		budget.ObservePeer(3, true, &clusterpb.PacingReport{BytesPerSecond: 9 * megabyte, Probing: true})
-		budget.step(time.Now(), 0)
+		budget.ObservePeer(3, true, &clusterpb.PacingReport{GroupBytesPerSecond: minBytesPerSecond})
+		budget.step(time.Now())
 		newStream := func(storeID uint64, priority clusterpb.Priority, minRate uint64) *stream {
 			return budget.NewWritePacer(&clusterpb.StageFileRequest{StoreId: storeID, Priority: priority, MinBytesPerSecond: minRate}).(*stream)
 		}
@@ -21,7 +21,7 @@ func TestEachCatchUpGetsItsMinimumRateDuringAProbe(t *testing.T) {
 		counts := measureStreams(10*time.Second,
 			newStream(1, changes, 0), newStream(2, changes, 20*megabyte), newStream(2, changes, 20*megabyte), newStream(3, repair, 20*megabyte))
 		if counts[0] < 9*testBlockBytes || counts[0] > 10*minBytesPerSecond {
-			t.Errorf("the move that is copying got %d bytes; expected between a block per second and the probe's rate", counts[0])
+			t.Errorf("the move that is copying got %d bytes; expected between a block per second and the group's limit", counts[0])
 		}
 		checkNear(t, "the move that is catching up", counts[1]+counts[2], 200*megabyte)
 		checkNear(t, "the repair", counts[3], 200*megabyte)
@@ -31,7 +31,7 @@ func TestEachCatchUpGetsItsMinimumRateDuringAProbe(t *testing.T) {
 		checkNear(t, "the slower catch-up", counts[1], 50*megabyte)
 		checkNear(t, "a catch-up past the limit", measureStreams(time.Second, newStream(2, changes, 500*megabyte))[0], maxCatchUpBytesPerSecond)
 
-		budget.resources.setRate(100 * megabyte)
+		budget.writes.bucket.setRate(100 * megabyte)
 		counts = measureStreams(10*time.Second, newStream(1, changes, 0), newStream(2, changes, 20*megabyte))
 		checkNear(t, "a catch-up whose share exceeds its minimum", counts[1], 500*megabyte)
 	})

@@ -9,6 +9,9 @@ import (
 // pacingStepBytes is the largest amount of work that is charged to a pacer in one call.
 const pacingStepBytes = 256 << 10
 
+// yieldStepBytes is the work after which a scan offers its core to the threads that serve requests.
+const yieldStepBytes = 16 << 10
+
 // pacingMeter accumulates small amounts of work and charges them to a pacer in steps.
 type pacingMeter struct {
 	ctx   context.Context
@@ -18,6 +21,9 @@ type pacingMeter struct {
 }
 
 func (m *pacingMeter) addBytes(byteCount int) error {
+	if m.unchargedBytes/yieldStepBytes != (m.unchargedBytes+byteCount)/yieldStepBytes {
+		pacing.YieldProcessor()
+	}
 	for m.unchargedBytes += byteCount; m.unchargedBytes >= pacingStepBytes; m.unchargedBytes -= pacingStepBytes {
 		if err := m.pacer.Wait(m.ctx, pacingStepBytes); err != nil {
 			return err

@@ -21,6 +21,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/bulk"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/leadership"
@@ -54,6 +55,7 @@ type Config struct {
 	Directory string
 	Engine    *partition.Engine
 	Staging   *staging.Area
+	Bulk      *bulk.Service
 	Pool      *transport.Pool
 	Budget    *pacing.Budget
 	// Resources is nil for the budget of defaultLimits.
@@ -185,7 +187,7 @@ func (r *Replica) newCopySet() *storecopy.Set {
 	config := r.config
 	return storecopy.NewSet(storecopy.Config{
 		Address: clusterpb.NewPeerAddress(config.Group, config.NodeID, config.Address),
-		FS:      config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging,
+		FS:      config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging, Downloader: config.Bulk,
 		Pool: config.Pool, Budget: config.Budget, Logger: config.Logger, MaxChunkBytes: config.MaxChunkBytes,
 		MaxQueuedBytes: config.Resources.ApplyQueueBytes,
 	}, r)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/bulk"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
 	"github.com/porchester-graph/bulkmover/internal/raftlog"
@@ -49,7 +50,7 @@ func newTestReplica(t *testing.T, members []*clusterpb.Member) (*Replica, *vfs.M
 	t.Cleanup(engine.Close)
 	r, err := Open(Config{
 		NodeID: 1, FS: fs, Directory: "/data", Staging: area, Budget: pacing.NewBudget(pacing.Config{Logger: logger}), Logger: logger,
-		Engine: engine, ElectionTimeout: time.Minute,
+		Bulk: bulk.NewService(bulk.Config{}), Engine: engine, ElectionTimeout: time.Minute,
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, r.Close()) })

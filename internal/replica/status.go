@@ -20,6 +20,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	members, appliedIndex := r.catalog.GetMembers(), r.appliedIndex
 	r.catalogMutex.RUnlock()
 	metadata, copies, disk := r.peers.getMetadata(), r.copies.GetStatus(appliedIndex), r.disk.Load()
+	files := r.config.Bulk.GetCounters()
 	status := &clusterpb.ReplicaStatus{
 		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, RestoreCount: metadata.RestoreCount,
 		InitialMembers: metadata.InitialMembers, AcknowledgedStates: metadata.AcknowledgedStates,
@@ -29,7 +30,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
 			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
 			ReservedDiskBytes: disk.reservedBytes, FileSystemId: disk.fileSystemID,
-			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: copies.ReceivedMoveBytes, ReceivedRepairBytes: copies.ReceivedRepairBytes,
+			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: files.ReceivedMoveBytes, ReceivedRepairBytes: files.ReceivedRepairBytes,
 		},
 	}
 	status.Node.Scrub = r.scrubber.GetStatus()
@@ -40,6 +41,8 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	cache := r.config.Engine.GetCacheMetrics()
 	status.Node.CacheBytes, status.Node.CacheHitCount, status.Node.CacheMissCount = uint64(cache.Size), uint64(cache.Hits), uint64(cache.Misses)
 	status.Node.NetworkSentBytes, status.Node.NetworkReceivedBytes = transport.GetMessageBytes()
+	status.Node.NetworkSentBytes += files.SentBytes
+	status.Node.NetworkReceivedBytes += files.ReceivedMoveBytes + files.ReceivedRepairBytes
 	// Term fails only if the log changed between the calls; the next exchange corrects that.
 	status.LastLogIndex, _ = r.log.LastIndex()
 	status.LastLogTerm, _ = r.log.Term(status.LastLogIndex)

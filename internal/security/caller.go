@@ -2,6 +2,8 @@ package security
 
 import (
 	"context"
+	"errors"
+	"net"
 
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -39,4 +41,16 @@ func DescribeCaller(ctx context.Context) string {
 // ForwardCaller returns a context whose outgoing calls name the caller of ctx. Only DescribeCaller uses the name.
 func ForwardCaller(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, forwardedCallerHeader, DescribeCaller(ctx))
+}
+
+// AcceptCaller performs the server's handshake for a protocol other than gRPC. It fails unless the caller has role.
+func (c *Credentials) AcceptCaller(socket net.Conn, role Role) (net.Conn, error) {
+	secured, info, err := transportCredentials{c}.ServerHandshake(socket)
+	if err != nil {
+		return nil, err
+	}
+	if err := info.(authInfo).identity.CheckRole(role); err != nil {
+		return nil, errors.Join(err, secured.Close())
+	}
+	return secured, nil
 }

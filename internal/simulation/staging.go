@@ -47,8 +47,8 @@ type exportedFile struct {
 
 // download is a file in transit. followers are the calls that wait for the same file.
 type download struct {
-	sizeBytes uint64
-	followers []func()
+	sizeBytes, arrivedBytes uint64
+	followers               []func()
 }
 
 // downloadLimit is the operator's limit on one store's downloads, which are within it until nextAt.
@@ -114,7 +114,7 @@ func (n *node) getUnappliedBytes(storeID uint64) (sizeBytes uint64) {
 	return sizeBytes
 }
 
-// stageFile models storecopy.Set.StageFile. Concurrent calls for one file share a download.
+// stageFile models bulk.Service.StageFile. Concurrent calls for one file share a download.
 func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func() bool, respond func(error)) {
 	id := stagedFileID{request.StoreId, getFileID(request.File)}
 	if running := n.downloads[id]; running != nil {
@@ -134,7 +134,7 @@ func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func()
 	}
 	started := &download{sizeBytes: request.File.Size}
 	n.downloads[id] = started
-	n.downloadFile(request, isCancelled, func(err error) {
+	n.downloadFile(request, started, isCancelled, func(err error) {
 		delete(n.downloads, id)
 		delete(n.progressReporters, id)
 		if err == nil {
@@ -147,9 +147,19 @@ func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func()
 	})
 }
 
-func (n *node) downloadFile(request *clusterpb.StageFileRequest, isCancelled func() bool, respond func(error)) {
+// advanceDownload adds one step's bytes to running, up to availableBytes in all, and returns how long they take.
+func (n *node) advanceDownload(request *clusterpb.StageFileRequest, running *download, availableBytes uint64) time.Duration {
+	if report := n.progressReporters[stagedFileID{request.StoreId, getFileID(request.File)}]; report != nil {
+		report(running.arrivedBytes)
+	}
+	byteCount, duration := n.admitDownloadStep(request, availableBytes-running.arrivedBytes)
+	running.arrivedBytes, n.receivedBytes = running.arrivedBytes+byteCount, n.receivedBytes+byteCount
+	return duration
+}
+
+func (n *node) downloadFile(request *clusterpb.StageFileRequest, running *download, isCancelled func() bool, respond func(error)) {
 	peer, id := n.nodesByAddress[request.Holder.HostPort], getFileID(request.File)
-	remainingBytes, progressAt := request.File.Size, n.now
+	var progressAt time.Duration
 	// server is nil until the peer has opened the file.
 	var server *process
 	var step func()
@@ -160,7 +170,7 @@ func (n *node) downloadFile(request *clusterpb.StageFileRequest, isCancelled fun
 	}
 	step = func() {
 		isReachable := n.canReach(peer)
-		if server == nil && isReachable {
+		if server == nil && isReachable && running.arrivedBytes < running.sizeBytes {
 			if staged := peer.staging[stagedFileID{request.StoreId, id}]; peer.exports[id] == nil && (staged == nil || staged.isCorrupt) {
 				finish(errFileNotHeld)
 				return
@@ -168,7 +178,7 @@ func (n *node) downloadFile(request *clusterpb.StageFileRequest, isCancelled fun
 			server = peer.process
 		}
 		switch {
-		case remainingBytes == 0:
+		case running.arrivedBytes == running.sizeBytes:
 			finish(nil)
 		case isCancelled():
 			finish(errCancelled)
@@ -177,18 +187,24 @@ func (n *node) downloadFile(request *clusterpb.StageFileRequest, isCancelled fun
 		case !isReachable:
 			n.runAfter(downloadStepDuration, step)
 		default:
-			if report := n.progressReporters[stagedFileID{request.StoreId, id}]; report != nil {
-				report(request.File.Size - remainingBytes)
-			}
-			byteCount, duration := n.admitDownloadStep(request, remainingBytes)
-			remainingBytes, progressAt, n.receivedBytes = remainingBytes-byteCount, n.now, n.receivedBytes+byteCount
+			progressAt = n.now
 			if held := peer.exports[id]; held != nil {
 				held.expiresAt = n.now + transfer.UnreadExportTimeout
 			}
-			n.runAfter(duration, step)
+			n.runAfter(n.advanceDownload(request, running, running.sizeBytes), step)
 		}
 	}
-	n.runAfter(n.drawDuration(2*minLatency, 2*maxLatency), step)
+	downloadFromHolder := func() {
+		progressAt = n.now
+		step()
+	}
+	n.runAfter(n.drawDuration(2*minLatency, 2*maxLatency), func() {
+		if request.Forwarder == nil {
+			downloadFromHolder()
+		} else {
+			n.downloadFromForwarder(request, running, isCancelled, downloadFromHolder)
+		}
+	})
 }
 
 // markApplied starts the short retention of files that a store has applied.

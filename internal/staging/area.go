@@ -57,6 +57,14 @@ func WithBufferedWrites() Option {
 	return func(a *Area) { a.usesBufferedWrites = true }
 }
 
+// WriteQueue runs one write to the disk, after it has waited for its turn.
+type WriteQueue func(ctx context.Context, write func() error) error
+
+// WithWriteQueue passes every write of a file's content through queue.
+func WithWriteQueue(queue WriteQueue) Option {
+	return func(a *Area) { a.runWrite = queue }
+}
+
 // WithClock replaces time.Now as the source of the times that Collect compares with its argument.
 func WithClock(getTime func() time.Time) Option {
 	return func(a *Area) { a.getTime = getTime }
@@ -67,6 +75,7 @@ type Area struct {
 	fs                 vfs.FS
 	directory          string
 	usesBufferedWrites bool
+	runWrite           WriteQueue
 	getTime            func() time.Time
 	maxUnappliedBytes  uint64
 	maxAppliedBytes    uint64
@@ -141,6 +150,7 @@ func Open(fs vfs.FS, directory string, options ...Option) (*Area, error) {
 	a := &Area{
 		fs:                fs,
 		directory:         directory,
+		runWrite:          func(_ context.Context, write func() error) error { return write() },
 		getTime:           time.Now,
 		maxUnappliedBytes: defaultMaxUnappliedBytes,
 		maxAppliedBytes:   defaultMaxAppliedBytes,

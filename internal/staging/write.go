@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	writeBytes = 128 << 10
+	writeBytes = 256 << 10
 	// directAlignment applies to the address, offset and length of a direct write.
 	directAlignment = 4096
 )
@@ -43,7 +43,7 @@ func (a *Area) writeContent(
 	if err != nil {
 		return time.Time{}, err
 	}
-	writer := blockWriter{file: output, isDirect: !a.usesBufferedWrites && enableDirectWrites(output, id.size)}
+	writer := blockWriter{file: output, runWrite: a.runWrite, isDirect: !a.usesBufferedWrites && enableDirectWrites(output, id.size)}
 	err = writer.copyContent(ctx, input, id, pacer)
 	_ = input.Close() // the checksum decides whether the content is complete
 	if err != nil {
@@ -60,7 +60,8 @@ func (a *Area) writeContent(
 }
 
 type blockWriter struct {
-	file vfs.File
+	file     vfs.File
+	runWrite WriteQueue
 	// isDirect is whether the file started with direct I/O.
 	isDirect bool
 }
@@ -79,7 +80,7 @@ func (w blockWriter) copyContent(ctx context.Context, input io.Reader, id fileID
 		if w.isDirect && len(data)%directAlignment != 0 {
 			write = w.writeUnalignedBlock
 		}
-		if err := write(data, offset); err != nil {
+		if err := w.runWrite(ctx, func() error { return write(data, offset) }); err != nil {
 			return err
 		}
 	}

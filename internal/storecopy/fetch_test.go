@@ -1,8 +1,9 @@
 package storecopy
 
 import (
+	"bytes"
 	"context"
-	"net"
+	"io"
 	"sync/atomic"
 	"testing"
 
@@ -10,8 +11,8 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/storemachine"
-	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
 // singlePeerGroup has one other member.
@@ -24,22 +25,23 @@ func (g singlePeerGroup) GetPeers() *clusterpb.GroupAddress {
 	return &clusterpb.GroupAddress{Nodes: []*bulkmoverpb.NodeAddress{{Id: 2, Address: g.address}}}
 }
 
+type downloaderFunc func(context.Context, *clusterpb.StageFileRequest) error
+
+func (f downloaderFunc) StageFile(ctx context.Context, request *clusterpb.StageFileRequest, _ *atomic.Uint64) error {
+	return f(ctx, request)
+}
+
 func TestMissingFileIsFetchedFasterThanItsCatchUp(t *testing.T) {
 	set, closeSet := openSet(t, vfs.Default, t.TempDir())
 	defer closeSet()
 	changes, content := exportStagedChanges(t, set.config.Engine)
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	server := transport.NewServer(transport.Config{Address: clusterpb.NewPeerAddress(0, 2, listener.Addr().String())})
-	defer server.Stop()
 	var requestedRate atomic.Uint64
-	transport.RegisterFileSource(server, func(_ context.Context, request *clusterpb.ReadFileRequest, send func([]byte) error) error {
+	set.group = singlePeerGroup{address: "peer:1"}
+	set.config.Downloader = downloaderFunc(func(ctx context.Context, request *clusterpb.StageFileRequest) error {
 		requestedRate.Store(request.MinBytesPerSecond)
-		return send(content)
+		open := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil }
+		return set.config.Staging.Stage(ctx, request.StoreId, request.File, open, pacing.Unlimited{})
 	})
-	go func() { _ = server.Serve(listener) }()
-	set.group, set.config.Pool = singlePeerGroup{address: listener.Addr().String()}, transport.NewPool(transport.Config{})
-	defer set.config.Pool.Close()
 
 	ingest := &clusterpb.Ingest{Transfer: &clusterpb.Transfer{Changes: changes}, MinBytesPerSecond: 15e6}
 	set.Enqueue(testStoreID, storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{StartIndex: 1}}}})

@@ -258,7 +258,7 @@ func (c *Copy) fetchChunkFrom(
 			Holder:   from.address.Encode(),
 			Priority: request.Priority,
 		}
-		if err := c.set.StageFile(ctx, staged, new(atomic.Uint64)); err != nil {
+		if err := c.set.config.Downloader.StageFile(ctx, staged, new(atomic.Uint64)); err != nil {
 			return err
 		}
 	}

@@ -21,7 +21,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/bulk"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
@@ -46,12 +45,18 @@ type Config struct {
 	Directory     string
 	Engine        *partition.Engine
 	Staging       *staging.Area
+	Downloader    Downloader
 	Pool          *transport.Pool
 	Budget        *pacing.Budget
 	Logger        *slog.Logger
 	MaxChunkBytes uint64
 	// MaxQueuedBytes bounds the commands in all queues; 0 selects defaultMaxQueuedBytes.
 	MaxQueuedBytes int64
+}
+
+// Downloader fetches a file from another node into the staging area.
+type Downloader interface {
+	StageFile(ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64) error
 }
 
 // Group is what copies need from their replica.
@@ -74,9 +79,6 @@ type Set struct {
 	openSlots, repairSlots chan struct{}
 	// queuedBytes is the size of the commands that the queues hold in memory.
 	queuedBytes atomic.Int64
-	// receivedBytes counts the bytes downloaded, by whether they were for a repair.
-	receivedMoveBytes, receivedRepairBytes atomic.Uint64
-	rateLimits                             bulk.RateLimits
 
 	mutex  sync.RWMutex
 	copies map[uint64]*Copy
@@ -217,14 +219,13 @@ type Status struct {
 	AppliedIndex, DurableIndex uint64
 	LaggingIDs                 []uint64
 
-	ReceivedMoveBytes, ReceivedRepairBytes, StagingBytes uint64
+	StagingBytes uint64
 }
 
 // GetStatus returns the status, given an index through which every command has been enqueued.
 func (s *Set) GetStatus(enqueuedIndex uint64) Status {
 	status := Status{
 		AppliedIndex: enqueuedIndex, DurableIndex: enqueuedIndex, StagingBytes: s.config.Staging.GetSizeBytes(),
-		ReceivedMoveBytes: s.receivedMoveBytes.Load(), ReceivedRepairBytes: s.receivedRepairBytes.Load(),
 	}
 	for _, existing := range s.listCopies() {
 		appliedIndex, durableIndex := existing.getProgress(enqueuedIndex)

@@ -8,7 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
-	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // WindowChunks is the most chunks that a session has between export and apply.
@@ -76,13 +76,15 @@ type SessionConfig struct {
 	Priority                         clusterpb.Priority
 	// InlineChunkCount, unless it is 0, replaces WindowChunks and makes each chunk's file inline.
 	InlineChunkCount int
+	// IsDirect makes every exporter, the spared one included, send its chunks to every receiver itself.
+	IsDirect bool
 }
 
 // Position is the receiver's checkpoint, as last known.
 type Position struct {
 	Coverage       keyrange.Set
 	ChangesThrough uint64
-	SnapshotBounds partition.SnapshotBounds
+	SnapshotBounds storemachine.SnapshotBounds
 	// MinIndex is the oldest exporter snapshot that the receiver can use.
 	MinIndex uint64
 	// WrittenBytesPerSecond is the rate at which the receiver falls behind in a catch-up, and 0 while it copies chunks.
@@ -103,7 +105,9 @@ type Session struct {
 	MaxBytesPerSecond uint64
 	// LastError is the most recent failure of an export or a download.
 	LastError error
-	// SparedExporter, if set, exports one chunk at a time while two other exporters are usable. It exports no
+	// ReceivingLeader, if set, is the receiver that forwards no file. While it is unset, none does.
+	ReceivingLeader clusterpb.PeerAddress
+	// SparedExporter, if set, exports no chunk while two other exporters are usable. It exports no
 	// change batch that is likely to be a staged file while another exporter is usable and not demoted.
 	SparedExporter clusterpb.PeerAddress
 

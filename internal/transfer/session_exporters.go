@@ -73,11 +73,8 @@ func (s *Session) selectChunkExporter() clusterpb.PeerAddress {
 	usable := slices.DeleteFunc(slices.Clone(s.exporters), func(address clusterpb.PeerAddress) bool {
 		return s.isInBackoff(address) || s.isSlowExporter(address)
 	})
-	isSparedBusy := slices.ContainsFunc(s.Items, func(item *Item) bool { return item.exporter == s.SparedExporter })
-	others := slices.DeleteFunc(slices.Clone(usable), func(address clusterpb.PeerAddress) bool {
-		return address == s.SparedExporter && isSparedBusy
-	})
-	if len(others) >= 2 {
+	others := slices.DeleteFunc(slices.Clone(usable), func(address clusterpb.PeerAddress) bool { return address == s.SparedExporter })
+	if len(others) >= 2 && !s.config.IsDirect {
 		return s.selectExporter(others)
 	}
 	return s.selectExporter(usable)

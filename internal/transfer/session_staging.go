@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,9 +17,9 @@ const rateUpdateInterval = 100 * time.Millisecond
 
 // stage is one receiver's download of an item's file.
 type stage struct {
-	address  clusterpb.PeerAddress
-	callID   uint64
-	isStaged bool
+	address, sender clusterpb.PeerAddress
+	callID          uint64
+	isStaged        bool
 }
 
 // rateUpdate is the latest LimitStagingRate call to one receiver.
@@ -55,12 +56,17 @@ func (s *Session) ListDownloaders(item *Item) []clusterpb.PeerAddress {
 // startStaging makes every receiver download file, which the exporter holds for item.
 func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 	item.heldFile = file
+	senders := s.selectSenders(item)
 	for _, address := range s.receivers {
 		request := &clusterpb.StageFileRequest{
 			StoreId: s.config.ReceiverStoreID, File: file, Holder: item.exporter.Encode(), Priority: item.Priority,
 			MinBytesPerSecond: item.MinBytesPerSecond, MaxBytesPerSecond: s.MaxBytesPerSecond, LogicalBytes: item.GetLogicalBytes(),
+			IsForwarded: slices.Contains(slices.Collect(maps.Values(senders)), address),
 		}
-		stage := &stage{address: address}
+		if senders[address] != item.exporter {
+			request.Forwarder = senders[address].Encode()
+		}
+		stage := &stage{address: address, sender: senders[address]}
 		item.stages = append(item.stages, stage)
 		stage.callID = StartCall(s.calls, address, request, 0, func(_ *bulkmoverpb.Empty, err error) {
 			stage.isStaged = err == nil

@@ -18,24 +18,6 @@ var (
 	receiverAddress = clusterpb.NewPeerAddress(2, 6, "receiver")
 )
 
-func TestSparedExporterHasOneItemWhileTwoOthersAreUsable(t *testing.T) {
-	session := NewSession(&Calls{}, SessionConfig{})
-	session.exporters, session.SparedExporter = []clusterpb.PeerAddress{firstAddress, secondAddress, leaderAddress}, leaderAddress
-	counts := map[clusterpb.PeerAddress]int{}
-	for range WindowChunks {
-		exporter := session.selectChunkExporter()
-		session.Items = append(session.Items, &Item{exporter: exporter})
-		counts[exporter]++
-	}
-	if counts[leaderAddress] != 1 {
-		t.Errorf("the items by exporter are %v; expected 1 for the leader", counts)
-	}
-	session.exporters = session.exporters[1:]
-	if exporter := session.selectChunkExporter(); exporter != leaderAddress {
-		t.Errorf("with one follower the exporter is %v; expected the leader", exporter)
-	}
-}
-
 func TestSparedExporterGetsNoBacklogOfChanges(t *testing.T) {
 	session := NewSession(&Calls{}, SessionConfig{})
 	session.exporters, session.SparedExporter = []clusterpb.PeerAddress{leaderAddress, firstAddress, secondAddress}, leaderAddress

@@ -28,8 +28,6 @@ func GetMessageBytes() (sent, received uint64) {
 func (codec) Marshal(value any) (data mem.BufferSlice, _ error) {
 	defer func() { sentMessageBytes.Add(uint64(data.Len())) }()
 	switch value := value.(type) {
-	case *outgoingFrame:
-		return value.encode(), nil
 	case mem.BufferSlice:
 		return value, nil
 	case proto.Message:
@@ -51,8 +49,6 @@ func encodeMessage(message proto.Message, pool mem.BufferPool) (mem.BufferSlice,
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	receivedMessageBytes.Add(uint64(data.Len()))
 	switch value := value.(type) {
-	case *fileReader:
-		return value.decodeFrame(data)
 	case proto.Message:
 		buffer := data.MaterializeToBuffer(buffers)
 		defer buffer.Free()

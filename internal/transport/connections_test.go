@@ -70,7 +70,7 @@ func startSplitServer(t *testing.T) *splitServer {
 	s := &splitServer{t, config.Address, NewConnectionLimiter(budget, slog.New(slog.DiscardHandler)), NewCallLimiter(clients, budget)}
 	bulkmoverpb.RegisterKVServer(s.calls, echoKVServer{&blockingKVServer{}})
 	clusterpb.RegisterPeerServer(peers, removalServer{})
-	clientListener, peerListener := SplitListener(s.connections.WrapListener(listener))
+	clientListener, peerListener, _ := SplitListener(s.connections.WrapListener(listener))
 	go func() { _ = clients.Serve(clientListener) }()
 	go func() { _ = peers.Serve(peerListener) }()
 	t.Cleanup(clients.Stop)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
 func TestCallToOwnAddressUsesNoNetwork(t *testing.T) {
@@ -21,4 +23,24 @@ func TestCallToOwnAddressUsesNoNetwork(t *testing.T) {
 	clusterpb.RegisterPeerServer(server, &fakePeer{handle: func(context.Context, uint64) error { return nil }})
 	go func() { _ = server.Serve(pool.GetLocalListener()) }()
 	expectAnswer(t, pool.NewGroupCaller([]clusterpb.PeerAddress{config.Address}))
+}
+
+func newTLSConfig(t testing.TB) Config {
+	config, directory := testConfig, t.TempDir()
+	authority, err := security.OpenAuthority(t.TempDir(), config.ClusterID)
+	if err == nil {
+		err = authority.Issue(directory, security.Request{Role: security.RoleNode, Name: "node", Hosts: []string{"127.0.0.1"}, Lifetime: time.Hour})
+	}
+	if err == nil {
+		config.Credentials, err = security.Load(directory)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return config
+}
+
+func readFile(ctx context.Context, pool *Pool, address clusterpb.PeerAddress) (any, error) {
+	connection, _ := pool.Get(address, classRaftAppend)
+	return clusterpb.NewPeerClient(connection).ReleaseExport(ctx, &clusterpb.ReleaseExportRequest{})
 }

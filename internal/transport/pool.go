@@ -23,15 +23,11 @@ const (
 	ClassRaft Class = iota
 	// ClassControl carries unary peer calls.
 	ClassControl
-	// classBulk carries file contents.
-	classBulk
 	// classRaftAppend carries log entries and snapshots.
 	classRaftAppend
 )
 
 const (
-	bulkConnectionCount = 2
-	bulkReadBufferBytes = 256 << 10
 	// connectTimeout bounds the dial and the HTTP/2 handshake, during which calls wait.
 	connectTimeout = 3 * time.Second
 	// idleTimeout closes the socket of a connection without calls; the next call dials again.
@@ -53,23 +49,18 @@ type Pool struct {
 	mutex sync.Mutex
 	// connections is nil after Close.
 	connections map[connectionKey]*grpc.ClientConn
-	// bulkLinks is keyed by address.
-	bulkLinks map[clusterpb.PeerAddress]bulkLink
 }
 
 type connectionKey struct {
 	address clusterpb.PeerAddress
 	class   Class
-	// index and windowBytes are set for classBulk.
-	index       int
-	windowBytes int32
 }
 
 // NewPool returns an empty pool.
 func NewPool(config Config) *Pool {
 	return &Pool{
 		config: config, local: bufconn.Listen(localBufferBytes),
-		connections: map[connectionKey]*grpc.ClientConn{}, bulkLinks: map[clusterpb.PeerAddress]bulkLink{},
+		connections: map[connectionKey]*grpc.ClientConn{},
 	}
 }
 
@@ -109,11 +100,7 @@ func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 		grpc.WithNoProxy(),
 		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
-	}
-	if key.class == classBulk {
-		options = append(options, grpc.WithStaticStreamWindowSize(key.windowBytes), grpc.WithReadBufferSize(bulkReadBufferBytes))
-	} else {
-		options = append(options, grpc.WithStaticStreamWindowSize(streamWindowBytes))
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 	}
 	if dial := p.selectDialer(key.address); dial != nil {
 		options = append(options, grpc.WithContextDialer(dial))

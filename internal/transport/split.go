@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// peerMarker is the first byte that a peer sends. No TLS record or HTTP/2 preface begins with it.
-	peerMarker = 0xB1
+	// A peer first sends peerMarker for gRPC, or bulkMarker for files. No TLS record or HTTP/2 preface begins with either.
+	peerMarker, bulkMarker = 0xB1, 0xB2
 	// firstByteTimeout closes a connection that sends nothing, as gRPC's handshake timeout would.
 	firstByteTimeout = 2 * time.Minute
 )
@@ -19,28 +19,33 @@ const (
 type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
 
 // AddPeerMarker returns a dial function whose connections SplitListener passes to its peer listener.
-func AddPeerMarker(dial DialFunc) DialFunc {
+func AddPeerMarker(dial DialFunc) DialFunc { return addMarker(dial, peerMarker) }
+
+// AddBulkMarker returns a dial function whose connections SplitListener passes to its bulk listener.
+func AddBulkMarker(dial DialFunc) DialFunc { return addMarker(dial, bulkMarker) }
+
+func addMarker(dial DialFunc, marker byte) DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := dial(ctx, address)
 		if err != nil {
 			return nil, err
 		}
-		if _, err := connection.Write([]byte{peerMarker}); err != nil {
+		if _, err := connection.Write([]byte{marker}); err != nil {
 			return nil, errors.Join(err, connection.Close())
 		}
 		return connection, nil
 	}
 }
 
-// SplitListener lets two servers share one port, because gRPC has one receive window for all streams of a server:
-// Raft needs a large one, and clients must not have it. The marker grants no permission. Closing either
-// listener closes base.
-func SplitListener(base net.Listener) (clients, peers net.Listener) {
+// SplitListener lets three servers share one port. Clients and peers have a gRPC server each, because that has one
+// receive window for all streams: Raft needs a large one, and clients must not have it. A marker grants no
+// permission. Closing any listener closes base.
+func SplitListener(base net.Listener) (clients, peers, bulk net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	newBranch := func() *branchListener {
 		return &branchListener{Listener: base, ctx: ctx, cancel: cancel, results: make(chan acceptResult)}
 	}
-	clientBranch, peerBranch := newBranch(), newBranch()
+	clientBranch, peerBranch, bulkBranch := newBranch(), newBranch(), newBranch()
 	go func() {
 		for ctx.Err() == nil {
 			connection, err := base.Accept()
@@ -49,13 +54,13 @@ func SplitListener(base net.Listener) (clients, peers net.Listener) {
 				clientBranch.deliverResult(acceptResult{err: err})
 				continue
 			}
-			go routeConnection(ctx, connection, clientBranch, peerBranch)
+			go routeConnection(ctx, connection, clientBranch, map[byte]*branchListener{peerMarker: peerBranch, bulkMarker: bulkBranch})
 		}
 	}()
-	return clientBranch, peerBranch
+	return clientBranch, peerBranch, bulkBranch
 }
 
-func routeConnection(ctx context.Context, connection net.Conn, clients, peers *branchListener) {
+func routeConnection(ctx context.Context, connection net.Conn, clients *branchListener, marked map[byte]*branchListener) {
 	ctx, cancel := context.WithTimeout(ctx, firstByteTimeout)
 	defer cancel()
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
@@ -64,11 +69,11 @@ func routeConnection(ctx context.Context, connection net.Conn, clients, peers *b
 	switch {
 	case !stopClosing() || err != nil:
 		_ = connection.Close()
-	case firstByte[0] == peerMarker:
+	case marked[firstByte[0]] != nil:
 		if limited, isLimited := connection.(*limitedConnection); isLimited {
 			limited.hasPeerMarker.Store(true)
 		}
-		peers.deliverResult(acceptResult{connection: connection})
+		marked[firstByte[0]].deliverResult(acceptResult{connection: connection})
 	default:
 		clients.deliverResult(acceptResult{connection: &prefixedConnection{Conn: connection, prefix: firstByte}})
 	}
@@ -81,7 +86,7 @@ type acceptResult struct {
 
 type branchListener struct {
 	net.Listener
-	// ctx ends when either branch is closed.
+	// ctx ends when any branch is closed.
 	ctx     context.Context
 	cancel  context.CancelFunc
 	results chan acceptResult

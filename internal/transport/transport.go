@@ -1,5 +1,5 @@
-// Package transport carries node-to-node traffic over gRPC: Raft messages, peer calls and file
-// contents, each class on its own connections so that none queues behind another.
+// Package transport carries node-to-node traffic over gRPC: Raft messages and peer calls, each class on
+// its own connections so that none queues behind another. It also opens the connections of package bulk.
 //
 // A Pool owns its connections; callers never close one. Nothing here is durable. Raft messages may
 // be dropped, and are ordered only within one lane (see RaftSender) of one connection.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -81,8 +82,8 @@ func receiveValue[T any](t *testing.T, channel <-chan T) T {
 func TestPoolSeparatesClasses(t *testing.T) {
 	pool, address := newTestPool(t, testConfig), startFailingServer(t)
 	connections := map[*grpc.ClientConn]bool{}
-	for range 3 * bulkConnectionCount {
-		for _, key := range []connectionKey{{address: address, class: ClassRaft}, {address: address, class: ClassControl}, pool.selectBulkConnection(address, 0, false)} {
+	for range 3 {
+		for _, key := range []connectionKey{{address: address, class: ClassRaft}, {address: address, class: ClassControl}, {address: address, class: classRaftAppend}} {
 			connection, err := pool.getConnection(key)
 			if err != nil {
 				t.Fatal(err)
@@ -90,8 +91,8 @@ func TestPoolSeparatesClasses(t *testing.T) {
 			connections[connection] = true
 		}
 	}
-	if len(connections) != 2+bulkConnectionCount {
-		t.Errorf("the pool has %d connections; expected %d", len(connections), 2+bulkConnectionCount)
+	if len(connections) != 3 {
+		t.Errorf("the pool has %d connections; expected 3", len(connections))
 	}
 	pool.Close()
 	if _, err := pool.Get(address, ClassRaft); !errors.Is(err, ErrClosed) {
@@ -103,13 +104,13 @@ func TestCodecRoundTripsAtPoolBoundaries(t *testing.T) {
 	for exponent := 3; exponent <= maxPoolExponent+1; exponent++ {
 		for size := 1<<exponent - 6; size <= 1<<exponent+1; size++ {
 			expected := bytes.Repeat([]byte{byte(size)}, size)
-			encoded, err := codec{}.Marshal(&clusterpb.FileFrame{Data: expected})
+			encoded, err := codec{}.Marshal(&clusterpb.File{InlineData: expected})
 			if err != nil {
 				t.Fatal(err)
 			}
-			var decoded clusterpb.FileFrame
-			if err := (codec{}).Unmarshal(encoded, &decoded); err != nil || !bytes.Equal(decoded.Data, expected) {
-				t.Fatalf("size %d: decoded %d bytes, error %v", size, len(decoded.Data), err)
+			var decoded clusterpb.File
+			if err := (codec{}).Unmarshal(encoded, &decoded); err != nil || !bytes.Equal(decoded.InlineData, expected) {
+				t.Fatalf("size %d: decoded %d bytes, error %v", size, len(decoded.InlineData), err)
 			}
 			encoded.Free()
 		}
@@ -134,4 +135,10 @@ func BenchmarkSmallCall(b *testing.B) {
 			b.ReportMetric((getCPUSeconds()-startSeconds)*1e6/float64(b.N), "cpu-µs/op")
 		})
 	}
+}
+
+func getCPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
 }

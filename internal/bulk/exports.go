@@ -1,4 +1,4 @@
-package transfer
+package bulk
 
 import (
 	"context"
@@ -12,21 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
-)
-
-// ChunkBytes is the target size of a chunk.
-const ChunkBytes = 32 << 20
-
-const (
-	// MaxChunkFileBytes ends a chunk before the end of its range.
-	MaxChunkFileBytes = 48 << 20
-	// MaxChangeFileBytes ends a change batch before its snapshot.
-	MaxChangeFileBytes = 8 << 20
-	// Change batches have their own budget, so that they never wait behind chunks.
-	chunkBudgetBytes  = 256 << 20
-	changeBudgetBytes = 64 << 20
-	// UnreadExportTimeout frees a file whose release was lost, for example with its mover.
-	UnreadExportTimeout = 5 * time.Second
+	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
 var errExportsClosed = errors.New("the node's exports are closed")
@@ -89,8 +75,8 @@ func (b *exportBudget) addBytes(byteCount int64) {
 	}
 }
 
-// NewExports returns an Exports that holds no file.
-func NewExports() *Exports {
+// newExports gives change batches their own budget, so that they never wait behind chunks.
+func newExports(chunkBudgetBytes, changeBudgetBytes int64) *Exports {
 	return &Exports{
 		closed:       make(chan struct{}),
 		chunkBudget:  exportBudget{availableBytes: chunkBudgetBytes},
@@ -127,9 +113,9 @@ func (e *Exports) isClosed() bool {
 func (e *Exports) Export(
 	ctx context.Context, request *clusterpb.ExportRequest, openView func() (*partition.View, error), pacer pacing.Pacer,
 ) (*clusterpb.ExportResponse, error) {
-	budget, maxBytes := &e.changeBudget, uint64(MaxChangeFileBytes)
+	budget, maxBytes := &e.changeBudget, uint64(transfer.MaxChangeFileBytes)
 	if request.GetChanges() == nil {
-		budget, maxBytes = &e.chunkBudget, MaxChunkFileBytes
+		budget, maxBytes = &e.chunkBudget, transfer.MaxChunkFileBytes
 		if request.MaxChunkBytes > 0 {
 			maxBytes = min(maxBytes, request.MaxChunkBytes)
 		}
@@ -185,6 +171,23 @@ func (e *Exports) reserveBytes(ctx context.Context, budget *exportBudget, byteCo
 	return err
 }
 
+// tryReserveChunkBytes takes memory from the chunks' budget, unless that would delay an export.
+func (e *Exports) tryReserveChunkBytes(byteCount int64) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	isAvailable := len(e.chunkBudget.waiters) == 0 && byteCount <= e.chunkBudget.availableBytes
+	if isAvailable {
+		e.chunkBudget.availableBytes -= byteCount
+	}
+	return isAvailable
+}
+
+func (e *Exports) releaseChunkBytes(byteCount int64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.chunkBudget.addBytes(byteCount)
+}
+
 // buildExport returns a buffer only if it succeeds and the transfer has a file that is not inline.
 func buildExport(
 	ctx context.Context, request *clusterpb.ExportRequest, maxBytes int, openView func() (*partition.View, error), pacer pacing.Pacer,
@@ -202,14 +205,14 @@ func buildExport(
 		return nil, nil, fmt.Errorf("store %d is at index %d, below min_index %d", request.StoreId, state.AppliedIndex, request.MinIndex)
 	}
 	var buffer *partition.Buffer
-	transfer := &clusterpb.Transfer{}
+	exported := &clusterpb.Transfer{}
 	if changes := request.GetChanges(); changes != nil {
-		transfer.Changes, buffer, err = view.ExportChanges(ctx, changes, maxBytes, pacer)
+		exported.Changes, buffer, err = view.ExportChanges(ctx, changes, maxBytes, pacer)
 	} else {
-		transfer.Chunks = make([]*clusterpb.Chunk, 1)
-		transfer.Chunks[0], buffer, err = view.ExportChunk(ctx, request.GetRange(), maxBytes, pacer)
+		exported.Chunks = make([]*clusterpb.Chunk, 1)
+		exported.Chunks[0], buffer, err = view.ExportChunk(ctx, request.GetRange(), maxBytes, pacer)
 		if request.InlineChunk && buffer != nil {
-			transfer.Chunks[0].File.InlineData, buffer = buffer.TakeBytes(), nil
+			exported.Chunks[0].File.InlineData, buffer = buffer.TakeBytes(), nil
 		}
 	}
 	if errors.Is(err, partition.ErrBelowFloor) {
@@ -219,7 +222,7 @@ func buildExport(
 		buffer.Release()
 		return nil, nil, err
 	}
-	return &clusterpb.ExportResponse{Transfer: transfer, State: state}, buffer, nil
+	return &clusterpb.ExportResponse{Transfer: exported, State: state}, buffer, nil
 }
 
 // holdFile takes ownership of buffer. It requires e.mutex.
@@ -227,7 +230,7 @@ func (e *Exports) holdFile(key exportKey, buffer *partition.Buffer, budget *expo
 	held := e.files[key]
 	if held == nil {
 		held = &exportedFile{key: key, buffer: buffer, budget: budget}
-		held.expiryTimer = time.AfterFunc(UnreadExportTimeout, func() { e.expireFile(held) })
+		held.expiryTimer = time.AfterFunc(transfer.UnreadExportTimeout, func() { e.expireFile(held) })
 		e.files[key] = held
 		budget.addBytes(-buffer.Size())
 	} else {
@@ -238,8 +241,8 @@ func (e *Exports) holdFile(key exportKey, buffer *partition.Buffer, budget *expo
 }
 
 func (f *exportedFile) postponeExpiry() {
-	f.expiresAt = time.Now().Add(UnreadExportTimeout)
-	f.expiryTimer.Reset(UnreadExportTimeout)
+	f.expiresAt = time.Now().Add(transfer.UnreadExportTimeout)
+	f.expiryTimer.Reset(transfer.UnreadExportTimeout)
 }
 
 func (e *Exports) expireFile(held *exportedFile) {

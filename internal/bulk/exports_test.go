@@ -1,4 +1,4 @@
-package transfer
+package bulk
 
 import (
 	"context"
@@ -20,7 +20,10 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
+
+const chunkBudgetBytes, changeBudgetBytes = 256 << 20, 64 << 20
 
 // exportFixture has a store with change index floor 10 and a 64 KiB record at each of 11 to 20.
 type exportFixture struct {
@@ -50,7 +53,7 @@ func runExportTest(t *testing.T, test func(t *testing.T, f *exportFixture)) {
 		t.Fatal(createErr, err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		f := &exportFixture{Exports: NewExports(), t: t, store: store}
+		f := &exportFixture{Exports: newExports(chunkBudgetBytes, changeBudgetBytes), t: t, store: store}
 		test(t, f)
 		f.Close()
 		if f.chunkBudget.availableBytes != chunkBudgetBytes || f.changeBudget.availableBytes != changeBudgetBytes || len(f.files) > 0 {
@@ -120,11 +123,11 @@ func TestExportsExpireOnlyUnreadFiles(t *testing.T) {
 	runExportTest(t, func(_ *testing.T, f *exportFixture) {
 		file := f.exportFile(newChunkExportRequest(0))
 		reader, _ := f.OpenFile(file)
-		time.Sleep(3 * UnreadExportTimeout)
+		time.Sleep(3 * transfer.UnreadExportTimeout)
 		f.verifyAndClose(reader, file)
-		time.Sleep(UnreadExportTimeout - time.Millisecond)
+		time.Sleep(transfer.UnreadExportTimeout - time.Millisecond)
 		f.expectHeld(file, true)
-		time.Sleep(UnreadExportTimeout + time.Millisecond)
+		time.Sleep(transfer.UnreadExportTimeout + time.Millisecond)
 		f.expectHeld(file, false)
 	})
 }
@@ -177,7 +180,7 @@ func TestExportsWaitForBudgetInPriorityOrder(t *testing.T) {
 				t.Errorf("admitted %q; expected %q", names, expected)
 			}
 		}
-		for range chunkBudgetBytes / MaxChunkFileBytes {
+		for range chunkBudgetBytes / transfer.MaxChunkFileBytes {
 			startExport(t.Context(), "running", clusterpb.Priority_PRIORITY_MOVE)
 			expectAdmitted("running")
 		}

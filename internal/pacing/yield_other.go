@@ -1,0 +1,8 @@
+//go:build !linux
+
+package pacing
+
+import "runtime"
+
+// YieldProcessor lets other goroutines run.
+func YieldProcessor() { runtime.Gosched() }

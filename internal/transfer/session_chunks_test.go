@@ -1,0 +1,177 @@
+package transfer
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/keyrange"
+)
+
+// chunkFixture drives a session from source nodes 1 to 3 to destination nodes 4 to 6. Nodes 3 and 6 lead.
+type chunkFixture struct {
+	*Session
+	exporters, receivers []clusterpb.PeerAddress
+	exports, stages      []Call
+}
+
+func newChunkFixture() *chunkFixture {
+	f := &chunkFixture{Session: NewSession(NewCalls(time.Unix(1e9, 0)), SessionConfig{})}
+	for nodeID := range uint64(3) {
+		f.exporters = append(f.exporters, clusterpb.NewPeerAddress(1, 1+nodeID, "source"))
+		f.receivers = append(f.receivers, clusterpb.NewPeerAddress(2, 4+nodeID, "destination"))
+	}
+	f.SparedExporter, f.ReceivingLeader = f.exporters[2], f.receivers[2]
+	for key := range byte(200) {
+		f.plan.ranges = append(f.plan.ranges, &clusterpb.KeyRange{Start: []byte{key}, End: []byte{key + 1}})
+	}
+	f.plan.ranges[0].Start = nil
+	return f
+}
+
+// stepAfter advances the clock, steps the session, and starts up to startCount chunks.
+func (f *chunkFixture) stepAfter(elapsed time.Duration, startCount int) {
+	f.calls.Now = f.calls.Now.Add(elapsed)
+	f.Step(Position{}, f.exporters, f.receivers)
+	for range startCount {
+		f.StartChunk(keyrange.NewFull(), 0)
+	}
+	f.collectCalls()
+}
+
+func (f *chunkFixture) collectCalls() {
+	started, _ := f.calls.Drain()
+	for _, call := range started {
+		switch call.Request.(type) {
+		case *clusterpb.ExportRequest:
+			f.exports = append(f.exports, call)
+		case *clusterpb.StageFileRequest:
+			f.stages = append(f.stages, call)
+		}
+	}
+}
+
+// finishExport answers an export with a file of 1,000 bytes that holds 4,000 logical ones, and returns its downloads.
+func (f *chunkFixture) finishExport(export Call) []Call {
+	chunk := &clusterpb.Chunk{
+		Range: export.Request.(*clusterpb.ExportRequest).GetRange(), File: &clusterpb.File{Size: 1000}, Summary: &clusterpb.Summary{LogicalBytes: 4000},
+	}
+	f.stages = nil
+	f.calls.Deliver(export.ID, &clusterpb.ExportResponse{State: &clusterpb.StoreState{}, Transfer: &clusterpb.Transfer{Chunks: []*clusterpb.Chunk{chunk}}}, nil)
+	f.collectCalls()
+	return f.stages
+}
+
+func (f *chunkFixture) countRunningExports(nodeID uint64) (count int) {
+	for _, export := range f.exports {
+		if export.Address.GetNodeID() == nodeID && f.calls.IsOutstanding(export.ID) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestSourceLeaderExportsChunksOnlyWithoutTwoFollowers(t *testing.T) {
+	f := newChunkFixture()
+	if f.stepAfter(0, WindowChunks); f.countRunningExports(1) != WindowChunks/2 || f.countRunningExports(2) != WindowChunks/2 {
+		t.Errorf("the exports are %v; expected half on each follower", f.exports)
+	}
+	f.exporters = f.exporters[1:]
+	if f.stepAfter(0, WindowChunks); f.countRunningExports(3) != WindowChunks/2 {
+		t.Errorf("the exports are %v; expected the leader to replace the lost follower", f.exports)
+	}
+}
+
+func TestSlowExporterLosesItsChunks(t *testing.T) {
+	f := newChunkFixture()
+	f.stepAfter(0, 2)
+	for second := range uint64(4) {
+		f.calls.DeliverProgress(f.exports[0].ID, second*5e6)
+		f.calls.DeliverProgress(f.exports[1].ID, second*1e6)
+		f.stepAfter(time.Second, 0)
+	}
+	if f.stepAfter(0, WindowChunks); !f.calls.IsOutstanding(f.exports[0].ID) || f.countRunningExports(2) != 0 || f.countRunningExports(3) == 0 {
+		t.Errorf("the exports are %v; expected none on node 2, which is five times as slow", f.exports)
+	}
+}
+
+func TestCallsThatAdvanceAtAnyRateHaveNoTimeout(t *testing.T) {
+	f := newChunkFixture()
+	f.stepAfter(0, 3)
+	running := append([]Call{f.exports[1], f.exports[2]}, f.finishExport(f.exports[0])...)
+	// The finished export made its node look fast, which would move the slow ones there.
+	f.speeds = map[clusterpb.PeerAddress]exportSpeed{}
+	for byteCount := range uint64(100) {
+		for _, call := range running {
+			f.calls.DeliverProgress(call.ID, byteCount+1)
+		}
+		f.stepAfter(stalledCallTimeout/2, 0)
+	}
+	for _, call := range running {
+		if !f.calls.IsOutstanding(call.ID) {
+			t.Fatalf("the %T to %v was ended although it advanced: %v", call.Request, call.Address, f.LastError)
+		}
+	}
+	f.stepAfter(stalledCallTimeout, 0)
+	for _, call := range running {
+		if f.calls.IsOutstanding(call.ID) {
+			t.Errorf("the %T to %v continues after %v without progress", call.Request, call.Address, stalledCallTimeout)
+		}
+	}
+}
+
+func TestArrivedBytesCountAPartialDownload(t *testing.T) {
+	f := newChunkFixture()
+	f.stepAfter(0, 1)
+	stages := f.finishExport(f.exports[0])
+	f.calls.Deliver(stages[0].ID, &bulkmoverpb.Empty{}, nil)
+	f.calls.DeliverProgress(stages[1].ID, 250)
+	for index, expected := range []uint64{4000, 1000, 0} {
+		if actual := f.GetArrivedBytes(f.receivers[index], nil); actual != expected || f.GetArrivedBytes(f.receivers[index], keyrange.NewFull()) != 0 {
+			t.Errorf("%d bytes have arrived at %v; expected %d, and none once the chunk is covered", actual, f.receivers[index], expected)
+		}
+	}
+}
+
+// countFilesByLink finishes every export, and counts the downloads by sending and receiving node ID. The
+// receivers at the indexes in fastReceivers finish each download at once.
+func (f *chunkFixture) countFilesByLink(t *testing.T, fastReceivers ...int) map[[2]uint64]int {
+	counts := map[[2]uint64]int{}
+	for _, export := range f.exports {
+		stages := f.finishExport(export)
+		for _, stage := range stages {
+			request := stage.Request.(*clusterpb.StageFileRequest)
+			counts[[2]uint64{cmp.Or(request.Forwarder, request.Holder).NodeId, stage.Address.GetNodeID()}]++
+			if forwarder := request.Forwarder; forwarder != nil && !stages[forwarder.NodeId-4].Request.(*clusterpb.StageFileRequest).IsForwarded {
+				t.Errorf("node %d is not told that it forwards", forwarder.NodeId)
+			}
+		}
+		for _, index := range fastReceivers {
+			f.calls.Deliver(stages[index].ID, &bulkmoverpb.Empty{}, nil)
+		}
+	}
+	return counts
+}
+
+func TestFollowersForwardPartOfTheFilesAndTheLeaderNone(t *testing.T) {
+	f := newChunkFixture()
+	f.stepAfter(0, WindowChunks)
+	sentCounts := map[uint64]int{}
+	for link, count := range f.countFilesByLink(t) {
+		sentCounts[link[0]] += count
+	}
+	if forwardedCount := sentCounts[4] + sentCounts[5]; forwardedCount < WindowChunks/2 || sentCounts[6] > 0 {
+		t.Errorf("the files sent by each node are %v; expected half a copy from nodes 4 and 5, and none from node 6", sentCounts)
+	}
+}
+
+func TestFollowerThatIsBehindForwardsNothing(t *testing.T) {
+	f := newChunkFixture()
+	f.stepAfter(0, WindowChunks)
+	// Node 4 finishes no download. It is as far as the others only at the first file.
+	if counts := f.countFilesByLink(t, 1, 2); counts[[2]uint64{4, 5}]+counts[[2]uint64{4, 6}] > 1 {
+		t.Errorf("the files by link are %v; expected at most one from node 4", counts)
+	}
+}
