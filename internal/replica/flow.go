@@ -24,10 +24,16 @@ type flowControl struct {
 	// snapshotSentAt holds the time of the latest snapshot, until its timeout. Once a snapshot is
 	// reported as finished, raft answers each acknowledgement of an older append with another.
 	snapshotSentAt map[uint64]time.Time
+	readHeartbeats readHeartbeats
 }
 
 func newFlowControl() flowControl {
-	return flowControl{map[uint64]*raftpb.Message{}, map[uint64]*raftpb.Message{}, map[uint64]time.Time{}}
+	return flowControl{
+		emptyAppends:       map[uint64]*raftpb.Message{},
+		heartbeatResponses: map[uint64]*raftpb.Message{},
+		snapshotSentAt:     map[uint64]time.Time{},
+		readHeartbeats:     readHeartbeats{followers: map[uint64]*followerHeartbeats{}},
+	}
 }
 
 // sendOrDefer sends a message that raft has addressed to a peer.
@@ -39,6 +45,12 @@ func (l *loop) sendOrDefer(message *raftpb.Message) {
 			return
 		}
 		delete(l.flow.emptyAppends, message.GetTo())
+	case raftpb.MsgHeartbeat:
+		// Only a heartbeat that confirms reads has a context.
+		if len(message.GetContext()) > 0 {
+			l.flow.readHeartbeats.holdMessage(message)
+			return
+		}
 	case raftpb.MsgSnap:
 		l.flow.snapshotSentAt[message.GetTo()] = time.Now()
 	}

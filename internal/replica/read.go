@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Each ReadIndex round costs a heartbeat to every follower. With this many in flight, a read
+	// Each ReadIndex round costs a heartbeat to a quorum. With this many in flight, a read
 	// waits a fraction of a round trip for its round to start.
 	maxReadRounds = 3
 	// readTimeoutFactor, in election timeouts, bounds the wait for a round whose messages were lost.
@@ -25,7 +25,9 @@ const (
 
 // readBatch is the reads that share one ReadIndex round. All of them began before the round did.
 type readBatch struct {
-	id        uint64
+	id uint64
+	// round is the number that readHeartbeats knows the batch by.
+	round     uint64
 	startedAt time.Time
 	// index is 0 until the round has confirmed the leader.
 	index uint64
@@ -149,13 +151,15 @@ func (l *loop) startReadBatch() {
 	}
 	if batch := l.reads.take(); batch != nil {
 		l.lastID++
-		batch.id, batch.startedAt = l.lastID, time.Now()
+		l.flow.readHeartbeats.startedRound++
+		batch.id, batch.round, batch.startedAt = l.lastID, l.flow.readHeartbeats.startedRound, time.Now()
 		l.readBatches = append(l.readBatches, batch)
 		l.raw.ReadIndex(binary.BigEndian.AppendUint64(nil, batch.id))
 	}
 }
 
-// completeReadBatches records confirmed rounds, and ends the batches that the catalog has reached.
+// completeReadBatches records confirmed rounds, ends the batches that the catalog has reached, and sends the
+// heartbeats that the other rounds need.
 func (l *loop) completeReadBatches(states []raft.ReadState) {
 	// For a single voter, raft returns the commit index before the term's first entry has committed.
 	// After a crash that index can be behind acknowledged writes.
@@ -172,6 +176,7 @@ func (l *loop) completeReadBatches(states []raft.ReadState) {
 		}
 		return isReached
 	})
+	l.sendReadHeartbeats()
 }
 
 func (l *loop) failReadBatches(isFailed func(*readBatch) bool) {
