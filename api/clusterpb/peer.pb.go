@@ -2366,9 +2366,9 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rPRIORITY_MOVE\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_REPAIR\x10\x01\x12\x14\n" +
 	"\x10PRIORITY_CUTOVER\x10\x02\x12\x19\n" +
-	"\x15PRIORITY_MOVE_CHANGES\x10\x032O\n" +
-	"\rRaftTransport\x12>\n" +
-	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x13.bulkmover.v1.Empty(\x012\x9a\f\n" +
+	"\x15PRIORITY_MOVE_CHANGES\x10\x032]\n" +
+	"\rRaftTransport\x12L\n" +
+	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x1f.bulkmover.cluster.v1.RaftBatch(\x010\x012\x9a\f\n" +
 	"\x04Peer\x12Z\n" +
 	"\x0eExchangeStatus\x12#.bulkmover.cluster.v1.ReplicaStatus\x1a#.bulkmover.cluster.v1.ReplicaStatus\x12>\n" +
 	"\x04Join\x12!.bulkmover.cluster.v1.JoinRequest\x1a\x13.bulkmover.v1.Empty\x12D\n" +
@@ -2520,7 +2520,7 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	21, // 55: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
 	23, // 56: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
 	24, // 57: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
-	50, // 58: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.v1.Empty
+	1,  // 58: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
 	2,  // 59: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
 	50, // 60: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
 	50, // 61: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty

@@ -29,7 +29,8 @@ const (
 //
 // RaftTransport carries Raft messages between the replicas of a group.
 type RaftTransportClient interface {
-	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftBatch, bulkmoverpb.Empty], error)
+	// Send returns the responses to the heartbeats and appends that it brings.
+	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RaftBatch, RaftBatch], error)
 }
 
 type raftTransportClient struct {
@@ -40,18 +41,18 @@ func NewRaftTransportClient(cc grpc.ClientConnInterface) RaftTransportClient {
 	return &raftTransportClient{cc}
 }
 
-func (c *raftTransportClient) Send(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftBatch, bulkmoverpb.Empty], error) {
+func (c *raftTransportClient) Send(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RaftBatch, RaftBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &RaftTransport_ServiceDesc.Streams[0], RaftTransport_Send_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[RaftBatch, bulkmoverpb.Empty]{ClientStream: stream}
+	x := &grpc.GenericClientStream[RaftBatch, RaftBatch]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type RaftTransport_SendClient = grpc.ClientStreamingClient[RaftBatch, bulkmoverpb.Empty]
+type RaftTransport_SendClient = grpc.BidiStreamingClient[RaftBatch, RaftBatch]
 
 // RaftTransportServer is the server API for RaftTransport service.
 // All implementations must embed UnimplementedRaftTransportServer
@@ -59,7 +60,8 @@ type RaftTransport_SendClient = grpc.ClientStreamingClient[RaftBatch, bulkmoverp
 //
 // RaftTransport carries Raft messages between the replicas of a group.
 type RaftTransportServer interface {
-	Send(grpc.ClientStreamingServer[RaftBatch, bulkmoverpb.Empty]) error
+	// Send returns the responses to the heartbeats and appends that it brings.
+	Send(grpc.BidiStreamingServer[RaftBatch, RaftBatch]) error
 	mustEmbedUnimplementedRaftTransportServer()
 }
 
@@ -70,7 +72,7 @@ type RaftTransportServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRaftTransportServer struct{}
 
-func (UnimplementedRaftTransportServer) Send(grpc.ClientStreamingServer[RaftBatch, bulkmoverpb.Empty]) error {
+func (UnimplementedRaftTransportServer) Send(grpc.BidiStreamingServer[RaftBatch, RaftBatch]) error {
 	return status.Error(codes.Unimplemented, "method Send not implemented")
 }
 func (UnimplementedRaftTransportServer) mustEmbedUnimplementedRaftTransportServer() {}
@@ -95,11 +97,11 @@ func RegisterRaftTransportServer(s grpc.ServiceRegistrar, srv RaftTransportServe
 }
 
 func _RaftTransport_Send_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(RaftTransportServer).Send(&grpc.GenericServerStream[RaftBatch, bulkmoverpb.Empty]{ServerStream: stream})
+	return srv.(RaftTransportServer).Send(&grpc.GenericServerStream[RaftBatch, RaftBatch]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type RaftTransport_SendServer = grpc.ClientStreamingServer[RaftBatch, bulkmoverpb.Empty]
+type RaftTransport_SendServer = grpc.BidiStreamingServer[RaftBatch, RaftBatch]
 
 // RaftTransport_ServiceDesc is the grpc.ServiceDesc for RaftTransport service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -112,6 +114,7 @@ var RaftTransport_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Send",
 			Handler:       _RaftTransport_Send_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

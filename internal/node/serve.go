@@ -38,7 +38,7 @@ func (n *node) registerPeerServices(server *grpc.Server) {
 	if n.control != nil {
 		clusterpb.RegisterControlWitnessServer(server, control.WitnessServer{Service: n.control})
 	}
-	transport.RegisterRaftReceiver(server, n.replica.Deliver)
+	n.replica.RegisterRaftReceiver(server)
 }
 
 func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/grpc"
 )
 
 // snapshotTimeoutFactor, in election timeouts, is how long a leader waits for the answer to a snapshot.
@@ -96,6 +97,9 @@ func (l *loop) tickFlowControl(now time.Time) {
 	}
 	clear(l.flow.heartbeatResponses)
 }
+
+// RegisterRaftReceiver makes server pass the messages of peers to Deliver.
+func (r *Replica) RegisterRaftReceiver(server *grpc.Server) { r.sender.RegisterReceiver(server) }
 
 func (r *Replica) sendMessage(message *raftpb.Message) {
 	if address := r.peers.getAddress(getNodeID(message.GetTo())); address.GetHostPort() != "" {

@@ -167,7 +167,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	r.log.SetCacheLimit(uint64(config.Resources.LogCacheBytes))
 	r.peers = newPeerSet(config, metadata)
-	r.sender = transport.NewRaftSender(config.Pool, r.reportSendFailure)
+	r.sender = transport.NewRaftSender(config.Pool, r.Deliver, r.reportSendFailure)
 	r.copies = r.newCopySet()
 	r.scrubber = storecopy.NewScrubber(r.copies, r.findStorePartition, config.ScrubInterval)
 	snapshot, err := r.log.Snapshot()

@@ -3,19 +3,14 @@ package transport
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/notify"
 )
@@ -31,32 +26,43 @@ const (
 	messageOverheadBytes = 256
 )
 
-// RaftSender sends Raft messages asynchronously. Each address has two lanes, each with its own
+// RaftSender sends Raft messages asynchronously, and receives them. Each address has two lanes, each with its own
 // queue and connection: one for log entries and snapshots, and one for every other message, so that
 // a large append cannot cause an election. It is safe for concurrent use.
 type RaftSender struct {
 	pool      *Pool
+	deliver   func(ctx context.Context, message *raftpb.Message) error
 	onFailure func(*raftpb.Message)
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
 
-	// mutex guards lanes and their queues.
+	// mutex guards lanes, responseQueues and every messageQueue.
 	mutex sync.Mutex
 	// lanes holds the lanes whose goroutine is running; it is nil after Close.
 	lanes map[connectionKey]*raftLane
+	// responseQueues holds queues of open streams of peers. A response without an entry takes a lane.
+	responseQueues map[responseKey]*messageQueue
 }
 
-type raftLane struct {
-	key         connectionKey
-	queue       []queuedMessage
+type messageQueue struct {
+	messages    []queuedMessage
 	queuedBytes int
-	// wakeup has capacity 1 and is signaled after each addition to queue.
+	// wakeup has capacity 1 and is signaled after each addition to messages.
 	wakeup chan struct{}
+}
 
-	// stream and cancelStream belong to the lane's goroutine. stream is nil between streams.
-	stream       grpc.ClientStreamingClient[clusterpb.RaftBatch, bulkmoverpb.Empty]
+func newMessageQueue() *messageQueue { return &messageQueue{wakeup: make(chan struct{}, 1)} }
+
+type raftLane struct {
+	key   connectionKey
+	queue *messageQueue
+
+	// The rest belongs to the lane's goroutine. stream is nil between streams.
+	stream       clusterpb.RaftTransport_SendClient
 	cancelStream context.CancelFunc
+	// streamResult receives the stream's status, after its last response has been delivered.
+	streamResult chan error
 }
 
 type queuedMessage struct {
@@ -67,9 +73,17 @@ type queuedMessage struct {
 // NewRaftSender returns a sender that calls onFailure, from any goroutine including Send's caller,
 // for each message that it drops. A message in transit on a connection that breaks is lost without
 // that call, except for a MsgSnap: it is either passed to the receiver's deliver or reported.
-func NewRaftSender(pool *Pool, onFailure func(*raftpb.Message)) *RaftSender {
+//
+// It passes each received message to deliver, which then owns it. deliver is called concurrently for different
+// streams; blocking in it delays only its own. An error ends the stream and drops the messages in transit on it.
+func NewRaftSender(
+	pool *Pool, deliver func(ctx context.Context, message *raftpb.Message) error, onFailure func(*raftpb.Message),
+) *RaftSender {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &RaftSender{pool: pool, onFailure: onFailure, ctx: ctx, cancel: cancel, lanes: map[connectionKey]*raftLane{}}
+	return &RaftSender{
+		pool: pool, deliver: deliver, onFailure: onFailure, ctx: ctx, cancel: cancel,
+		lanes: map[connectionKey]*raftLane{}, responseQueues: map[responseKey]*messageQueue{},
+	}
 }
 
 // Send queues message and never blocks. The caller must not modify message afterwards.
@@ -92,19 +106,28 @@ func (s *RaftSender) enqueueMessage(address clusterpb.PeerAddress, message *raft
 	if s.lanes == nil {
 		return false
 	}
+	queue := s.responseQueues[responseKey{message.GetTo(), message.GetType()}]
+	if queue == nil {
+		queue = s.getLaneLocked(key).queue
+	}
+	if queue.queuedBytes >= limitBytes {
+		return false
+	}
+	queue.messages = append(queue.messages, queuedMessage{message, sizeBytes})
+	queue.queuedBytes += sizeBytes
+	notify.Wake(queue.wakeup)
+	return true
+}
+
+// getLaneLocked starts the lane if it is not running.
+func (s *RaftSender) getLaneLocked(key connectionKey) *raftLane {
 	lane := s.lanes[key]
 	if lane == nil {
-		lane = &raftLane{key: key, wakeup: make(chan struct{}, 1)}
+		lane = &raftLane{key: key, queue: newMessageQueue()}
 		s.lanes[key] = lane
 		s.workers.Go(func() { s.runLane(lane) })
 	}
-	if lane.queuedBytes >= limitBytes {
-		return false
-	}
-	lane.queue = append(lane.queue, queuedMessage{message, sizeBytes})
-	lane.queuedBytes += sizeBytes
-	notify.Wake(lane.wakeup)
-	return true
+	return lane
 }
 
 // Close discards the queued messages and waits for the sender's goroutines. The pool stays open.
@@ -123,20 +146,17 @@ func (s *RaftSender) runLane(lane *raftLane) {
 	defer idleTimer.Stop()
 	var batch []queuedMessage
 	for s.ctx.Err() == nil {
-		clear(batch)
-		if batch = s.dequeueBatch(lane, batch[:0]); len(batch) > 0 {
+		if batch = s.dequeueBatch(lane.queue, batch); len(batch) > 0 {
 			if err := s.sendBatch(lane, batch); err != nil && s.ctx.Err() == nil {
 				slog.Debug("dropped Raft messages", "address", lane.key.address, "count", len(batch), "error", err)
 				lane.closeStream()
-				for _, queued := range batch {
-					s.onFailure(queued.message)
-				}
+				s.reportFailures(batch)
 			}
 			continue
 		}
 		idleTimer.Reset(idleTimeout)
 		select {
-		case <-lane.wakeup:
+		case <-lane.queue.wakeup:
 		case <-s.ctx.Done():
 		case <-idleTimer.C:
 			if s.removeIdleLane(lane) {
@@ -146,26 +166,35 @@ func (s *RaftSender) runLane(lane *raftLane) {
 	}
 }
 
-func (s *RaftSender) dequeueBatch(lane *raftLane, batch []queuedMessage) []queuedMessage {
+func (s *RaftSender) reportFailures(batch []queuedMessage) {
+	for _, queued := range batch {
+		s.onFailure(queued.message)
+	}
+}
+
+// dequeueBatch reuses the memory of previous.
+func (s *RaftSender) dequeueBatch(queue *messageQueue, previous []queuedMessage) []queuedMessage {
+	clear(previous)
+	batch := previous[:0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	batchBytes := 0
-	for _, queued := range lane.queue {
+	for _, queued := range queue.messages {
 		if len(batch) > 0 && batchBytes+queued.sizeBytes > targetBatchBytes {
 			break
 		}
 		batch = append(batch, queued)
 		batchBytes += queued.sizeBytes
 	}
-	lane.queue = slices.Delete(lane.queue, 0, len(batch))
-	lane.queuedBytes -= batchBytes
+	queue.messages = slices.Delete(queue.messages, 0, len(batch))
+	queue.queuedBytes -= batchBytes
 	return batch
 }
 
 func (s *RaftSender) removeIdleLane(lane *raftLane) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(lane.queue) > 0 {
+	if len(lane.queue.messages) > 0 {
 		return false
 	}
 	delete(s.lanes, lane.key)
@@ -178,10 +207,23 @@ func (s *RaftSender) sendBatch(lane *raftLane, batch []queuedMessage) error {
 			return err
 		}
 	}
-	batchBytes, hasSnapshot := 0, false
+	sendErr := sendMessages(lane.stream, batch)
+	hasSnapshot := slices.ContainsFunc(batch, func(queued queuedMessage) bool { return queued.message.GetType() == raftpb.MsgSnap })
+	if sendErr == nil && !hasSnapshot {
+		return nil
+	}
+	// The stream's status explains a failed Send, and confirms a snapshot: Raft sends a follower
+	// nothing more until it learns the snapshot's outcome.
+	_ = lane.stream.CloseSend() // It returns no error.
+	err := <-lane.streamResult
+	lane.closeStream()
+	return errors.Join(sendErr, err)
+}
+
+func sendMessages(stream interface{ Send(*clusterpb.RaftBatch) error }, batch []queuedMessage) error {
+	batchBytes := 0
 	for _, queued := range batch {
 		batchBytes += queued.sizeBytes
-		hasSnapshot = hasSnapshot || queued.message.GetType() == raftpb.MsgSnap
 	}
 	buffer := buffers.Get(batchBytes)
 	defer buffers.Put(buffer)
@@ -194,15 +236,7 @@ func (s *RaftSender) sendBatch(lane *raftLane, batch []queuedMessage) error {
 		}
 		request.Messages[index], unused = encoded, encoded[len(encoded):]
 	}
-	sendErr := lane.stream.Send(request)
-	if sendErr == nil && !hasSnapshot {
-		return nil
-	}
-	// The stream's status explains a failed Send, and confirms a snapshot: Raft sends a follower
-	// nothing more until it learns the snapshot's outcome.
-	_, err := lane.stream.CloseAndRecv()
-	lane.closeStream()
-	return errors.Join(sendErr, err)
+	return stream.Send(request)
 }
 
 func (s *RaftSender) openStream(lane *raftLane) error {
@@ -216,7 +250,12 @@ func (s *RaftSender) openStream(lane *raftLane) error {
 		cancel()
 		return err
 	}
-	lane.stream, lane.cancelStream = stream, cancel
+	result := make(chan error, 1)
+	s.workers.Go(func() {
+		defer cancel()
+		result <- receiveMessages(stream, func(message *raftpb.Message) error { return s.deliver(ctx, message) })
+	})
+	lane.stream, lane.cancelStream, lane.streamResult = stream, cancel, result
 	return nil
 }
 
@@ -224,38 +263,5 @@ func (l *raftLane) closeStream() {
 	if l.stream != nil {
 		l.cancelStream()
 		l.stream = nil
-	}
-}
-
-// RegisterRaftReceiver passes each received message to deliver, which then owns it. deliver is
-// called concurrently for different lanes; blocking in it delays only its own lane. An error ends
-// the stream and drops the messages in transit on it.
-func RegisterRaftReceiver(server *grpc.Server, deliver func(ctx context.Context, message *raftpb.Message) error) {
-	clusterpb.RegisterRaftTransportServer(server, &raftReceiver{deliver: deliver})
-}
-
-type raftReceiver struct {
-	clusterpb.UnimplementedRaftTransportServer
-	deliver func(ctx context.Context, message *raftpb.Message) error
-}
-
-func (r *raftReceiver) Send(stream grpc.ClientStreamingServer[clusterpb.RaftBatch, bulkmoverpb.Empty]) error {
-	for {
-		batch, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return stream.SendAndClose(&bulkmoverpb.Empty{})
-		}
-		if err != nil {
-			return err
-		}
-		for _, encoded := range batch.Messages {
-			message := &raftpb.Message{}
-			if err := proto.Unmarshal(encoded, message); err != nil {
-				return status.Errorf(codes.InvalidArgument, "decode a Raft message of %d bytes: %v", len(encoded), err)
-			}
-			if err := r.deliver(stream.Context(), message); err != nil {
-				return err
-			}
-		}
 	}
 }

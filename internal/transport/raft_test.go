@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -15,11 +15,11 @@ import (
 )
 
 func startRaftServer(t *testing.T, deliver func(context.Context, *raftpb.Message) error) (address clusterpb.PeerAddress) {
-	return startServer(t, func(server *grpc.Server) { RegisterRaftReceiver(server, deliver) })
+	return startServer(t, NewRaftSender(nil, deliver, nil).RegisterReceiver)
 }
 
 func newTestSender(t *testing.T, onFailure func(*raftpb.Message)) *RaftSender {
-	sender := NewRaftSender(newTestPool(t, testConfig), onFailure)
+	sender := NewRaftSender(newTestPool(t, testConfig), nil, onFailure)
 	t.Cleanup(sender.Close)
 	return sender
 }
@@ -111,4 +111,41 @@ func TestRaftSenderReopensFailedStream(t *testing.T) {
 	if index := receiveValue(t, received).GetIndex(); index != 7 {
 		t.Errorf("received index %d; expected 7", index)
 	}
+}
+
+func TestResponsesReturnOnTheStreamOfTheirRequest(t *testing.T) {
+	const leaderID, followerID = 1, 2
+	// The follower cannot reach the leader at this address, so a response that takes a lane fails.
+	leaderAddress, failures := startFailingServer(t), make(chan *raftpb.Message, 1)
+	var follower *RaftSender
+	sendResponse := func(messageType raftpb.MessageType) {
+		follower.Send(leaderAddress, &raftpb.Message{Type: &messageType, From: new(uint64(followerID)), To: new(uint64(leaderID))})
+	}
+	follower = NewRaftSender(newTestPool(t, testConfig), func(_ context.Context, request *raftpb.Message) error {
+		sendResponse(responseTypes[request.GetType()])
+		return nil
+	}, func(message *raftpb.Message) { failures <- message })
+	t.Cleanup(follower.Close)
+	followerAddress := startServer(t, follower.RegisterReceiver)
+
+	responses := make(chan *raftpb.Message, 1)
+	leader := NewRaftSender(newTestPool(t, testConfig), func(_ context.Context, response *raftpb.Message) error {
+		responses <- response
+		return nil
+	}, func(message *raftpb.Message) { t.Errorf("dropped a %v", message.GetType()) })
+	for requestType, expectedType := range responseTypes {
+		leader.Send(followerAddress, &raftpb.Message{Type: &requestType, From: new(uint64(leaderID)), To: new(uint64(followerID))})
+		if responseType := receiveValue(t, responses).GetType(); responseType != expectedType {
+			t.Errorf("received a %v; expected a %v", responseType, expectedType)
+		}
+	}
+
+	leader.Close()
+	for hasQueue := true; hasQueue; time.Sleep(time.Millisecond) {
+		follower.mutex.Lock()
+		hasQueue = len(follower.responseQueues) > 0
+		follower.mutex.Unlock()
+	}
+	sendResponse(raftpb.MsgAppResp)
+	receiveValue(t, failures)
 }

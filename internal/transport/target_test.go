@@ -27,10 +27,10 @@ func TestEveryKindOfPeerCallIsRefusedByAnotherNode(t *testing.T) {
 	hostPort := startServer(t, func(server *grpc.Server) {
 		clusterpb.RegisterPeerServer(server, clusterpb.UnimplementedPeerServer{})
 		clusterpb.RegisterBulkServer(server, clusterpb.UnimplementedBulkServer{})
-		RegisterRaftReceiver(server, func(_ context.Context, message *raftpb.Message) error {
+		NewRaftSender(nil, func(_ context.Context, message *raftpb.Message) error {
 			t.Errorf("the node received %v, which was meant for another", message)
 			return nil
-		})
+		}, nil).RegisterReceiver(server)
 	}).GetHostPort()
 	for _, target := range []Target{
 		{ClusterID: "other", Group: 2, NodeID: 7},
@@ -46,7 +46,7 @@ func TestEveryKindOfPeerCallIsRefusedByAnotherNode(t *testing.T) {
 		expectWrongNode(t, err, expectedText)
 
 		failures := make(chan *raftpb.Message, 1)
-		sender := NewRaftSender(pool, func(message *raftpb.Message) { failures <- message })
+		sender := NewRaftSender(pool, nil, func(message *raftpb.Message) { failures <- message })
 		sender.Send(address, newSnapshot(1))
 		receiveValue(t, failures)
 		sender.Close()
