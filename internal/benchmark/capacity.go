@@ -56,7 +56,10 @@ func (r *run) measureSourceCapacity(ctx context.Context) (float64, error) {
 			return 0, err
 		}
 		// The elapsed time includes the backlog, which an overloaded source serves after the last send.
-		served := factor * r.computeSuccessShare(traffic.results) * capacityStepDuration.Seconds() / time.Since(start).Seconds()
+		served := factor * r.computeSuccessShare(
+			traffic.results,
+		) * capacityStepDuration.Seconds() / time.Since(start).
+			Seconds()
 		totalRate := r.MovingRates.Reads + r.MovingRates.Writes
 		r.printf("Measuring the source's capacity: it served %.0f of %.0f requests/s; generator send delay p99 %v ms",
 			served*totalRate, factor*totalRate, computeSendDelayP99(traffic.results))

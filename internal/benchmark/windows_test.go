@@ -39,7 +39,14 @@ func TestGoodputIgnoresFailedRequests(t *testing.T) {
 		}
 	}
 	run.computeScore(&report.Config, nil)
-	expected := GoodputResult{BaselineRate: 100, MoveRate: 50, RateRatio: 0.5, BaselineP99Ms: 1, MoveP99Ms: 3, P99Ratio: 3}
+	expected := GoodputResult{
+		BaselineRate:  100,
+		MoveRate:      50,
+		RateRatio:     0.5,
+		BaselineP99Ms: 1,
+		MoveP99Ms:     3,
+		P99Ratio:      3,
+	}
 	if actual := run.Latencies[2].Goodput; actual != expected {
 		t.Errorf("the goodput is %+v; expected %+v", actual, expected)
 	}
@@ -61,7 +68,10 @@ func TestAReplicaCountsUnlessItWasTakenDown(t *testing.T) {
 		progress := &bulkmoverpb.MoveProgress{SourceRetained: true, Replicas: []*bulkmoverpb.MoveProgress_Replica{
 			{NodeId: 1, Live: true, Current: true}, {NodeId: 2, Live: test.isLive},
 		}}
-		if isReplicated(progress, func(id uint64) bool { return slices.Contains(test.downNodeIDs, id) }) != test.expected {
+		if isReplicated(
+			progress,
+			func(id uint64) bool { return slices.Contains(test.downNodeIDs, id) },
+		) != test.expected {
 			t.Errorf("isReplicated differs from %+v", test)
 		}
 	}

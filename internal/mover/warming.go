@@ -23,7 +23,11 @@ func (m *Mover) FindCopyToWarm() *warming.IncomingCopy {
 	if report.GetState() == nil || report.Partition.GetIncoming().GetId() != m.move.Spec.Id {
 		return nil
 	}
-	return &warming.IncomingCopy{Address: leader.Address, StoreID: report.Partition.StoreId, Coverage: report.State.Coverage}
+	return &warming.IncomingCopy{
+		Address:  leader.Address,
+		StoreID:  report.Partition.StoreId,
+		Coverage: report.State.Coverage,
+	}
 }
 
 // findWarmingWaitReason returns why the destination's leader should not serve the partition yet, or "".

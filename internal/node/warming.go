@@ -39,8 +39,14 @@ func newCacheWarming(budget *resources.Budget, pool *transport.Pool) *cacheWarmi
 		return err
 	}
 	return &cacheWarming{
-		Sender: warming.Sender{Reads: warming.NewRecentReads(min(budget.MemoryBytes/256, maxRecentReadBytes)), Send: send},
-		loader: warming.NewLoader(max(budget.MemoryBytes/2, budget.CacheBytes), min(budget.ReadCount/2, maxWarmingWorkerCount)),
+		Sender: warming.Sender{
+			Reads: warming.NewRecentReads(min(budget.MemoryBytes/256, maxRecentReadBytes)),
+			Send:  send,
+		},
+		loader: warming.NewLoader(
+			max(budget.MemoryBytes/2, budget.CacheBytes),
+			min(budget.ReadCount/2, maxWarmingWorkerCount),
+		),
 	}
 }
 
@@ -68,7 +74,10 @@ func (n *node) warmSuccessor(ctx context.Context, nodeID uint64, timeout time.Du
 	}
 }
 
-func (s peerServer) PrepareHandover(ctx context.Context, request *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
+func (s peerServer) PrepareHandover(
+	ctx context.Context,
+	request *bulkmoverpb.TransferLeaderRequest,
+) (*bulkmoverpb.Empty, error) {
 	if !s.replica.GetLeadership().IsLeader {
 		return nil, s.replica.NewNotLeaderError()
 	}

@@ -22,7 +22,14 @@ func (c *testCluster) countMissesOfHotReads(model *workload.Model, group uint64)
 		c.requireNoError(err)
 		_, err = c.client.MultiGet(ctx, model.Partition, [][]byte{model.GetKey((index + 1) * stride)})
 		c.requireNoError(err)
-		_, err = c.client.Scan(ctx, &bulkmoverpb.ScanRequest{Partition: model.Partition, StartKey: model.GetKey((index + 2) * stride), Limit: 20})
+		_, err = c.client.Scan(
+			ctx,
+			&bulkmoverpb.ScanRequest{
+				Partition: model.Partition,
+				StartKey:  model.GetKey((index + 2) * stride),
+				Limit:     20,
+			},
+		)
 		c.requireNoError(err)
 	}
 	return c.getReplicaStatus(leader).Node.CacheMissCount - missCountBefore
@@ -53,10 +60,17 @@ func TestTheNextLeaderOfAPartitionHasAWarmCache(t *testing.T) {
 			c.waitUntilCurrent(destinationGroup)
 			coldMissCount := c.countMissesOfHotReads(model, destinationGroup)
 			if coldMissCount < 3*hotReadCount {
-				t.Fatalf("the first reads missed the cache %d times; expected at least %d", coldMissCount, 3*hotReadCount)
+				t.Fatalf(
+					"the first reads missed the cache %d times; expected at least %d",
+					coldMissCount,
+					3*hotReadCount,
+				)
 			}
 			// A kind of read that is not warmed would miss at least hotReadCount times.
-			if missCount := c.countMissesOfHotReads(model, changeLeader(c, model.Partition)); missCount >= hotReadCount {
+			if missCount := c.countMissesOfHotReads(
+				model,
+				changeLeader(c, model.Partition),
+			); missCount >= hotReadCount {
 				t.Errorf("the new leader missed its cache %d times, and a cold one %d times", missCount, coldMissCount)
 			}
 		})

@@ -39,7 +39,11 @@ type Loader struct {
 
 // NewLoader returns a loader for a node that can cache limitBytes, with at most workerCount disk reads in progress.
 func NewLoader(limitBytes int64, workerCount int) *Loader {
-	return &Loader{limitBytes: limitBytes, workerCount: workerCount, diskSlots: semaphore.NewWeighted(int64(workerCount))}
+	return &Loader{
+		limitBytes:  limitBytes,
+		workerCount: workerCount,
+		diskSlots:   semaphore.NewWeighted(int64(workerCount)),
+	}
 }
 
 // GetLoadedBytes returns the stored size of all blocks that the loader has added to the block cache.
@@ -48,7 +52,11 @@ func (l *Loader) GetLoadedBytes() uint64 { return l.loadedBytes.Load() }
 // RepeatReads loads the blocks that reads need from store, and charges those that were not cached to pacer.
 // totalReadCount is that of the request.
 func (l *Loader) RepeatReads(
-	ctx context.Context, store *partition.Store, reads *clusterpb.WarmCacheRequest_Reads, totalReadCount uint64, pacer pacing.Pacer,
+	ctx context.Context,
+	store *partition.Store,
+	reads *clusterpb.WarmCacheRequest_Reads,
+	totalReadCount uint64,
+	pacer pacing.Pacer,
 ) error {
 	if len(reads.Keys) != len(reads.ScannedBytes) || uint64(len(reads.Keys)) > totalReadCount {
 		return bulkmoverpb.NewInvalid("the request has %d keys, %d scanned_bytes and a total_read_count of %d",
@@ -65,7 +73,12 @@ func (l *Loader) RepeatReads(
 	keys := mergeEqualKeys(sorted)
 	workers, ctx := errgroup.WithContext(ctx)
 	for share := range slices.Chunk(keys, (len(keys)+l.workerCount-1)/l.workerCount) {
-		worker := &loadWorker{Loader: l, store: store, remaining: share, bytesPerRead: float64(l.limitBytes) / float64(totalReadCount)}
+		worker := &loadWorker{
+			Loader:       l,
+			store:        store,
+			remaining:    share,
+			bytesPerRead: float64(l.limitBytes) / float64(totalReadCount),
+		}
 		workers.Go(func() error { return worker.run(ctx, pacer) })
 	}
 	return workers.Wait()

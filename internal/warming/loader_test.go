@@ -53,13 +53,24 @@ func openColdStoreIn(t *testing.T, fs vfs.FS) (*partition.Engine, *partition.Sto
 func listReads(start, end, stride int, scannedBytes uint32) *clusterpb.WarmCacheRequest_Reads {
 	reads := &clusterpb.WarmCacheRequest_Reads{}
 	for index := end - 1; index >= start; index -= stride {
-		reads.Keys, reads.ScannedBytes = append(reads.Keys, formatTestKey(index)), append(reads.ScannedBytes, scannedBytes)
+		reads.Keys, reads.ScannedBytes = append(
+			reads.Keys,
+			formatTestKey(index),
+		), append(
+			reads.ScannedBytes,
+			scannedBytes,
+		)
 	}
 	return reads
 }
 
 // measureChargedBytes repeats reads, which are all of the sender's, and returns what the pacer has admitted.
-func measureChargedBytes(t *testing.T, loader *Loader, store *partition.Store, reads *clusterpb.WarmCacheRequest_Reads) int {
+func measureChargedBytes(
+	t *testing.T,
+	loader *Loader,
+	store *partition.Store,
+	reads *clusterpb.WarmCacheRequest_Reads,
+) int {
 	t.Helper()
 	var chargedBytes atomic.Uint64
 	pacer := pacing.Counting{Pacer: pacing.Unlimited{}, AdmittedBytes: &chargedBytes}
@@ -73,7 +84,13 @@ func TestAHotRangeIsLoadedAndChargedOnce(t *testing.T) {
 	engine, store := openColdStore(t)
 	const hotBytes = 2000 * testValueBytes
 	loader, reads := NewLoader(4<<20, 4), listReads(3000, 5000, 1, 0)
-	if chargedBytes := measureChargedBytes(t, loader, store, reads); chargedBytes < hotBytes || chargedBytes > hotBytes*11/10 {
+	if chargedBytes := measureChargedBytes(
+		t,
+		loader,
+		store,
+		reads,
+	); chargedBytes < hotBytes ||
+		chargedBytes > hotBytes*11/10 {
 		t.Errorf("the pacer admitted %d bytes; expected about %d", chargedBytes, hotBytes)
 	}
 	missCount := engine.GetCacheMetrics().Misses
@@ -146,7 +163,12 @@ func (c countingFile) Prefetch(_, length int64) error {
 func TestHotKeysLoadAtMostTheLimit(t *testing.T) {
 	_, store := openColdStore(t)
 	const limitBytes = 2 << 20
-	chargedBytes := measureChargedBytes(t, NewLoader(limitBytes, 2), store, repeatEachRead(listReads(0, testRecordCount, 20, 0)))
+	chargedBytes := measureChargedBytes(
+		t,
+		NewLoader(limitBytes, 2),
+		store,
+		repeatEachRead(listReads(0, testRecordCount, 20, 0)),
+	)
 	if chargedBytes < limitBytes*9/10 || chargedBytes > limitBytes*11/10 {
 		t.Errorf("the pacer admitted %d bytes; expected about the limit of %d", chargedBytes, limitBytes)
 	}
@@ -154,7 +176,12 @@ func TestHotKeysLoadAtMostTheLimit(t *testing.T) {
 
 func TestAScanLoadsItsLengthUpToTheMaximum(t *testing.T) {
 	_, store := openColdStore(t)
-	chargedBytes := measureChargedBytes(t, NewLoader(1<<30, 1), store, repeatEachRead(listReads(0, 10_000, 1000, 1<<30)))
+	chargedBytes := measureChargedBytes(
+		t,
+		NewLoader(1<<30, 1),
+		store,
+		repeatEachRead(listReads(0, 10_000, 1000, 1<<30)),
+	)
 	if chargedBytes < 10*maxScannedBytes || chargedBytes > 20*maxScannedBytes {
 		t.Errorf("the pacer admitted %d bytes for 10 scans of at most %d", chargedBytes, maxScannedBytes)
 	}
@@ -174,7 +201,14 @@ func TestLoaderRefusesAnInconsistentRequestAndObeysItsContext(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := loader.RepeatReads(ctx, store, reads, 100, pacing.Unlimited{}); !errors.Is(err, context.Canceled) || loader.GetLoadedBytes() != 0 {
+	if err := loader.RepeatReads(
+		ctx,
+		store,
+		reads,
+		100,
+		pacing.Unlimited{},
+	); !errors.Is(err, context.Canceled) ||
+		loader.GetLoadedBytes() != 0 {
 		t.Errorf("the error is %v after %d bytes; expected a cancellation before any", err, loader.GetLoadedBytes())
 	}
 }

@@ -44,7 +44,8 @@ func (s *Sender) NewMove(partition string) *Move { return &Move{sender: s, parti
 // SetCopy starts to warm incoming until ctx ends, and stops warming any other copy. incoming may be nil. It does
 // not block.
 func (m *Move) SetCopy(ctx context.Context, incoming *IncomingCopy) {
-	if m.target != nil && (incoming == nil || incoming.Address != m.target.address || incoming.StoreID != m.target.storeID) {
+	if m.target != nil &&
+		(incoming == nil || incoming.Address != m.target.address || incoming.StoreID != m.target.storeID) {
 		m.target.stop()
 		m.target = nil
 	}
@@ -52,7 +53,12 @@ func (m *Move) SetCopy(ctx context.Context, incoming *IncomingCopy) {
 	case incoming == nil:
 	case m.target == nil:
 		ctx, stop := context.WithCancel(ctx)
-		target := &copyWarmer{address: incoming.Address, storeID: incoming.StoreID, stop: stop, wakeup: make(chan struct{}, 1)}
+		target := &copyWarmer{
+			address: incoming.Address,
+			storeID: incoming.StoreID,
+			stop:    stop,
+			wakeup:  make(chan struct{}, 1),
+		}
 		target.coverage.Store(&incoming.Coverage)
 		m.target = target
 		m.workers.Go(func() { target.run(ctx, m.sender, m.partition) })

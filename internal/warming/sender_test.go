@@ -30,7 +30,11 @@ func (f *fakeReplica) newSender(limitBytes int64) *Sender {
 	return &Sender{Reads: NewRecentReads(limitBytes), Send: f.receiveRequest}
 }
 
-func (f *fakeReplica) receiveRequest(ctx context.Context, _ clusterpb.PeerAddress, request *clusterpb.WarmCacheRequest) error {
+func (f *fakeReplica) receiveRequest(
+	ctx context.Context,
+	_ clusterpb.PeerAddress,
+	request *clusterpb.WarmCacheRequest,
+) error {
 	if f.handle != nil {
 		if err := f.handle(ctx); err != nil {
 			return err

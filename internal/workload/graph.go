@@ -43,7 +43,8 @@ func (d *Dataset) findVertex(index uint64) keySpan {
 
 // isDeletion reports whether a write of the traffic deletes its key.
 func (d *Dataset) isDeletion(id writeID) bool {
-	return d.Shape == ShapeGraph && DeriveSeed(d.hashIndex(id.index, saltDeletion), uint64(id.generation))%writesPerDeletion == 0
+	return d.Shape == ShapeGraph &&
+		DeriveSeed(d.hashIndex(id.index, saltDeletion), uint64(id.generation))%writesPerDeletion == 0
 }
 
 // hasVisibleDeletion reports whether some deletion by the traffic explains an absent key. An absent key does not show

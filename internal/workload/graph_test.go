@@ -22,13 +22,23 @@ func TestVerticesHaveHeavyTailedDegreesAndOwnPrefixes(t *testing.T) {
 		isNewPrefix := !bytes.Equal(key[:vertexPrefixBytes], previousKey[:vertexPrefixBytes])
 		if parsed, isValid := dataset.parseKey(key); !isValid || parsed != index ||
 			bytes.Compare(previousKey, key) >= 0 || isNewPrefix != (index == vertex.start) {
-			t.Fatalf("index %d of vertex %v has key %x after %x, which parses as %d", index, vertex, key, previousKey, parsed)
+			t.Fatalf(
+				"index %d of vertex %v has key %x after %x, which parses as %d",
+				index,
+				vertex,
+				key,
+				previousKey,
+				parsed,
+			)
 		}
 		previousKey = key
 	}
 	smallestPercent := 100 * edgeCountByDegree[minDegree] / dataset.KeyCount
 	if len(edgeCountByDegree) != 11 || smallestPercent < 40 || smallestPercent > 65 {
-		t.Errorf("the edge counts by degree are %v; expected 11 degrees, with half of the edges at the lowest", edgeCountByDegree)
+		t.Errorf(
+			"the edge counts by degree are %v; expected 11 degrees, with half of the edges at the lowest",
+			edgeCountByDegree,
+		)
 	}
 }
 
@@ -37,7 +47,8 @@ func TestModelJudgesReadsAfterDeletions(t *testing.T) {
 	// The first three writes of this key are a put, a deletion and a put.
 	hasPattern := func(index uint64) bool {
 		_, isLive := dataset.getLoadedState(index)
-		return isLive && !dataset.isDeletion(writeID{index, 2}) && dataset.isDeletion(writeID{index, 3}) && !dataset.isDeletion(writeID{index, 4})
+		return isLive && !dataset.isDeletion(writeID{index, 2}) && dataset.isDeletion(writeID{index, 3}) &&
+			!dataset.isDeletion(writeID{index, 4})
 	}
 	var index uint64
 	for !hasPattern(index) {
@@ -83,8 +94,20 @@ func TestConcurrentGraphTrafficMatchesTheModelAndCanBeResumed(t *testing.T) {
 			for range 300 {
 				drawIndex := func() uint64 { return random.Uint64N(model.KeyCount) }
 				if err := errors.Join(
-					model.writeKey(t.Context(), store, drawIndex(), scratch), model.writeEdgeBatch(t.Context(), store, drawIndex(), scratch),
-					model.readKey(t.Context(), store, drawIndex(), scratch), model.scanVertex(t.Context(), store, drawIndex(), scratch),
+					model.writeKey(
+						t.Context(),
+						store,
+						drawIndex(),
+						scratch,
+					),
+					model.writeEdgeBatch(t.Context(), store, drawIndex(), scratch),
+					model.readKey(
+						t.Context(),
+						store,
+						drawIndex(),
+						scratch,
+					),
+					model.scanVertex(t.Context(), store, drawIndex(), scratch),
 				); err != nil {
 					t.Error(err)
 				}

@@ -19,7 +19,13 @@ func TestHotSetHasItsSizeAndSpansTheDataset(t *testing.T) {
 		highestIndex = max(highestIndex, index)
 	}
 	if len(counts) != hotKeyCount || highestIndex < dataset.KeyCount*9/10 || highestIndex >= dataset.KeyCount {
-		t.Errorf("drew %d keys up to index %d of %d; expected %d", len(counts), highestIndex, dataset.KeyCount, hotKeyCount)
+		t.Errorf(
+			"drew %d keys up to index %d of %d; expected %d",
+			len(counts),
+			highestIndex,
+			dataset.KeyCount,
+			hotKeyCount,
+		)
 	}
 	// The first rank has a probability of hotKeyCount^-0.5, which is 2.8%.
 	if counts[0] < 2500 || counts[0] > 3100 {
