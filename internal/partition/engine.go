@@ -29,7 +29,7 @@ const (
 // EngineConfig configures an Engine. A zero field selects its default.
 type EngineConfig struct {
 	FS vfs.FS
-	// CacheBytes sizes the block cache, which also uses the unused part of MemtableBytes.
+	// CacheBytes sizes the record cache and the block cache. The latter also uses the unused part of MemtableBytes.
 	CacheBytes int64
 	// MemtableBytes is the target for the memtables of all stores; see memtables.go.
 	MemtableBytes int64
@@ -55,6 +55,7 @@ type Engine struct {
 	memtableLimitBytes int64
 	deferralPolicy     deferralPolicy
 	blockCache         *pebble.Cache
+	recordCache        *recordCache
 	fileCache          *pebble.FileCache
 	blockReads         *fifo.Semaphore
 	storeSlots         *storeSlots
@@ -101,8 +102,11 @@ func NewEngine(config EngineConfig) *Engine {
 		reclaimerWakeup:    make(chan struct{}, 1),
 		exiting:            make(chan struct{}),
 	}
+	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
+	var recordCacheBytes int64
+	e.recordCache, recordCacheBytes = newRecordCache(cacheBytes)
 	// Pebble subtracts every memtable from the capacity of the block cache.
-	e.blockCache = pebble.NewCache(cmp.Or(config.CacheBytes, defaultCacheBytes) + e.memtableLimitBytes + maxStoreCount*baseMemtableBytes)
+	e.blockCache = pebble.NewCache(cacheBytes - recordCacheBytes + e.memtableLimitBytes + maxStoreCount*baseMemtableBytes)
 	e.reserveUnusedCacheLocked()
 	e.baseOptions = e.newBaseOptions()
 	e.writerOptions = e.baseOptions.MakeWriterOptions(bottomLevel, pebbleFormat.MaxTableFormat())
@@ -163,6 +167,7 @@ func (e *Engine) Close() {
 	e.workers.Wait()
 	e.fileCache.Unref()
 	e.blockCache.Unref()
+	e.recordCache.close()
 }
 
 // GetCacheMetrics describes the block cache.

@@ -121,7 +121,9 @@ func (s *Store) readRecords(records []trackedRecord) error {
 	for index := range records {
 		record := &records[index]
 		dataKey = appendDataKey(dataKey[:0], record.key)
-		if err := visitValue(s.database, dataKey, func(value []byte) { record.setStoredValue(hasher, value) }); err != nil {
+		// The write that follows adds the key to the cache.
+		err := s.records.visitValue(s.database, dataKey, false, func(value []byte) { record.setStoredValue(hasher, value) })
+		if err != nil {
 			return err
 		}
 	}

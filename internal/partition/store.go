@@ -30,6 +30,7 @@ type Store struct {
 	retainsChanges atomic.Bool
 	isDamaged      atomic.Bool
 	isClosed       atomic.Bool
+	records        cachedRecords
 	memtables      memtableUsage
 	deferral       compactionDeferral
 	writeRate      writeRate
@@ -65,6 +66,8 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 		flushErrors: make(chan error, 1),
 	}
 	s.isReleased = sync.NewCond(&s.mutex)
+	s.records.cache = engine.recordCache
+	s.records.resume()
 	s.loadScrubProgress()
 	if err := s.openDatabase(); err != nil {
 		return nil, err
@@ -184,7 +187,7 @@ func (s *Store) VisitValue(key []byte, visit func(value []byte)) error {
 	defer s.release()
 	s.replacementMutex.RLock()
 	defer s.replacementMutex.RUnlock()
-	return s.classifyError(visitValue(s.database, encodeDataKey(key), visit))
+	return s.classifyError(s.records.visitValue(s.database, encodeDataKey(key), true, visit))
 }
 
 // visitValue calls visit if storedKey exists. The value is valid only during the call.
@@ -200,8 +203,16 @@ func visitValue(reader pebble.Reader, storedKey []byte, visit func(value []byte)
 	return closer.Close()
 }
 
-// publishState runs update, which must write state to the database atomically with its data.
+// publishState runs update, which must write state to the database atomically with its data. It discards the
+// store's cached records, because update can change any key.
 func (s *Store) publishState(state *clusterpb.StoreState, update func() error) error {
+	s.records.suspend()
+	defer s.records.resume()
+	return s.runUpdate(state, update)
+}
+
+// runUpdate is publishState for an update that maintains the cached records.
+func (s *Store) runUpdate(state *clusterpb.StoreState, update func() error) error {
 	s.sequence.Add(1)
 	defer s.sequence.Add(1)
 	if err := update(); err != nil {
@@ -223,7 +234,7 @@ func (s *Store) commitBatch(batch *pebble.Batch, state *clusterpb.StoreState) er
 	if err := batch.Set(stateKey, encoded, nil); err != nil {
 		return err
 	}
-	return s.publishState(state, func() error { return batch.Commit(pebble.NoSync) })
+	return s.runUpdate(state, func() error { return s.records.commitBatch(batch) })
 }
 
 func (s *Store) commitState(state *clusterpb.StoreState) error {
