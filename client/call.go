@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -48,6 +49,7 @@ type callKind int
 const (
 	kindRead            callKind = iota // repeat it; it has no effect
 	kindIdempotentWrite                 // repeat it, and remember that it may have taken effect
+	kindIdentifiedWrite                 // likewise, with its write ID; even a final refusal then leaves the outcome unknown
 	kindWrite                           // fail
 )
 
@@ -60,6 +62,10 @@ type call struct {
 	partition         string // empty for a call to the control group
 	request, response any
 	options           []grpc.CallOption
+	// write is set for kindIdentifiedWrite, once the call runs.
+	write *identifiedWrite
+	// fence is set for the batch of a FencedWriter, and receives the partition's fence when that has changed.
+	fence *atomic.Pointer[[]byte]
 
 	disableRetries     bool
 	retryTimeout       time.Duration
@@ -78,7 +84,11 @@ type call struct {
 }
 
 func (c *call) run(ctx context.Context) error {
-	c.startedAt = time.Now()
+	if c.kind == kindIdentifiedWrite {
+		if err := c.attachWriteID(ctx); err != nil {
+			return err
+		}
+	}
 	for {
 		if c.client.ctx.Err() != nil {
 			if !c.mayHaveApplied {
@@ -108,9 +118,13 @@ func (c *call) run(ctx context.Context) error {
 			continue
 		}
 		if result.err == nil {
+			c.recordWritePosition()
 			return nil
 		}
 		c.record(ctx, result)
+		if c.adoptCorrection(result.refusal) && ctx.Err() == nil {
+			continue
+		}
 		c.visited = append(c.visited, target)
 		c.updateRouting(ctx, owner, target, result)
 		if !c.isRetryable() || ctx.Err() != nil {
@@ -118,6 +132,9 @@ func (c *call) run(ctx context.Context) error {
 		}
 	}
 }
+
+// isWrite reports whether the call is a write that the caller cannot simply repeat.
+func (c *call) isWrite() bool { return c.kind == kindIdentifiedWrite || c.kind == kindWrite }
 
 // record notes a failed attempt or lookup.
 func (c *call) record(ctx context.Context, result outcome) {
@@ -135,6 +152,9 @@ func (c *call) record(ctx context.Context, result outcome) {
 }
 
 func (c *call) isRetryable() bool {
+	if c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_STALE_WRITE_ID {
+		return c.write != nil && !c.write.isSupplied
+	}
 	if c.last.refusal != nil {
 		return c.last.refusal.IsRetryable()
 	}
@@ -156,6 +176,9 @@ func (c *call) fail(cause error) error {
 	}
 	if c.lastRefusal != nil && c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_LEADER && c.client.ctx.Err() == nil {
 		c.last.err = c.lastRefusal // A follower's redirect would hide why the leader refuses.
+	}
+	if c.mayHaveApplied && c.kind == kindIdentifiedWrite {
+		return newUnknownOutcomeError(c.last.err, cause)
 	}
 	return newCallError(c.last.err, c.mayHaveApplied, cause)
 }
@@ -195,6 +218,7 @@ func (c *call) resolveGroup(ctx context.Context) *group {
 
 // attempt sends the request to target once.
 func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome {
+	c.updateWriteID()
 	method := c.getMultiplexedMethod()
 	connection, isReady, err := target.selectConnection(method != notMultiplexed)
 	if err != nil {
@@ -290,7 +314,7 @@ func (c *call) waitForNextRound(ctx context.Context) error {
 	}
 	c.refreshRoute()
 	c.backoff = computeBackoff(c.backoff, elapsed)
-	if isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED; isOverloaded && c.kind == kindWrite {
+	if isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED; isOverloaded && c.isWrite() {
 		c.backoff = min(max(elapsed, minOverloadWriteBackoff), maxOverloadWriteBackoff)
 		if deadline, ok := ctx.Deadline(); ok && time.Until(deadline)-c.backoff < min(elapsed, overloadDeadlineMargin) {
 			return errDeadlineNear

@@ -51,7 +51,7 @@ func TestRefusalsAreRetriedUnlessDisabled(t *testing.T) {
 	}
 }
 
-func TestWriteWithUnknownOutcomeIsNotResent(t *testing.T) {
+func TestWriteWithUnknownOutcomeIsResentWithItsID(t *testing.T) {
 	for _, test := range []struct {
 		isConnectionLost bool
 		valueBytes       int
@@ -60,22 +60,20 @@ func TestWriteWithUnknownOutcomeIsNotResent(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t)
-			cluster.source.setHandler(respondWith(nil))
+			recorder := &idRecorder{}
+			cluster.source.setHandler(recorder.wrapHandler(respondWith(nil)))
 			leader := cluster.source.nodes[0]
-			leader.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
+			leader.setHandler(recorder.wrapHandler(func(ctx context.Context, request any) (proto.Message, error) {
 				if test.isConnectionLost {
 					go leader.server.Stop()
 					return blockUntilCancelled(ctx, request)
 				}
 				return nil, errMockUnknownOutcome
-			})
-			err := c.Put(newTestContext(t), testPartition, testKey, make([]byte, test.valueBytes))
-			requireErrorClass(t, err, ErrOutcomeUnknown)
-			requireCallCount(t, cluster.source, "Put", 1)
+			}))
+			requireSuccess(t, c.Put(newTestContext(t), testPartition, testKey, make([]byte, test.valueBytes)))
+			recorder.requireOneWrite(t)
+			requireCallCount(t, cluster.source, "Put", 2)
 			requireCallCount(t, cluster.source, "Multiplex", test.multiplexedCount)
-			if refusal := bulkmoverpb.GetRefusal(err); refusal != nil {
-				t.Fatalf("error has refusal %v, expected none", refusal)
-			}
 		})
 	}
 }

@@ -6,7 +6,8 @@
 // Every call is linearizable, and a write that returns nil is durable on a majority of its group.
 // A failed write matches exactly one of [ErrRetryable], [ErrInvalid] and [ErrOutcomeUnknown]. The
 // client retries refusals until the call's context ends, or a write under overload until near its
-// deadline. It never resends a write whose outcome is unknown.
+// deadline. Each write has an ID with which it applies at most once, so the client also sends it
+// again after a lost connection, a leader change or a cutover.
 package client
 
 import (

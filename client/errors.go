@@ -40,11 +40,17 @@ func newCallError(err error, mayHaveApplied bool, cause error) *callError {
 	case refusal != nil && !refusal.IsRetryable():
 		result.class = ErrInvalid
 	case mayHaveApplied:
-		result.class = ErrOutcomeUnknown
-		if refusal != nil {
-			// The refusal covers only the last attempt, so a proxy must not pass it on.
-			result.status = status.New(result.status.Code(), result.status.Message())
-		}
+		return newUnknownOutcomeError(err, cause)
+	}
+	return result
+}
+
+// newUnknownOutcomeError returns the error of a write that may have applied, and whose last attempt ended with err.
+func newUnknownOutcomeError(err, cause error) *callError {
+	result := &callError{class: ErrOutcomeUnknown, status: status.Convert(err), cause: cause}
+	if bulkmoverpb.GetRefusal(err) != nil {
+		// The refusal covers only the last attempt, so a proxy must not pass it on.
+		result.status = status.New(result.status.Code(), result.status.Message())
 	}
 	return result
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,14 +18,15 @@ var _ grpc.ClientConnInterface = (*Client)(nil)
 
 // methodKinds lists the methods that Invoke routes.
 var methodKinds = map[string]callKind{
-	bulkmoverpb.KV_Get_FullMethodName:            kindRead,
-	bulkmoverpb.KV_MultiGet_FullMethodName:       kindRead,
-	bulkmoverpb.KV_Scan_FullMethodName:           kindRead,
-	bulkmoverpb.KV_Put_FullMethodName:            kindWrite,
-	bulkmoverpb.KV_Delete_FullMethodName:         kindWrite,
-	bulkmoverpb.KV_CompareAndSwap_FullMethodName: kindWrite,
-	bulkmoverpb.KV_Batch_FullMethodName:          kindWrite,
-	bulkmoverpb.KV_AdvanceFence_FullMethodName:   kindIdempotentWrite,
+	bulkmoverpb.KV_Get_FullMethodName:              kindRead,
+	bulkmoverpb.KV_MultiGet_FullMethodName:         kindRead,
+	bulkmoverpb.KV_Scan_FullMethodName:             kindRead,
+	bulkmoverpb.KV_GetWritePosition_FullMethodName: kindRead,
+	bulkmoverpb.KV_Put_FullMethodName:              kindIdentifiedWrite,
+	bulkmoverpb.KV_Delete_FullMethodName:           kindIdentifiedWrite,
+	bulkmoverpb.KV_CompareAndSwap_FullMethodName:   kindIdentifiedWrite,
+	bulkmoverpb.KV_Batch_FullMethodName:            kindIdentifiedWrite,
+	bulkmoverpb.KV_AdvanceFence_FullMethodName:     kindIdempotentWrite,
 
 	bulkmoverpb.Directory_Lookup_FullMethodName:          kindRead,
 	bulkmoverpb.Directory_GetControlRoute_FullMethodName: kindRead,
@@ -68,14 +70,20 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	if kind == kindIdempotentWrite {
 		request = addRequestID(request)
 	}
-	routed := call{
-		client: c, method: method, kind: kind, partition: partition,
-		request: request, response: response, options: options,
+	routed := c.newCall(method, kind, partition, request, response)
+	routed.options = options
+	return routed.run(ctx)
+}
+
+// newCall returns a call with the client's limits. request must be valid.
+func (c *Client) newCall(method string, kind callKind, partition string, request, response any) call {
+	return call{
+		client: c, method: method, kind: kind, partition: partition, request: request, response: response,
 		disableRetries:     c.settings.disableRetries,
 		retryTimeout:       c.settings.retryTimeout,
 		unreachableTimeout: c.settings.unreachableTimeout,
+		startedAt:          time.Now(),
 	}
-	return routed.run(ctx)
 }
 
 // addRequestID returns a copy of request with a random request_id, if that field exists and is empty.

@@ -31,6 +31,9 @@ type mockNode struct {
 	server   *grpc.Server
 	handler  atomic.Pointer[mockHandler]
 	counts   sync.Map // method name -> *atomic.Int64
+	// These are the answer to GetWritePosition, which does not reach handler.
+	writePosition      atomic.Uint64
+	writePositionError error
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -94,6 +97,9 @@ func (n *mockNode) serveMultiplexedCall(ctx context.Context, method multiplex.Me
 
 func (n *mockNode) callHandler(ctx context.Context, method string, request any) (proto.Message, error) {
 	n.getCounter(method).Add(1)
+	if method == "GetWritePosition" {
+		return &bulkmoverpb.GetWritePositionResponse{WritePosition: n.writePosition.Load()}, n.writePositionError
+	}
 	response, err := (*n.handler.Load())(ctx, request)
 	if response == nil {
 		response = &bulkmoverpb.Empty{}

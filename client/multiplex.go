@@ -14,10 +14,11 @@ import (
 const notMultiplexed = bulkmoverpb.CallBatch_Call_METHOD_UNSPECIFIED
 
 var multiplexedMethods = map[string]multiplex.Method{
-	bulkmoverpb.KV_Get_FullMethodName:            bulkmoverpb.CallBatch_Call_METHOD_GET,
-	bulkmoverpb.KV_Put_FullMethodName:            bulkmoverpb.CallBatch_Call_METHOD_PUT,
-	bulkmoverpb.KV_Delete_FullMethodName:         bulkmoverpb.CallBatch_Call_METHOD_DELETE,
-	bulkmoverpb.KV_CompareAndSwap_FullMethodName: bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP,
+	bulkmoverpb.KV_Get_FullMethodName:              bulkmoverpb.CallBatch_Call_METHOD_GET,
+	bulkmoverpb.KV_Put_FullMethodName:              bulkmoverpb.CallBatch_Call_METHOD_PUT,
+	bulkmoverpb.KV_Delete_FullMethodName:           bulkmoverpb.CallBatch_Call_METHOD_DELETE,
+	bulkmoverpb.KV_CompareAndSwap_FullMethodName:   bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP,
+	bulkmoverpb.KV_GetWritePosition_FullMethodName: bulkmoverpb.CallBatch_Call_METHOD_GET_WRITE_POSITION,
 }
 
 // getMultiplexedMethod returns notMultiplexed if the call's method or one of its options needs a unary call.

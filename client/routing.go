@@ -29,6 +29,8 @@ type partitionEntry struct {
 	name  string
 	route atomic.Pointer[partitionRoute] // nil if unknown; written under mutex
 
+	writePosition writePosition
+
 	mutex  sync.Mutex
 	lookup *lookup // the running or latest lookup
 }
@@ -104,7 +106,7 @@ func (c *Client) runLookup(entry *partitionEntry, obsolete *partitionRoute) outc
 	directoryCall := call{
 		client: c, method: bulkmoverpb.Directory_Lookup_FullMethodName, kind: kindRead,
 		request: &bulkmoverpb.LookupRequest{Partition: entry.name}, response: route,
-		retryTimeout: directoryTimeout,
+		retryTimeout: directoryTimeout, startedAt: time.Now(),
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	err := directoryCall.run(ctx)

@@ -184,25 +184,21 @@ func TestStalledReadGoesToNewLeader(t *testing.T) {
 	}
 }
 
-func TestStalledWriteIsAbandonedAndNotResent(t *testing.T) {
+func TestStalledWriteIsResentToTheNewOwner(t *testing.T) {
 	for _, event := range []string{"election", "move"} {
 		t.Run(event, func(t *testing.T) {
 			t.Parallel()
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t)
-			cluster.source.setLeader(1, respondWith(nil))
+			recorder := &idRecorder{}
+			cluster.source.setLeader(1, recorder.wrapHandler(respondWith(nil)))
+			cluster.destination.setLeader(0, recorder.wrapHandler(respondWith(nil)))
 			if event == "move" {
 				cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
 			}
-			cluster.source.nodes[0].setHandler(blockUntilCancelled)
-			err := putTestKey(t, c)
-			requireErrorClass(t, err, ErrOutcomeUnknown)
-			if errors.Is(err, context.DeadlineExceeded) {
-				t.Fatalf("the write waited for its deadline: %v", err)
-			}
-			requireCallCount(t, cluster.source, "Put", 1)
-			requireCallCount(t, cluster.destination, "Put", 0)
+			cluster.source.nodes[0].setHandler(recorder.wrapHandler(blockUntilCancelled))
 			requireSuccess(t, putTestKey(t, c))
+			recorder.requireOneWrite(t)
 		})
 	}
 }

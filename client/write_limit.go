@@ -21,7 +21,7 @@ const (
 // nothing, and sets isRerouted, if the partition's route or preferred node changed during that wait.
 func (c *call) attemptWithinLimit(ctx context.Context, owner *group, target *node) (result outcome, isRerouted bool) {
 	request, isMessage := c.request.(proto.Message)
-	if c.kind != kindWrite || c.partition == "" || !isMessage {
+	if !c.isWrite() || c.partition == "" || !isMessage {
 		return c.attempt(ctx, owner, target), false
 	}
 	answerCount := target.answerCount.Load()

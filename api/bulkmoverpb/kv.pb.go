@@ -24,11 +24,12 @@ const (
 type CallBatch_Call_Method int32
 
 const (
-	CallBatch_Call_METHOD_UNSPECIFIED      CallBatch_Call_Method = 0
-	CallBatch_Call_METHOD_GET              CallBatch_Call_Method = 1
-	CallBatch_Call_METHOD_PUT              CallBatch_Call_Method = 2
-	CallBatch_Call_METHOD_DELETE           CallBatch_Call_Method = 3
-	CallBatch_Call_METHOD_COMPARE_AND_SWAP CallBatch_Call_Method = 4
+	CallBatch_Call_METHOD_UNSPECIFIED        CallBatch_Call_Method = 0
+	CallBatch_Call_METHOD_GET                CallBatch_Call_Method = 1
+	CallBatch_Call_METHOD_PUT                CallBatch_Call_Method = 2
+	CallBatch_Call_METHOD_DELETE             CallBatch_Call_Method = 3
+	CallBatch_Call_METHOD_COMPARE_AND_SWAP   CallBatch_Call_Method = 4
+	CallBatch_Call_METHOD_GET_WRITE_POSITION CallBatch_Call_Method = 5
 )
 
 // Enum value maps for CallBatch_Call_Method.
@@ -39,13 +40,15 @@ var (
 		2: "METHOD_PUT",
 		3: "METHOD_DELETE",
 		4: "METHOD_COMPARE_AND_SWAP",
+		5: "METHOD_GET_WRITE_POSITION",
 	}
 	CallBatch_Call_Method_value = map[string]int32{
-		"METHOD_UNSPECIFIED":      0,
-		"METHOD_GET":              1,
-		"METHOD_PUT":              2,
-		"METHOD_DELETE":           3,
-		"METHOD_COMPARE_AND_SWAP": 4,
+		"METHOD_UNSPECIFIED":        0,
+		"METHOD_GET":                1,
+		"METHOD_PUT":                2,
+		"METHOD_DELETE":             3,
+		"METHOD_COMPARE_AND_SWAP":   4,
+		"METHOD_GET_WRITE_POSITION": 5,
 	}
 )
 
@@ -73,7 +76,7 @@ func (x CallBatch_Call_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CallBatch_Call_Method.Descriptor instead.
 func (CallBatch_Call_Method) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17, 0, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19, 0, 0}
 }
 
 type Refusal_Reason int32
@@ -152,7 +155,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Record struct {
@@ -275,7 +278,7 @@ func (x *Mutation) GetDelete() bool {
 // its kept results never applies. It fails with OUT_OF_RANGE and no Refusal: an earlier attempt may have applied.
 type WriteID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A write_position that the partition returned before the first attempt; 0 if none is known.
+	// A write_position that the partition returned shortly before the first attempt.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// 16 bytes that no other write with this position has, such as a random UUID.
 	Nonce []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -337,6 +340,94 @@ func (x *WriteID) GetIsFirstAttempt() bool {
 	return false
 }
 
+type GetWritePositionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetWritePositionRequest) Reset() {
+	*x = GetWritePositionRequest{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetWritePositionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetWritePositionRequest) ProtoMessage() {}
+
+func (x *GetWritePositionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetWritePositionRequest.ProtoReflect.Descriptor instead.
+func (*GetWritePositionRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetWritePositionRequest) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+type GetWritePositionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WritePosition uint64                 `protobuf:"varint,1,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetWritePositionResponse) Reset() {
+	*x = GetWritePositionResponse{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetWritePositionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetWritePositionResponse) ProtoMessage() {}
+
+func (x *GetWritePositionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetWritePositionResponse.ProtoReflect.Descriptor instead.
+func (*GetWritePositionResponse) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetWritePositionResponse) GetWritePosition() uint64 {
+	if x != nil {
+		return x.WritePosition
+	}
+	return 0
+}
+
 type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -347,7 +438,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +450,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +463,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{3}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRequest) GetPartition() string {
@@ -399,7 +490,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +502,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +515,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{4}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -451,7 +542,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +554,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +567,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{5}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MultiGetRequest) GetPartition() string {
@@ -503,7 +594,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +606,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +619,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{6}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MultiGetResponse) GetResults() []*GetResponse {
@@ -550,7 +641,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +653,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +666,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{7}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutRequest) GetPartition() string {
@@ -617,7 +708,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +720,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +733,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{8}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteRequest) GetPartition() string {
@@ -680,7 +771,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +783,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +796,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{9}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BatchRequest) GetPartition() string {
@@ -745,7 +836,7 @@ type AdvanceFenceRequest struct {
 
 func (x *AdvanceFenceRequest) Reset() {
 	*x = AdvanceFenceRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +848,7 @@ func (x *AdvanceFenceRequest) String() string {
 func (*AdvanceFenceRequest) ProtoMessage() {}
 
 func (x *AdvanceFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +861,7 @@ func (x *AdvanceFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFenceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceFenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{10}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdvanceFenceRequest) GetPartition() string {
@@ -790,7 +881,7 @@ type AdvanceFenceResponse struct {
 
 func (x *AdvanceFenceResponse) Reset() {
 	*x = AdvanceFenceResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +893,7 @@ func (x *AdvanceFenceResponse) String() string {
 func (*AdvanceFenceResponse) ProtoMessage() {}
 
 func (x *AdvanceFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +906,7 @@ func (x *AdvanceFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFenceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceFenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdvanceFenceResponse) GetFence() []byte {
@@ -837,7 +928,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +940,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +953,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteResponse) GetVersion() uint64 {
@@ -894,7 +985,7 @@ type CompareAndSwapRequest struct {
 
 func (x *CompareAndSwapRequest) Reset() {
 	*x = CompareAndSwapRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +997,7 @@ func (x *CompareAndSwapRequest) String() string {
 func (*CompareAndSwapRequest) ProtoMessage() {}
 
 func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1010,7 @@ func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompareAndSwapRequest) GetPartition() string {
@@ -976,7 +1067,7 @@ type CompareAndSwapResponse struct {
 
 func (x *CompareAndSwapResponse) Reset() {
 	*x = CompareAndSwapResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1079,7 @@ func (x *CompareAndSwapResponse) String() string {
 func (*CompareAndSwapResponse) ProtoMessage() {}
 
 func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1092,7 @@ func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapResponse.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompareAndSwapResponse) GetSwapped() bool {
@@ -1040,7 +1131,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1143,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1156,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanRequest) GetPartition() string {
@@ -1115,7 +1206,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1218,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1231,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanResponse) GetRecords() []*Record {
@@ -1176,7 +1267,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1279,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1292,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CallBatch) GetTimeoutMs() uint32 {
@@ -1227,7 +1318,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1330,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1343,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResultBatch) GetResults() []*ResultBatch_Result {
@@ -1279,7 +1370,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1382,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1395,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1359,7 +1450,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1462,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1475,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -1435,7 +1526,7 @@ type CallBatch_Call struct {
 
 func (x *CallBatch_Call) Reset() {
 	*x = CallBatch_Call{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1538,7 @@ func (x *CallBatch_Call) String() string {
 func (*CallBatch_Call) ProtoMessage() {}
 
 func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1551,7 @@ func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch_Call.ProtoReflect.Descriptor instead.
 func (*CallBatch_Call) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *CallBatch_Call) GetId() uint64 {
@@ -1500,7 +1591,7 @@ type ResultBatch_Result struct {
 
 func (x *ResultBatch_Result) Reset() {
 	*x = ResultBatch_Result{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1603,7 @@ func (x *ResultBatch_Result) String() string {
 func (*ResultBatch_Result) ProtoMessage() {}
 
 func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1616,7 @@ func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch_Result.ProtoReflect.Descriptor instead.
 func (*ResultBatch_Result) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *ResultBatch_Result) GetId() uint64 {
@@ -1571,7 +1662,11 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\aWriteID\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12(\n" +
-	"\x10is_first_attempt\x18\x03 \x01(\bR\x0eisFirstAttempt\"<\n" +
+	"\x10is_first_attempt\x18\x03 \x01(\bR\x0eisFirstAttempt\"7\n" +
+	"\x17GetWritePositionRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\"A\n" +
+	"\x18GetWritePositionResponse\x12%\n" +
+	"\x0ewrite_position\x18\x01 \x01(\x04R\rwritePosition\"<\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
@@ -1626,15 +1721,15 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\fScanResponse\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.bulkmover.v1.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc0\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe0\x02\n" +
 	"\tCallBatch\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x122\n" +
-	"\x05calls\x18\x02 \x03(\v2\x1c.bulkmover.v1.CallBatch.CallR\x05calls\x1a\xdf\x01\n" +
+	"\x05calls\x18\x02 \x03(\v2\x1c.bulkmover.v1.CallBatch.CallR\x05calls\x1a\xff\x01\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x06method\x18\x02 \x01(\x0e2#.bulkmover.v1.CallBatch.Call.MethodR\x06method\x12\x18\n" +
-	"\arequest\x18\x03 \x01(\fR\arequest\"p\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\"\x8f\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1642,7 +1737,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"METHOD_PUT\x10\x02\x12\x11\n" +
 	"\rMETHOD_DELETE\x10\x03\x12\x1b\n" +
-	"\x17METHOD_COMPARE_AND_SWAP\x10\x04\"\xbe\x01\n" +
+	"\x17METHOD_COMPARE_AND_SWAP\x10\x04\x12\x1d\n" +
+	"\x19METHOD_GET_WRITE_POSITION\x10\x05\"\xbe\x01\n" +
 	"\vResultBatch\x12:\n" +
 	"\aresults\x18\x01 \x03(\v2 .bulkmover.v1.ResultBatch.ResultR\aresults\x1as\n" +
 	"\x06Result\x12\x0e\n" +
@@ -1674,7 +1770,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds2\x87\x05\n" +
+	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds2\xea\x05\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.bulkmover.v1.GetRequest\x1a\x19.bulkmover.v1.GetResponse\x12I\n" +
 	"\bMultiGet\x12\x1d.bulkmover.v1.MultiGetRequest\x1a\x1e.bulkmover.v1.MultiGetResponse\x12<\n" +
@@ -1682,7 +1778,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x06Delete\x12\x1b.bulkmover.v1.DeleteRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12[\n" +
 	"\x0eCompareAndSwap\x12#.bulkmover.v1.CompareAndSwapRequest\x1a$.bulkmover.v1.CompareAndSwapResponse\x12@\n" +
 	"\x05Batch\x12\x1a.bulkmover.v1.BatchRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12U\n" +
-	"\fAdvanceFence\x12!.bulkmover.v1.AdvanceFenceRequest\x1a\".bulkmover.v1.AdvanceFenceResponse\x12=\n" +
+	"\fAdvanceFence\x12!.bulkmover.v1.AdvanceFenceRequest\x1a\".bulkmover.v1.AdvanceFenceResponse\x12a\n" +
+	"\x10GetWritePosition\x12%.bulkmover.v1.GetWritePositionRequest\x1a&.bulkmover.v1.GetWritePositionResponse\x12=\n" +
 	"\x04Scan\x12\x19.bulkmover.v1.ScanRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12C\n" +
 	"\tMultiplex\x12\x17.bulkmover.v1.CallBatch\x1a\x19.bulkmover.v1.ResultBatch(\x010\x01B7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbb\x06proto3"
 
@@ -1699,67 +1796,71 @@ func file_bulkmoverpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_bulkmoverpb_kv_proto_goTypes = []any{
-	(CallBatch_Call_Method)(0),     // 0: bulkmover.v1.CallBatch.Call.Method
-	(Refusal_Reason)(0),            // 1: bulkmover.v1.Refusal.Reason
-	(*Record)(nil),                 // 2: bulkmover.v1.Record
-	(*Mutation)(nil),               // 3: bulkmover.v1.Mutation
-	(*WriteID)(nil),                // 4: bulkmover.v1.WriteID
-	(*GetRequest)(nil),             // 5: bulkmover.v1.GetRequest
-	(*GetResponse)(nil),            // 6: bulkmover.v1.GetResponse
-	(*MultiGetRequest)(nil),        // 7: bulkmover.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),       // 8: bulkmover.v1.MultiGetResponse
-	(*PutRequest)(nil),             // 9: bulkmover.v1.PutRequest
-	(*DeleteRequest)(nil),          // 10: bulkmover.v1.DeleteRequest
-	(*BatchRequest)(nil),           // 11: bulkmover.v1.BatchRequest
-	(*AdvanceFenceRequest)(nil),    // 12: bulkmover.v1.AdvanceFenceRequest
-	(*AdvanceFenceResponse)(nil),   // 13: bulkmover.v1.AdvanceFenceResponse
-	(*WriteResponse)(nil),          // 14: bulkmover.v1.WriteResponse
-	(*CompareAndSwapRequest)(nil),  // 15: bulkmover.v1.CompareAndSwapRequest
-	(*CompareAndSwapResponse)(nil), // 16: bulkmover.v1.CompareAndSwapResponse
-	(*ScanRequest)(nil),            // 17: bulkmover.v1.ScanRequest
-	(*ScanResponse)(nil),           // 18: bulkmover.v1.ScanResponse
-	(*CallBatch)(nil),              // 19: bulkmover.v1.CallBatch
-	(*ResultBatch)(nil),            // 20: bulkmover.v1.ResultBatch
-	(*Refusal)(nil),                // 21: bulkmover.v1.Refusal
-	(*Route)(nil),                  // 22: bulkmover.v1.Route
-	(*CallBatch_Call)(nil),         // 23: bulkmover.v1.CallBatch.Call
-	(*ResultBatch_Result)(nil),     // 24: bulkmover.v1.ResultBatch.Result
+	(CallBatch_Call_Method)(0),       // 0: bulkmover.v1.CallBatch.Call.Method
+	(Refusal_Reason)(0),              // 1: bulkmover.v1.Refusal.Reason
+	(*Record)(nil),                   // 2: bulkmover.v1.Record
+	(*Mutation)(nil),                 // 3: bulkmover.v1.Mutation
+	(*WriteID)(nil),                  // 4: bulkmover.v1.WriteID
+	(*GetWritePositionRequest)(nil),  // 5: bulkmover.v1.GetWritePositionRequest
+	(*GetWritePositionResponse)(nil), // 6: bulkmover.v1.GetWritePositionResponse
+	(*GetRequest)(nil),               // 7: bulkmover.v1.GetRequest
+	(*GetResponse)(nil),              // 8: bulkmover.v1.GetResponse
+	(*MultiGetRequest)(nil),          // 9: bulkmover.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),         // 10: bulkmover.v1.MultiGetResponse
+	(*PutRequest)(nil),               // 11: bulkmover.v1.PutRequest
+	(*DeleteRequest)(nil),            // 12: bulkmover.v1.DeleteRequest
+	(*BatchRequest)(nil),             // 13: bulkmover.v1.BatchRequest
+	(*AdvanceFenceRequest)(nil),      // 14: bulkmover.v1.AdvanceFenceRequest
+	(*AdvanceFenceResponse)(nil),     // 15: bulkmover.v1.AdvanceFenceResponse
+	(*WriteResponse)(nil),            // 16: bulkmover.v1.WriteResponse
+	(*CompareAndSwapRequest)(nil),    // 17: bulkmover.v1.CompareAndSwapRequest
+	(*CompareAndSwapResponse)(nil),   // 18: bulkmover.v1.CompareAndSwapResponse
+	(*ScanRequest)(nil),              // 19: bulkmover.v1.ScanRequest
+	(*ScanResponse)(nil),             // 20: bulkmover.v1.ScanResponse
+	(*CallBatch)(nil),                // 21: bulkmover.v1.CallBatch
+	(*ResultBatch)(nil),              // 22: bulkmover.v1.ResultBatch
+	(*Refusal)(nil),                  // 23: bulkmover.v1.Refusal
+	(*Route)(nil),                    // 24: bulkmover.v1.Route
+	(*CallBatch_Call)(nil),           // 25: bulkmover.v1.CallBatch.Call
+	(*ResultBatch_Result)(nil),       // 26: bulkmover.v1.ResultBatch.Result
 }
 var file_bulkmoverpb_kv_proto_depIdxs = []int32{
-	6,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
+	8,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
 	4,  // 1: bulkmover.v1.PutRequest.write_id:type_name -> bulkmover.v1.WriteID
 	4,  // 2: bulkmover.v1.DeleteRequest.write_id:type_name -> bulkmover.v1.WriteID
 	3,  // 3: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
 	4,  // 4: bulkmover.v1.BatchRequest.write_id:type_name -> bulkmover.v1.WriteID
 	4,  // 5: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
 	2,  // 6: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
-	23, // 7: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
-	24, // 8: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
+	25, // 7: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
+	26, // 8: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
 	1,  // 9: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
-	22, // 10: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
+	24, // 10: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
 	0,  // 11: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
-	5,  // 12: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
-	7,  // 13: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
-	9,  // 14: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
-	10, // 15: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
-	15, // 16: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
-	11, // 17: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
-	12, // 18: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
-	17, // 19: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
-	19, // 20: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
-	6,  // 21: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
-	8,  // 22: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
-	14, // 23: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
-	14, // 24: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
-	16, // 25: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
-	14, // 26: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
-	13, // 27: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
-	18, // 28: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
-	20, // 29: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
+	7,  // 12: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
+	9,  // 13: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
+	11, // 14: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
+	12, // 15: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
+	17, // 16: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
+	13, // 17: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
+	14, // 18: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
+	5,  // 19: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
+	19, // 20: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
+	21, // 21: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
+	8,  // 22: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
+	10, // 23: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
+	16, // 24: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
+	16, // 25: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
+	18, // 26: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
+	16, // 27: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
+	15, // 28: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
+	6,  // 29: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
+	20, // 30: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
+	22, // 31: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1776,7 +1877,7 @@ func file_bulkmoverpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_kv_proto_rawDesc), len(file_bulkmoverpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

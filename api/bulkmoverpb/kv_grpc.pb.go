@@ -19,15 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KV_Get_FullMethodName            = "/bulkmover.v1.KV/Get"
-	KV_MultiGet_FullMethodName       = "/bulkmover.v1.KV/MultiGet"
-	KV_Put_FullMethodName            = "/bulkmover.v1.KV/Put"
-	KV_Delete_FullMethodName         = "/bulkmover.v1.KV/Delete"
-	KV_CompareAndSwap_FullMethodName = "/bulkmover.v1.KV/CompareAndSwap"
-	KV_Batch_FullMethodName          = "/bulkmover.v1.KV/Batch"
-	KV_AdvanceFence_FullMethodName   = "/bulkmover.v1.KV/AdvanceFence"
-	KV_Scan_FullMethodName           = "/bulkmover.v1.KV/Scan"
-	KV_Multiplex_FullMethodName      = "/bulkmover.v1.KV/Multiplex"
+	KV_Get_FullMethodName              = "/bulkmover.v1.KV/Get"
+	KV_MultiGet_FullMethodName         = "/bulkmover.v1.KV/MultiGet"
+	KV_Put_FullMethodName              = "/bulkmover.v1.KV/Put"
+	KV_Delete_FullMethodName           = "/bulkmover.v1.KV/Delete"
+	KV_CompareAndSwap_FullMethodName   = "/bulkmover.v1.KV/CompareAndSwap"
+	KV_Batch_FullMethodName            = "/bulkmover.v1.KV/Batch"
+	KV_AdvanceFence_FullMethodName     = "/bulkmover.v1.KV/AdvanceFence"
+	KV_GetWritePosition_FullMethodName = "/bulkmover.v1.KV/GetWritePosition"
+	KV_Scan_FullMethodName             = "/bulkmover.v1.KV/Scan"
+	KV_Multiplex_FullMethodName        = "/bulkmover.v1.KV/Multiplex"
 )
 
 // KVClient is the client API for KV service.
@@ -49,6 +50,8 @@ type KVClient interface {
 	// AdvanceFence gives the partition a new fence. Once it has returned, no batch that carries an earlier
 	// fence applies, however long that batch is delayed. It changes no record, and may be repeated.
 	AdvanceFence(ctx context.Context, in *AdvanceFenceRequest, opts ...grpc.CallOption) (*AdvanceFenceResponse, error)
+	// GetWritePosition returns the position for a WriteID. The response to each write has it too.
+	GetWritePosition(ctx context.Context, in *GetWritePositionRequest, opts ...grpc.CallOption) (*GetWritePositionResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Multiplex carries many small calls on one stream, for a fraction of the CPU time of unary calls.
@@ -136,6 +139,16 @@ func (c *kVClient) AdvanceFence(ctx context.Context, in *AdvanceFenceRequest, op
 	return out, nil
 }
 
+func (c *kVClient) GetWritePosition(ctx context.Context, in *GetWritePositionRequest, opts ...grpc.CallOption) (*GetWritePositionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetWritePositionResponse)
+	err := c.cc.Invoke(ctx, KV_GetWritePosition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanResponse)
@@ -178,6 +191,8 @@ type KVServer interface {
 	// AdvanceFence gives the partition a new fence. Once it has returned, no batch that carries an earlier
 	// fence applies, however long that batch is delayed. It changes no record, and may be repeated.
 	AdvanceFence(context.Context, *AdvanceFenceRequest) (*AdvanceFenceResponse, error)
+	// GetWritePosition returns the position for a WriteID. The response to each write has it too.
+	GetWritePosition(context.Context, *GetWritePositionRequest) (*GetWritePositionResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Multiplex carries many small calls on one stream, for a fraction of the CPU time of unary calls.
@@ -215,6 +230,9 @@ func (UnimplementedKVServer) Batch(context.Context, *BatchRequest) (*WriteRespon
 }
 func (UnimplementedKVServer) AdvanceFence(context.Context, *AdvanceFenceRequest) (*AdvanceFenceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdvanceFence not implemented")
+}
+func (UnimplementedKVServer) GetWritePosition(context.Context, *GetWritePositionRequest) (*GetWritePositionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetWritePosition not implemented")
 }
 func (UnimplementedKVServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
@@ -369,6 +387,24 @@ func _KV_AdvanceFence_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_GetWritePosition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetWritePositionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).GetWritePosition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_GetWritePosition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).GetWritePosition(ctx, req.(*GetWritePositionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ScanRequest)
 	if err := dec(in); err != nil {
@@ -428,6 +464,10 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AdvanceFence",
 			Handler:    _KV_AdvanceFence_Handler,
+		},
+		{
+			MethodName: "GetWritePosition",
+			Handler:    _KV_GetWritePosition_Handler,
 		},
 		{
 			MethodName: "Scan",

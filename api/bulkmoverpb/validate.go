@@ -31,6 +31,8 @@ func ValidateRequest(request any) (partition string, err error) {
 		}
 	case *AdvanceFenceRequest:
 		partition = request.GetPartition()
+	case *GetWritePositionRequest:
+		partition = request.GetPartition()
 	case *CreatePartitionRequest:
 		return "", ValidatePartitionName(request.GetName())
 	case *PartitionRequest:
@@ -44,6 +46,9 @@ func ValidateRequest(request any) (partition string, err error) {
 		return "", ValidatePartitionName(request.GetPartition())
 	default:
 		return "", nil
+	}
+	if err == nil {
+		err = validateWriteID(request)
 	}
 	if err != nil {
 		return "", err

@@ -11,7 +11,18 @@ func (s *Summary) FormatDigest() string {
 	return fmt.Sprintf("%016x%016x", s.GetDigestHigh(), s.GetDigestLow())
 }
 
-// HasSameRecords reports whether s and other agree in all but their version.
+// HasSameContent reports whether s and other describe the same records and the same write results.
+func (s *Summary) HasSameContent(other *Summary) bool {
+	return s.HasSameRecords(other) && s.GetResults().IsEqual(other.GetResults())
+}
+
+// IsEqual reports whether t and other describe the same results. A nil table is an empty one at position 0.
+func (t *ResultTable) IsEqual(other *ResultTable) bool {
+	return t.GetFloor() == other.GetFloor() && t.GetSplit() == other.GetSplit() && t.GetEnd() == other.GetEnd() &&
+		t.GetOlderChecksum() == other.GetOlderChecksum() && t.GetNewerChecksum() == other.GetNewerChecksum()
+}
+
+// HasSameRecords reports whether s and other agree in their digest, key count and logical bytes.
 func (s *Summary) HasSameRecords(other *Summary) bool {
 	return s.GetDigestHigh() == other.GetDigestHigh() && s.GetDigestLow() == other.GetDigestLow() &&
 		s.GetKeyCount() == other.GetKeyCount() && s.GetLogicalBytes() == other.GetLogicalBytes()

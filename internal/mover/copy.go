@@ -60,7 +60,7 @@ func (m *Mover) stepCopy() {
 	}
 	state := m.destination.state
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
-	if !hasChunksLeft && storemachine.IsComparable(state.Move) && !state.Summary.HasSameRecords(state.Move.ExporterSummary) {
+	if !hasChunksLeft && storemachine.IsComparable(state.Move) && !state.Summary.HasSameContent(state.Move.ExporterSummary) {
 		m.recoverFromMismatch(state.Move.ExporterSummary, state.Summary)
 		return
 	}
@@ -106,7 +106,8 @@ func (m *Mover) stepWindow() bool {
 		}
 	}
 	position := transfer.Position{
-		Coverage: state.Coverage, ChangesThrough: state.Move.GetChangesThrough(), SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move),
+		ResultsEnd: state.Summary.GetResults().GetEnd(),
+		Coverage:   state.Coverage, ChangesThrough: state.Move.GetChangesThrough(), SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move),
 	}
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
 	if !hasChunksLeft || m.isBacklogOverThreshold() {

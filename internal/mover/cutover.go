@@ -100,7 +100,7 @@ func (c *cutoverState) abortAttempt(now time.Time) {
 // latest change batch.
 func (m *Mover) isCaughtUp() bool {
 	state := m.destination.state
-	return keyrange.IsFull(state.GetCoverage()) && storemachine.IsComparable(state.Move) && state.Summary.HasSameRecords(state.Move.ExporterSummary)
+	return keyrange.IsFull(state.GetCoverage()) && storemachine.IsComparable(state.Move) && state.Summary.HasSameContent(state.Move.ExporterSummary)
 }
 
 // stepCatchUp sends change batches until the next one is predicted to be short, and then freezes.
@@ -222,7 +222,7 @@ func (m *Mover) commitIfPrepared(current *attempt) {
 		if state.GetAppliedIndex() < current.prepareIndex || state.Move.ChangesThrough < current.lastWriteIndex || !storemachine.IsComparable(state.Move) {
 			return false
 		}
-		if !state.Summary.HasSameRecords(current.summary) {
+		if !state.Summary.HasSameContent(current.summary) {
 			// If the source was unfrozen meanwhile, the state may be newer; stepCopy then compares it.
 			return false
 		}

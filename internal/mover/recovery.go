@@ -49,6 +49,11 @@ func hasFullChangeIndex(replica *transfer.WatchedReplica) bool {
 }
 
 func (m *Mover) recoverFromMismatch(source, destination *clusterpb.Summary) {
+	if source.HasSameRecords(destination) {
+		m.abandonStore("digest mismatch: the source has the write results {%v} and the destination has {%v}",
+			source.Results, destination.Results)
+		return
+	}
 	m.abandonStore("digest mismatch: the source has %d keys with digest %s and the destination has %d keys with digest %s",
 		source.KeyCount, source.FormatDigest(), destination.KeyCount, destination.FormatDigest())
 }

@@ -127,22 +127,35 @@ func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (parti
 	return result, err
 }
 
-func (s kvServer) applyMutations(ctx context.Context, name string, mutations ...*bulkmoverpb.Mutation) (*bulkmoverpb.WriteResponse, error) {
-	result, err := s.applyWrite(ctx, &clusterpb.Write{Partition: name, Mutations: mutations})
-	return &bulkmoverpb.WriteResponse{Version: result.Version}, err
+func (s kvServer) applyMutations(ctx context.Context, write *clusterpb.Write) (*bulkmoverpb.WriteResponse, error) {
+	result, err := s.applyWrite(ctx, write)
+	return &bulkmoverpb.WriteResponse{Version: result.Version, WritePosition: result.Position}, err
 }
 
 func (s kvServer) Put(ctx context.Context, request *bulkmoverpb.PutRequest) (*bulkmoverpb.WriteResponse, error) {
-	return s.applyMutations(ctx, request.Partition, &bulkmoverpb.Mutation{Key: request.Key, Value: request.Value})
+	mutations := []*bulkmoverpb.Mutation{{Key: request.Key, Value: request.Value}}
+	return s.applyMutations(ctx, &clusterpb.Write{Partition: request.Partition, Mutations: mutations, Id: request.WriteId})
 }
 
 func (s kvServer) Delete(ctx context.Context, request *bulkmoverpb.DeleteRequest) (*bulkmoverpb.WriteResponse, error) {
-	return s.applyMutations(ctx, request.Partition, &bulkmoverpb.Mutation{Key: request.Key, Delete: true})
+	mutations := []*bulkmoverpb.Mutation{{Key: request.Key, Delete: true}}
+	return s.applyMutations(ctx, &clusterpb.Write{Partition: request.Partition, Mutations: mutations, Id: request.WriteId})
 }
 
 func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) (*bulkmoverpb.WriteResponse, error) {
-	result, err := s.applyWrite(ctx, &clusterpb.Write{Partition: request.Partition, Mutations: request.Mutations, Fence: request.Fence})
-	return &bulkmoverpb.WriteResponse{Version: result.Version}, err
+	return s.applyMutations(ctx, &clusterpb.Write{
+		Partition: request.Partition, Mutations: request.Mutations, Fence: request.Fence, Id: request.WriteId,
+	})
+}
+
+func (s kvServer) GetWritePosition(
+	ctx context.Context, request *bulkmoverpb.GetWritePositionRequest,
+) (*bulkmoverpb.GetWritePositionResponse, error) {
+	response := &bulkmoverpb.GetWritePositionResponse{}
+	return response, s.replica.Read(ctx, request.Partition, func(store *partition.Store) error {
+		response.WritePosition = store.GetState().Summary.Results.GetEnd()
+		return nil
+	})
 }
 
 func (s kvServer) AdvanceFence(ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest) (*bulkmoverpb.AdvanceFenceResponse, error) {
@@ -153,8 +166,9 @@ func (s kvServer) AdvanceFence(ctx context.Context, request *bulkmoverpb.Advance
 func (s kvServer) CompareAndSwap(ctx context.Context, request *bulkmoverpb.CompareAndSwapRequest) (*bulkmoverpb.CompareAndSwapResponse, error) {
 	result, err := s.applyWrite(ctx, &clusterpb.Write{
 		Partition: request.Partition,
+		Id:        request.WriteId,
 		Mutations: []*bulkmoverpb.Mutation{{Key: request.Key, Value: request.Value}},
 		Condition: &clusterpb.Write_Condition{Key: request.Key, ExpectedValue: request.ExpectedValue, ExpectedAbsent: request.ExpectedAbsent},
 	})
-	return &bulkmoverpb.CompareAndSwapResponse{Swapped: result.Applied, Version: result.Version}, err
+	return &bulkmoverpb.CompareAndSwapResponse{Swapped: result.Applied, Version: result.Version, WritePosition: result.Position}, err
 }

@@ -44,6 +44,8 @@ func (s kvServer) serveMultiplexedCall(ctx context.Context, method multiplex.Met
 		return serveEncodedRequest(ctx, s.node, "KV/Delete", request, &bulkmoverpb.DeleteRequest{}, s.Delete)
 	case bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP:
 		return serveEncodedRequest(ctx, s.node, "KV/CompareAndSwap", request, &bulkmoverpb.CompareAndSwapRequest{}, s.CompareAndSwap)
+	case bulkmoverpb.CallBatch_Call_METHOD_GET_WRITE_POSITION:
+		return serveEncodedRequest(ctx, s.node, "KV/GetWritePosition", request, &bulkmoverpb.GetWritePositionRequest{}, s.GetWritePosition)
 	}
 	return nil, multiplex.ErrRequiresUnary
 }

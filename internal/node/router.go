@@ -66,6 +66,7 @@ func (r *router) intercept(ctx context.Context, request any, info *grpc.UnarySer
 	}
 	refusal := bulkmoverpb.GetRefusal(err)
 	if refusal == nil || !refusal.IsRetryable() || refusal.Reason == bulkmoverpb.Refusal_REASON_OVERLOADED ||
+		refusal.Reason == bulkmoverpb.Refusal_REASON_STALE_WRITE_ID ||
 		len(metadata.ValueFromIncomingContext(ctx, client.DirectHeader)) > 0 {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/workload"
 )
 
@@ -218,17 +219,25 @@ func BenchmarkGet(b *testing.B) {
 func BenchmarkOverwrite(b *testing.B) {
 	store := openLoadedStore(b, workload.ShapeEdges)
 	keys := store.sampleKeys(500_000)
-	b.Run("cached", func(b *testing.B) { measureOverwrites(b, store, keys[:1000]) })
-	b.Run("uniform", func(b *testing.B) { measureOverwrites(b, store, keys) })
+	for _, hasIDs := range []bool{false, true} {
+		b.Run(fmt.Sprint("cached/hasIDs=", hasIDs), func(b *testing.B) { measureOverwrites(b, store, keys[:1000], hasIDs) })
+		b.Run(fmt.Sprint("uniform/hasIDs=", hasIDs), func(b *testing.B) { measureOverwrites(b, store, keys, hasIDs) })
+	}
 }
 
-func measureOverwrites(b *testing.B, store *testStore, keys [][]byte) {
-	random, writes := newRandom(2), make([]IndexedWrite, 16)
+func measureOverwrites(b *testing.B, store *testStore, keys [][]byte, hasIDs bool) {
+	random, writes := newRandom(store.getIndex()), make([]IndexedWrite, 16)
 	initialCPUTime := getCPUTime()
 	for b.Loop() {
 		for index := range writes {
 			put := &bulkmoverpb.Mutation{Key: keys[random.IntN(len(keys))], Value: generateBytes(random, 44)}
 			writes[index] = IndexedWrite{store.getIndex() + 1 + uint64(index), &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{put}}}
+			if write, table := writes[index].Write, store.GetState().Summary.Results; hasIDs {
+				// The position lags by the writes that a busy client has in flight.
+				position := table.GetEnd() - min(table.GetEnd(), 100)
+				write.Id = &bulkmoverpb.WriteID{Position: position, Nonce: generateBytes(random, bulkmoverpb.NonceBytes)}
+				write.GenerationSize = storemachine.GenerationSize
+			}
 		}
 		_, err := store.ApplyWrites(writes)
 		requireNoError(b, err)

@@ -65,6 +65,7 @@ type Engine struct {
 	readerOptions      sstable.ReaderOptions
 
 	retainedChangeIndexBytes uint64
+	results                  resultCache
 
 	reclaimerWakeup chan struct{}
 	// exiting is closed by PrepareExit.
@@ -88,6 +89,7 @@ func NewEngine(config EngineConfig) *Engine {
 	coreCount := runtime.GOMAXPROCS(0)
 	e := &Engine{
 		retainedChangeIndexBytes: cmp.Or(config.RetainedChangeIndexBytes, RetainedChangeIndexBytes),
+		results:                  resultCache{epochSize: resultCacheEpochSize},
 
 		fs:                 cmp.Or(config.FS, vfs.Default),
 		logger:             cmp.Or(config.Logger, slog.Default()),

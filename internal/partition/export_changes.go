@@ -46,8 +46,8 @@ func (c *changedKeys) removeKey(key []byte) {
 
 // ExportChanges builds the change batch that starts after request.From. It ends at the snapshot, or at
 // request.MaxThrough unless that is 0, or with the log entry that reaches maxBytes or maxChangeBatchKeys.
-// Values that have grown since that entry can add up to maxBytes more. The buffer is nil if the
-// file is absent or inline; otherwise the caller must release it.
+// Values that have grown since that entry can add up to maxBytes more, and the write results up to about 8 MiB. The buffer
+// is nil if the file is absent or inline; otherwise the caller must release it.
 func (v *View) ExportChanges(
 	ctx context.Context, request *clusterpb.ExportRequest_Changes, maxBytes int, pacer pacing.Pacer,
 ) (*clusterpb.ChangeBatch, *Buffer, error) {
@@ -84,12 +84,17 @@ func (v *View) ExportChanges(
 		return nil, nil, err
 	}
 	batch.SnapshotBounds = bounds.SelectForBatch(from, batch.Through)
+	batch.ResultsFrom = storemachine.GetResultsFrom(state.Summary.Results, request.ResultsFrom)
+	segment, err := v.exportResults(batch.ResultsFrom, meter)
+	if err != nil {
+		return nil, nil, err
+	}
 	var buffer *Buffer
-	batch.File, buffer, err = v.buildChangeFile(keys, maxBytes, meter)
+	batch.File, buffer, err = v.buildChangeFile(segment, keys, maxBytes, meter)
 	if errors.Is(err, errValuesGrew) {
 		// The remaining keys have exactly the sizes that the change index lists.
 		if err = v.omitRewrittenKeys(keys, batch.Through, math.MaxInt, meter); err == nil {
-			batch.File, buffer, err = v.buildChangeFile(keys, maxBytes, meter)
+			batch.File, buffer, err = v.buildChangeFile(segment, keys, maxBytes, meter)
 		}
 	}
 	if err != nil {
@@ -125,14 +130,19 @@ func (v *View) scanChangeRecords(from, through uint64, meter *pacingMeter, visit
 	})
 }
 
-// buildChangeFile writes the current value or a deletion for each key. It returns errValuesGrew if
-// they exceed the listed sizes by more than maxGrowthBytes.
-func (v *View) buildChangeFile(keys *changedKeys, maxGrowthBytes int, meter *pacingMeter) (*clusterpb.File, *Buffer, error) {
-	if len(keys.recordBytes) == 0 {
+// buildChangeFile writes a segment of write results, which may be empty, and the current value or a deletion for
+// each key. It returns errValuesGrew if the values exceed the listed sizes by more than maxGrowthBytes.
+func (v *View) buildChangeFile(segment []byte, keys *changedKeys, maxGrowthBytes int, meter *pacingMeter) (*clusterpb.File, *Buffer, error) {
+	if len(segment) == 0 && len(keys.recordBytes) == 0 {
 		return nil, nil, meter.chargeRemainder()
 	}
 	builder := v.store.engine.newTableBuilder()
 	defer builder.discard()
+	if len(segment) > 0 {
+		if err := builder.writer.Set(resultLowerBound, segment); err != nil {
+			return nil, nil, err
+		}
+	}
 	growthBytes := -keys.totalBytes
 	for _, key := range slices.Sorted(maps.Keys(keys.recordBytes)) {
 		value, found, err := v.seekRecord([]byte(key))

@@ -14,11 +14,12 @@ import (
 // formatVersion identifies the key layout, the change record encoding and the table format.
 const formatVersion = 1
 
-// Key layout, in key order. The state key directly follows the newest change record, so a flushed
-// table that holds both overlaps neither older change records nor data.
+// Key layout, in key order. The state key directly follows the newest change record and precedes the newest
+// write result, so a flushed table that holds all three overlaps neither older ones nor data.
 const (
 	changePrefix = 'c' // followed by a big-endian log index
 	statePrefix  = 'm'
+	resultPrefix = 'n' // see results.go
 	dataPrefix   = 'r' // followed by the record's key
 )
 

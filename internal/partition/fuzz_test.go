@@ -58,7 +58,7 @@ func FuzzReadChanges(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content []byte) {
 		checksum := xxh3.Hash128(content)
 		file := &clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(len(content)), InlineData: content}
-		_, err := source.readMutations(file, keyrange.NewFull(), getStagedPath)
+		_, err := source.readFileContent(file, keyrange.NewFull(), getStagedPath)
 		if _, isFileError := errors.AsType[*FileError](err); err != nil && !isFileError {
 			t.Errorf("error %v is not a FileError", err)
 		}

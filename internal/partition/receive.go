@@ -68,7 +68,7 @@ func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
 func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
 	s.deferral.renewAt(time.Now())
 	accepted, state := storemachine.PlanTransfer(state, transfer)
-	mutations, err := s.readMutations(accepted.Changes.GetFile(), state.Coverage, path)
+	content, err := s.readFileContent(accepted.Changes.GetFile(), state.Coverage, path)
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfe
 		return err
 	}
 	if accepted.Changes != nil {
-		return s.applyChanges(storemachine.CopyState(state), index, accepted.Changes, mutations)
+		return s.applyChanges(storemachine.CopyState(state), index, accepted.Changes, content)
 	}
 	if isIngested {
 		return nil
@@ -92,39 +92,50 @@ func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfe
 	return s.commitState(state)
 }
 
-func (s *Store) applyChanges(state *clusterpb.StoreState, index uint64, changes *clusterpb.ChangeBatch, mutations []*bulkmoverpb.Mutation) error {
-	writer, err := s.newRecordWriter(state, []IndexedWrite{{Write: &clusterpb.Write{Mutations: mutations}}})
+func (s *Store) applyChanges(state *clusterpb.StoreState, index uint64, changes *clusterpb.ChangeBatch, content fileContent) error {
+	writer, err := s.newRecordWriter(state, []IndexedWrite{{Write: &clusterpb.Write{Mutations: content.mutations}}})
 	if err != nil {
 		return err
 	}
 	defer writer.close()
 	state.AppliedIndex = index
-	storemachine.ApplyChanges(state, changes)
-	if err := writer.applyMutations(mutations); err != nil {
+	if err := storemachine.ApplyChanges(state, changes, content.results, &writer.results); err != nil {
 		return err
 	}
-	return s.commitBatch(writer.batch, state)
+	if err := writer.applyMutations(content.mutations); err != nil {
+		return err
+	}
+	return writer.commit()
 }
 
-// readMutations verifies a file, which may be nil, and returns its mutations in coverage.
-func (s *Store) readMutations(file *clusterpb.File, coverage keyrange.Set, path PathFunc) ([]*bulkmoverpb.Mutation, error) {
+// fileContent is a decoded transfer file. Only that of a change batch has results.
+type fileContent struct {
+	mutations []*bulkmoverpb.Mutation
+	results   []storemachine.StoredResult
+}
+
+// readFileContent verifies a file, which may be nil, and returns its results and its mutations in coverage.
+func (s *Store) readFileContent(file *clusterpb.File, coverage keyrange.Set, path PathFunc) (content fileContent, _ error) {
 	if file == nil {
-		return nil, nil
+		return content, nil
 	}
-	content, err := readVerifiedFile(s.engine.fs, file, path)
+	encoded, err := readVerifiedFile(s.engine.fs, file, path)
 	if err != nil {
-		return nil, &FileError{File: file, Err: err}
+		return content, &FileError{File: file, Err: err}
 	}
-	var mutations []*bulkmoverpb.Mutation
-	err = s.engine.scanTable(bytes.NewReader(content), int64(len(content)), func(key, value []byte, isDeleted bool) {
+	visitSegment := func(segment []byte) (err error) {
+		content.results, err = decodeSegment(nil, segment)
+		return err
+	}
+	err = s.engine.scanTableWithResults(bytes.NewReader(encoded), int64(len(encoded)), visitSegment, func(key, value []byte, isDeleted bool) {
 		if keyrange.ContainsKey(coverage, key) {
-			mutations = append(mutations, &bulkmoverpb.Mutation{Key: bytes.Clone(key), Value: bytes.Clone(value), Delete: isDeleted})
+			content.mutations = append(content.mutations, &bulkmoverpb.Mutation{Key: bytes.Clone(key), Value: bytes.Clone(value), Delete: isDeleted})
 		}
 	})
 	if err != nil {
-		return nil, &FileError{File: file, Err: err}
+		return content, &FileError{File: file, Err: err}
 	}
-	return mutations, nil
+	return content, nil
 }
 
 func readVerifiedFile(fs vfs.FS, file *clusterpb.File, path PathFunc) ([]byte, error) {
@@ -142,11 +153,11 @@ func (s *Store) writeChunks(chunks []*clusterpb.Chunk, state *clusterpb.StoreSta
 	defer batch.Close()
 	var dataKey []byte
 	for _, chunk := range chunks {
-		records, err := s.readMutations(chunk.File, keyrange.Set{chunk.Range}, path)
+		content, err := s.readFileContent(chunk.File, keyrange.Set{chunk.Range}, path)
 		if err != nil {
 			return false, err
 		}
-		for _, record := range records {
+		for _, record := range content.mutations {
 			dataKey = appendDataKey(dataKey[:0], record.Key)
 			if err := batch.Set(dataKey, record.Value, nil); err != nil {
 				return false, err

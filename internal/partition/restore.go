@@ -34,6 +34,8 @@ type Restore struct {
 	// parts is in key order.
 	parts     []*restorePart
 	fileCount int
+	// replay is nil until the first ReplayWrite.
+	replay *resultReplay
 }
 
 // restorePart is every record of keyRange at one index of this group's log.
@@ -273,15 +275,6 @@ func (e *Engine) scanTableFile(path string, visit func(key, value []byte, isDele
 		return err
 	}
 	return e.scanTable(file, info.Size(), visit)
-}
-
-// ResetMetadata removes the tables of the change index and of the state, and writes the state from memory. The change
-// index restarts at the applied index, as after a repair. Only the store's mutator may call it.
-func (s *Store) ResetMetadata() error {
-	return s.runMutation(func(state *clusterpb.StoreState) error {
-		state.ChangeIndexFloor, state.ChangeIndexTrimmedBytes = state.AppliedIndex, state.ChangeIndexAddedBytes
-		return s.replaceSpan(pebble.KeyRange{Start: []byte{changePrefix}, End: dataLowerBound}, nil, state)
-	})
 }
 
 // replaceSpan removes every stored key of span, and ingests the tables at inputs together with state. It does not read

@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 // A write reads the previous record of its key, so damage can stop a store below the index of the chunks that replace
@@ -25,20 +26,16 @@ func (r *Restore) ReplayWrite(write IndexedWrite) error {
 				return r.containsWrite(mutation.GetKey(), write.Index)
 			},
 		)
-		if len(mutations) == 0 {
-			return nil
+		isConditionMet, err := r.isReplayedConditionMet(write, len(mutations) > 0)
+		if err != nil {
+			return err
 		}
-		if condition := write.Write.GetCondition(); condition != nil {
-			if r.containsWrite(condition.Key, write.Index) {
-				return fmt.Errorf(
-					"the write at index %d changes another key than its condition's, whose value is lost",
-					write.Index,
-				)
-			}
-			records := []trackedRecord{{key: condition.Key, hasCondition: true}}
-			if err := s.readRecords(records); err != nil || !records[0].meetsCondition(condition) {
-				return err
-			}
+		if r.replay == nil {
+			r.replay = newResultReplay(s, state)
+		}
+		_, changesRecords, err := storemachine.ApplyWrite(r.replay.state, write.Index, write.Write, isConditionMet, r.replay)
+		if err != nil || !changesRecords || len(mutations) == 0 {
+			return err
 		}
 		writer, err := s.newRecordWriter(state, []IndexedWrite{{Write: &clusterpb.Write{Mutations: mutations}}})
 		if err != nil {
@@ -52,13 +49,62 @@ func (r *Restore) ReplayWrite(write IndexedWrite) error {
 	})
 }
 
+// isReplayedConditionMet assumes that a condition on a key whose chunk has the write was met. That decides no record,
+// and FinishReplay finds out if it has made a write result wrong.
+func (r *Restore) isReplayedConditionMet(write IndexedWrite, hasOtherMutations bool) (bool, error) {
+	condition := write.Write.GetCondition()
+	switch {
+	case condition == nil:
+		return true, nil
+	case !r.containsWrite(condition.Key, write.Index):
+		records := []trackedRecord{{key: condition.Key, hasCondition: true}}
+		err := r.store.readRecords(records)
+		return records[0].meetsCondition(condition), err
+	case hasOtherMutations:
+		return false, fmt.Errorf("the write at index %d changes another key than its condition's, whose value is lost", write.Index)
+	}
+	return true, nil
+}
+
+// resultReplay is the storemachine.ResultStorage of a replay. It keeps new results in memory until they are checked.
+type resultReplay struct {
+	// state has the applied index, the version and the result table as of the last replayed write.
+	state    *clusterpb.StoreState
+	stored   resultFinder
+	added    []storemachine.StoredResult
+	outcomes map[storemachine.WriteID]storemachine.Outcome
+}
+
+func newResultReplay(store *Store, state *clusterpb.StoreState) *resultReplay {
+	state = storemachine.CopyState(state)
+	state.Repair = nil
+	return &resultReplay{
+		state: state, stored: resultFinder{store: store, minPosition: state.Summary.Results.GetFloor()}, outcomes: map[storemachine.WriteID]storemachine.Outcome{},
+	}
+}
+
+func (r *resultReplay) FindResult(id storemachine.WriteID) (storemachine.Outcome, bool, error) {
+	if outcome, isFound := r.outcomes[id]; isFound {
+		return outcome, true, nil
+	}
+	return r.stored.findResult(id)
+}
+
+func (r *resultReplay) AddResult(result storemachine.StoredResult) error {
+	r.added, r.outcomes[result.ID] = append(r.added, result), result.Outcome
+	return nil
+}
+
+func (r *resultReplay) EvictResults(uint64) error { return nil }
+
 // containsWrite reports whether a chunk holds key at index or later.
 func (r *Restore) containsWrite(key []byte, index uint64) bool {
 	part := r.findPart(key)
 	return part != nil && part.state.AppliedIndex >= index
 }
 
-// FinishReplay ends the repair at the state of the newest chunk.
+// FinishReplay ends the repair at the state of the newest chunk. If the replay's write results differ from that state's,
+// it discards them and returns ErrDigestMismatch. The ordinary repair then needs only those results and later changes.
 func (r *Restore) FinishReplay() error {
 	newest := r.getNewestState()
 	err := r.store.runMutation(func(state *clusterpb.StoreState) error {
@@ -66,7 +112,17 @@ func (r *Restore) FinishReplay() error {
 			ChangesThrough: newest.GetAppliedIndex(),
 			MaxExportIndex: newest.GetAppliedIndex(),
 		}
-		return r.store.commitState(state)
+		writer, err := r.store.newRecordWriter(state, nil)
+		if err != nil {
+			return err
+		}
+		defer writer.close()
+		if table := newest.GetSummary().GetResults(); r.replay != nil && r.replay.state.Summary.Results.IsEqual(table) {
+			if err := storemachine.MergeResults(state, table, r.replay.added, &writer.results); err != nil {
+				return err
+			}
+		}
+		return writer.commit()
 	})
 	if err != nil {
 		return err

@@ -31,10 +31,10 @@ func TestChangeBatchOmitsTheWritesThatChunksContain(t *testing.T) {
 		source.write(newPut(fmt.Sprint("a", round), nil), newPut(fmt.Sprint("b", round), nil), newPut(fmt.Sprint("c", round), nil))
 	}
 	part := source.exportChangesFor(destination.GetState(), 0)
-	mutations, err := destination.readMutations(part.transfer.Changes.File, keyrange.NewFull(), getStagedPath)
+	content, err := destination.readFileContent(part.transfer.Changes.File, keyrange.NewFull(), getStagedPath)
 	requireNoError(t, err)
-	if !slices.EqualFunc(mutations, []string{"a0", "a1", "b1"}, func(m *bulkmoverpb.Mutation, key string) bool { return string(m.Key) == key }) {
-		t.Errorf("the batch has %v, expected a0, a1 and b1", mutations)
+	if !slices.EqualFunc(content.mutations, []string{"a0", "a1", "b1"}, func(m *bulkmoverpb.Mutation, key string) bool { return string(m.Key) == key }) {
+		t.Errorf("the batch has %v, expected a0, a1 and b1", content.mutations)
 	}
 	destination.receive(source.exportChunk(newRange("c", ""), 1<<20))
 	destination.receive(part)

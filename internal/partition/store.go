@@ -36,6 +36,7 @@ type Store struct {
 	writeRate      writeRate
 	damagedTables  damagedTables
 	scrub          scrubState
+	cachedResults  cachedResults
 
 	// Pebble removes the keys of a replaced span before it makes their replacements visible, and also from open
 	// snapshots. A read therefore starts under replacementMutex, and a snapshot ends when replacementCount changes.

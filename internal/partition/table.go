@@ -121,6 +121,13 @@ func (e *Engine) inspectTable(source io.ReaderAt, size int64, inspect func(sstab
 // scanTable visits the sets and deletions of a transfer table in key order. The key and value are
 // valid only during the call.
 func (e *Engine) scanTable(source io.ReaderAt, size int64, visit func(key, value []byte, isDeleted bool)) error {
+	return e.scanTableWithResults(source, size, nil, visit)
+}
+
+// scanTableWithResults is scanTable for a table that may have a segment of write results, unless visitSegment is nil.
+func (e *Engine) scanTableWithResults(
+	source io.ReaderAt, size int64, visitSegment func([]byte) error, visit func(key, value []byte, isDeleted bool),
+) error {
 	return e.inspectTable(source, size, func(iterator sstable.Iterator) error {
 		for entry := iterator.First(); entry != nil; entry = iterator.Next() {
 			value, _, err := entry.Value(nil)
@@ -128,6 +135,12 @@ func (e *Engine) scanTable(source io.ReaderAt, size int64, visit func(key, value
 				return err
 			}
 			key, isDeleted := entry.K.UserKey, entry.Kind() == pebble.InternalKeyKindDelete
+			if visitSegment != nil && bytes.Equal(key, resultLowerBound) {
+				if err := visitSegment(value); err != nil {
+					return err
+				}
+				continue
+			}
 			if len(key) == 0 || key[0] != dataPrefix || !isDeleted && entry.Kind() != pebble.InternalKeyKindSet {
 				return fmt.Errorf("table entry %q of kind %s is not a record or a deletion", key, entry.Kind())
 			}

@@ -33,12 +33,14 @@ func (s *Store) ApplyWrites(writes []IndexedWrite) ([]WriteResult, error) {
 			return err
 		}
 		defer writer.close()
+		writer.results.committed = s.newResultFinder(writes)
+		writer.results.uncommitted = make(map[storemachine.WriteID]storemachine.Outcome, len(writes))
 		for position, write := range writes {
 			if results[position], err = writer.applyWrite(write); err != nil {
 				return err
 			}
 		}
-		return s.commitBatch(writer.batch, state)
+		return writer.commit()
 	})
 	if err != nil {
 		return nil, err
@@ -48,8 +50,10 @@ func (s *Store) ApplyWrites(writes []IndexedWrite) ([]WriteResult, error) {
 
 // recordWriter builds one Pebble batch and keeps the summary of state in step with it.
 type recordWriter struct {
-	batch *pebble.Batch
-	state *clusterpb.StoreState
+	store   *Store
+	batch   *pebble.Batch
+	state   *clusterpb.StoreState
+	results resultWriter
 	// records has the record of each condition and mutation that has not been visited, in order.
 	records []*trackedRecord
 	hasher  *recordHasher
@@ -62,7 +66,7 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 	useCount, writtenBytes, batchBytes := 0, 0, 1<<10
 	for _, write := range writes {
 		useCount += len(write.Write.GetMutations()) + 1
-		batchBytes += 32
+		batchBytes += 64
 		for _, mutation := range write.Write.GetMutations() {
 			writtenBytes += len(mutation.GetKey()) + len(mutation.GetValue())
 			batchBytes += 2*len(mutation.GetKey()) + len(mutation.GetValue()) + 16
@@ -85,9 +89,21 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 		}
 	}
 	s.writeRate.addBytes(writtenBytes)
+	batch := s.database.NewBatchWithSize(batchBytes)
 	return &recordWriter{
-		batch: s.database.NewBatchWithSize(batchBytes), state: state, records: byPosition, hasher: hasherPool.Get().(*recordHasher),
+		store: s, batch: batch, state: state, results: resultWriter{batch: batch}, records: byPosition, hasher: hasherPool.Get().(*recordHasher),
 	}, nil
+}
+
+func (w *recordWriter) commit() error {
+	if err := w.results.writeSegment(); err != nil {
+		return err
+	}
+	if err := w.store.commitBatch(w.batch, w.state); err != nil {
+		return err
+	}
+	w.store.engine.results.addResults(&w.store.cachedResults, w.state.Summary.Results.GetEnd(), w.results.uncommitted)
+	return nil
 }
 
 func (w *recordWriter) takeRecords(recordCount int) []*trackedRecord {
@@ -102,8 +118,9 @@ func (w *recordWriter) close() {
 }
 
 func (w *recordWriter) applyWrite(write IndexedWrite) (WriteResult, error) {
-	result, err := storemachine.ApplyWrite(w.state, write.Index, w.isConditionMet(write.Write.GetCondition()))
-	if err != nil || !result.Applied {
+	isConditionMet := w.isConditionMet(write.Write.GetCondition())
+	result, changesRecords, err := storemachine.ApplyWrite(w.state, write.Index, write.Write, isConditionMet, &w.results)
+	if err != nil || !changesRecords {
 		w.takeRecords(len(write.Write.GetMutations()))
 		return result, err
 	}

@@ -91,6 +91,7 @@ func getPosition(local Local) transfer.Position {
 	return transfer.Position{
 		Coverage:       local.State.GetCoverage(),
 		ChangesThrough: checkpoint.ChangesThrough,
+		ResultsEnd:     local.State.GetSummary().GetResults().GetEnd(),
 		SnapshotBounds: storemachine.ListRequestBounds(local.State.GetCoverage(), checkpoint),
 		MinIndex:       max(local.RequiredIndex, checkpoint.MaxExportIndex, checkpoint.ChangesThrough),
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,6 +13,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/catalog"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 const (
@@ -69,14 +71,36 @@ func (r *Replica) Write(ctx context.Context, write *clusterpb.Write, term uint64
 	if term != 0 && term != leader.Term {
 		return partition.WriteResult{}, r.NewNotLeaderError()
 	}
-	if _, err := r.admitRequest(leader, write.Partition, (*catalog.Catalog).ResolveWrite); err != nil {
+	owned, err := r.admitRequest(leader, write.Partition, (*catalog.Catalog).ResolveWrite)
+	if err != nil {
 		return partition.WriteResult{}, err
+	}
+	if write.Id != nil {
+		write.GenerationSize = storemachine.GenerationSize
+		if table := r.getResultTable(owned.StoreID); storemachine.IsStaleWriteID(table, write.Id, write.GenerationSize) {
+			return partition.WriteResult{}, bulkmoverpb.NewStaleWriteIDError(write.Partition, write.Id, table.GetEnd())
+		}
 	}
 	if err := r.checkSpaceForWrites(); err != nil {
 		return partition.WriteResult{}, err
 	}
 	result, err := r.propose(ctx, &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}, leader.Term, nil)
+	switch {
+	case errors.Is(err, storemachine.ErrResultUnavailable):
+		// The code tells the client that another attempt, at another replica, can return the result.
+		err = status.Error(codes.Unavailable, err.Error())
+	case result.Write.IsStale:
+		err = bulkmoverpb.NewStaleWriteIDError(write.Partition, write.Id, result.Write.Position)
+	}
 	return result.Write, err
+}
+
+// getResultTable returns the result table of this replica's copy of a store, or nil if that is not usable.
+func (r *Replica) getResultTable(storeID uint64) *clusterpb.ResultTable {
+	if store := r.copies.Get(storeID).GetStore(); store != nil {
+		return store.GetState().Summary.Results
+	}
+	return nil
 }
 
 // Propose applies a catalog command at the leader. It does not wait for a store to apply it.
@@ -91,6 +115,7 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (Resu
 	switch kind := command.Kind.(type) {
 	case *clusterpb.Command_CreatePartition:
 		kind.CreatePartition.MaxStoreCount = uint64(r.config.Resources.StoreCount)
+		kind.CreatePartition.WritePosition = storemachine.NewWritePosition(kind.CreatePartition.Id)
 	case *clusterpb.Command_BeginIncoming:
 		kind.BeginIncoming.MaxStoreCount = uint64(r.config.Resources.StoreCount)
 	}

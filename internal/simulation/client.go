@@ -1,21 +1,28 @@
 package simulation
 
 import (
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 const (
 	maxScanKeys  = 64
 	hotKeyCount  = 16
 	maxWriteKeys = 3
+	// A write with an ID is sent again after an error or attemptTimeout, until it has had maxAttemptCount.
+	attemptTimeout  = 300 * time.Millisecond
+	maxAttemptCount = 30
 )
 
-// workload is an open-loop client of one partition. It never repeats a request.
+var errStaleWriteID = errors.New("the write's ID is stale")
+
+// workload is an open-loop client of one partition. It repeats only a write that has an ID.
 type workload struct {
 	// interval is the mean time between writes, and between reads.
 	interval time.Duration
@@ -62,28 +69,73 @@ func (s *simulation) drawRecords(model *partitionModel, load *workload) (records
 	return records
 }
 
-func (s *simulation) sendWrite(to *node, model *partitionModel, records []record) {
+func (s *simulation) newWrite(model *partitionModel, records []record) *clusterpb.Write {
 	write := &clusterpb.Write{Partition: model.name}
 	for _, written := range records {
 		write.Mutations = append(write.Mutations, &bulkmoverpb.Mutation{Key: encodeKey(written.key), Value: encodeValue(written.value), Delete: written.value == 0})
 	}
-	s.startCall(nil, to, &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}, 0, func(response proto.Message, err error) {
-		switch version := model.versions[write]; {
-		case err == errConnectionLost: //nolint:errorlint // The simulated network does not wrap it.
-		case err != nil:
-			if model.refused[write] = true; version != 0 {
+	if s.generationSize > 0 {
+		nonce := append(encodeValue(0), encodeValue(s.allocateID())...)
+		write.Id, write.GenerationSize = &bulkmoverpb.WriteID{Position: model.writePosition, Nonce: nonce}, s.generationSize
+	}
+	return write
+}
+
+func (s *simulation) sendWrite(to *node, model *partitionModel, records []record) {
+	s.sendAttempts(to, model, s.newWrite(model, records), 1, func(storemachine.Outcome, error) {})
+}
+
+// sendAttempts sends attempt number attemptCount of write and any that must follow, and passes the last result to handle.
+func (s *simulation) sendAttempts(
+	to *node, model *partitionModel, write *clusterpb.Write, attemptCount int, handle func(storemachine.Outcome, error),
+) {
+	var timeout time.Duration
+	if write.Id != nil {
+		timeout = attemptTimeout
+	}
+	s.startCall(nil, to, &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}, timeout, func(response proto.Message, err error) {
+		expected, hasApplied := model.outcomes[write]
+		switch {
+		case err == nil:
+			s.checkAcknowledgement(model, write, response.(*bulkmoverpb.CompareAndSwapResponse))
+		case errors.Is(err, errStaleWriteID):
+			model.writePosition = response.(*bulkmoverpb.CompareAndSwapResponse).WritePosition
+		case write.Id != nil && attemptCount < maxAttemptCount:
+			s.schedule(s.drawDuration(0, attemptTimeout), func() {
+				if leaders := model.owner.listLeaders(); len(leaders) > 0 {
+					to = drawElement(s.random, leaders...)
+				}
+				s.sendAttempts(to, model, write, attemptCount+1, handle)
+			})
+			return
+		case write.Id == nil && !errors.Is(err, errConnectionLost):
+			if model.refused[write] = true; hasApplied {
 				s.failf("the write {%v} committed and was refused with: %v", write, err)
 			}
-		case version == 0 || response.(*clusterpb.Summary).Version != version:
-			s.failf("the write {%v} is acknowledged with {%v}, expected version %d", write, response, version)
-		default:
-			s.counts["write acknowledged"]++
-			if model.lastAcknowledgedAt != 0 {
-				model.longestWriteGap = max(model.longestWriteGap, s.now-model.lastAcknowledgedAt)
-			}
-			model.lastAcknowledgedAt = s.now
 		}
+		handle(expected, err)
 	})
+}
+
+// encodeWriteResult returns a node's answer to a write.
+func encodeWriteResult(result storemachine.WriteResult) (proto.Message, error) {
+	response := &bulkmoverpb.CompareAndSwapResponse{Swapped: result.Applied, Version: result.Version, WritePosition: result.Position}
+	if result.IsStale {
+		return response, errStaleWriteID
+	}
+	return response, nil
+}
+
+func (s *simulation) checkAcknowledgement(model *partitionModel, write *clusterpb.Write, response *bulkmoverpb.CompareAndSwapResponse) {
+	expected, hasApplied := model.outcomes[write]
+	if !hasApplied || expected != (storemachine.Outcome{Applied: response.Swapped, Version: response.Version}) {
+		s.failf("the write {%v} is acknowledged with {%v}, expected %+v (applied: %t)", write, response, expected, hasApplied)
+	}
+	s.counts["write acknowledged"]++
+	if model.lastAcknowledgedAt != 0 {
+		model.longestWriteGap = max(model.longestWriteGap, s.now-model.lastAcknowledgedAt)
+	}
+	model.lastAcknowledgedAt, model.writePosition = s.now, max(model.writePosition, response.WritePosition)
 }
 
 // sendRead scans some keys, which must reflect every write that was committed before now.

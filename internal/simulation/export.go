@@ -21,9 +21,9 @@ func getFileID(file *clusterpb.File) fileID {
 	return fileID{file.GetChecksumHigh(), file.GetChecksumLow()}
 }
 
-// buildFile registers a file with records. It returns nil if there are none.
-func (s *store) buildFile(records []record) *clusterpb.File {
-	if len(records) == 0 {
+// buildFile registers a file with records and write results. It returns nil if there are none.
+func (s *store) buildFile(records []record, results ...storemachine.StoredResult) *clusterpb.File {
+	if len(records) == 0 && len(results) == 0 {
 		return nil
 	}
 	checksum, file := &clusterpb.Summary{}, &clusterpb.File{}
@@ -34,8 +34,12 @@ func (s *store) buildFile(records []record) *clusterpb.File {
 			file.Size += s.model.getRecordBytes(member.key)
 		}
 	}
+	for _, result := range results {
+		partition.AddRecord(checksum, result.ID.Nonce[:], encodeValue(result.Position))
+		file.Size += modelledResultBytes
+	}
 	file.ChecksumHigh, file.ChecksumLow = checksum.DigestHigh, checksum.DigestLow
-	s.files[getFileID(file)] = records
+	s.files[getFileID(file)], s.fileResults[getFileID(file)] = records, results
 	return file
 }
 
@@ -79,7 +83,7 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 		case changes.From > through:
 			s.failf("the export {%v} starts after index %d, where it must end", request, through)
 		default:
-			response.Transfer = &clusterpb.Transfer{Changes: s.exportChanges(changes.From, through, changes.SnapshotBounds)}
+			response.Transfer = &clusterpb.Transfer{Changes: s.exportChanges(changes, through)}
 		}
 		return response, nil
 	}
@@ -99,7 +103,8 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 	return response, nil
 }
 
-func (s *store) exportChanges(from, through uint64, bounds storemachine.SnapshotBounds) *clusterpb.ChangeBatch {
+func (s *store) exportChanges(request *clusterpb.ExportRequest_Changes, through uint64) *clusterpb.ChangeBatch {
+	from, bounds := request.From, storemachine.SnapshotBounds(request.SnapshotBounds)
 	batch := &clusterpb.ChangeBatch{From: from, Through: through, SnapshotIndex: s.state.AppliedIndex, ExporterSummary: s.state.Summary}
 	keys, sizeBytes := map[int]bool{}, uint64(0)
 	first := sort.Search(len(s.changeIndex), func(position int) bool { return s.changeIndex[position].index > from })
@@ -124,7 +129,10 @@ func (s *store) exportChanges(from, through uint64, bounds storemachine.Snapshot
 	for _, key := range listKeys(keys) {
 		records = append(records, record{key, s.values[key]})
 	}
-	if batch.File = s.buildFile(records); batch.File != nil && batch.File.Size <= partition.MaxInlineBytes {
+	batch.ResultsFrom = storemachine.GetResultsFrom(s.state.Summary.Results, request.ResultsFrom)
+	results := s.listResultsAfter(batch.ResultsFrom)
+	s.counts["write result exported"] += len(results)
+	if batch.File = s.buildFile(records, results...); batch.File != nil && batch.File.Size <= partition.MaxInlineBytes {
 		batch.File.InlineData = []byte{0}
 	}
 	return batch

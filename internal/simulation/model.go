@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
 )
 
@@ -65,9 +66,11 @@ type partitionModel struct {
 	// version counts the committed writes, and histories holds each key's values by version.
 	version   uint64
 	histories []keyHistory
-	// versions maps each committed write to its version, and refused holds those that must not commit.
-	versions map[*clusterpb.Write]uint64
+	// outcomes maps each write that has applied to its outcome, and refused holds those that must not apply.
+	outcomes map[*clusterpb.Write]storemachine.Outcome
 	refused  map[*clusterpb.Write]bool
+	// writePosition is the latest that a response has carried.
+	writePosition uint64
 
 	// owner is the group that serves the partition or, in a cutover, served it last.
 	owner *group
@@ -83,7 +86,7 @@ func (s *simulation) createPartition(shape partitionShape, owner *group) {
 	shape.maxSplitBytes = cmp.Or(shape.maxSplitBytes, transfer.ChunkBytes)
 	model := &partitionModel{
 		partitionShape: shape, name: fmt.Sprintf("p%d", len(s.models)), owner: owner,
-		versions: map[*clusterpb.Write]uint64{}, refused: map[*clusterpb.Write]bool{},
+		outcomes: map[*clusterpb.Write]storemachine.Outcome{}, refused: map[*clusterpb.Write]bool{},
 	}
 	for key := range shape.keyCount {
 		model.histories = append(model.histories, keyHistory{{0, shape.getInitialValue(key)}})
@@ -97,12 +100,26 @@ func (s *simulation) findModel(name string) *partitionModel {
 	return s.models[slices.IndexFunc(s.models, func(model *partitionModel) bool { return model.name == name })]
 }
 
-func (s *simulation) recordCommittedWrite(model *partitionModel, write *clusterpb.Write) {
-	if model.refused[write] || model.versions[write] != 0 {
+// recordCommittedWrite applies write to model at most once. Every attempt of a write has the same message.
+func (s *simulation) recordCommittedWrite(model *partitionModel, write *clusterpb.Write, isStale bool) {
+	_, hasApplied := model.outcomes[write]
+	switch {
+	case model.refused[write] || hasApplied && write.Id == nil:
 		s.failf("the write {%v} committed after it was refused, or twice", write)
+	case hasApplied && isStale:
+		s.counts["write repeated after its eviction"]++
+	case hasApplied:
+		s.counts["write repeated"]++
+	}
+	if hasApplied || isStale {
+		return
+	}
+	if !meetsCondition(write, func(key int) uint64 { return model.histories[key].getValueAt(model.version) }) {
+		model.outcomes[write] = storemachine.Outcome{Version: model.version}
+		return
 	}
 	model.version++
-	model.versions[write] = model.version
+	model.outcomes[write] = storemachine.Outcome{Applied: true, Version: model.version}
 	for _, written := range decodeWrite(write) {
 		model.histories[written.key] = append(model.histories[written.key], revision{model.version, written.value})
 	}

@@ -98,8 +98,9 @@ func (s *simulation) startCall(from, to *node, request proto.Message, timeout ti
 		return c
 	}
 	send()
-	// A client's write is not idempotent, and no transport repeats it.
-	if command, _ := request.(*clusterpb.Command); command.GetWrite() == nil && s.drawChance(s.network.duplicationProbability) {
+	// A client's write without an ID is not idempotent, and no transport repeats it.
+	command, _ := request.(*clusterpb.Command)
+	if write := command.GetWrite(); (write == nil || write.Id != nil) && s.drawChance(s.network.duplicationProbability) {
 		s.counts["call duplicated"]++
 		s.schedule(s.drawDuration(0, drawElement(s.random, 10*time.Millisecond, time.Second, 20*time.Second)), send)
 	}

@@ -88,14 +88,17 @@ func (g *group) applyToReference(index uint64, command *clusterpb.Command, store
 		g.references[storeID] = g.newReferenceStore(g.findModel(g.reference.GetStore(storeID).Partition))
 	}
 	reference := g.references[storeID]
-	reference.applyCommand(index, command)
+	result := reference.applyCommand(index, command)
 	reference.flush()
 	reference.states = append(reference.states, reference.state)
 	if write := command.GetWrite(); write != nil {
 		if reference.model.owner != g {
 			g.failf("group %d accepts a write to %s, which group %d owns", g.id, write.Partition, reference.model.owner.id)
 		}
-		g.recordCommittedWrite(reference.model, write)
+		g.recordCommittedWrite(reference.model, write, result.IsStale)
+		if version := reference.state.Summary.Version; version != reference.model.version {
+			g.failf("%s is at version %d after the write {%v}, expected %d", write.Partition, version, write, reference.model.version)
+		}
 	}
 	if ingest := command.GetIngest(); ingest != nil {
 		move := g.findMove(ingest.MoveId)
@@ -179,8 +182,8 @@ func (g *group) checkCommit(move *moveRecord, commit *clusterpb.CommitMove) {
 	}
 	source, destination := g.references[move.sourceStoreID], move.destination.references[record.StoreId]
 	destination.checkAgainstModel("at the commit", move.model.version, 0, move.model.keyCount)
-	if !source.state.Summary.HasSameRecords(destination.state.Summary) || !source.state.Summary.HasSameRecords(commit.Summary) ||
-		!destination.state.Summary.HasSameRecords(commit.DestinationSummary) {
+	if !source.state.Summary.HasSameContent(destination.state.Summary) || !source.state.Summary.HasSameContent(commit.Summary) ||
+		!destination.state.Summary.HasSameContent(commit.DestinationSummary) {
 		g.failf("move %d commits {%v} with {%v} at the source and {%v} at the destination",
 			commit.MoveId, commit, source.state.Summary, destination.state.Summary)
 	}
@@ -265,7 +268,7 @@ func (c *storeCopy) checkAppliedState() {
 		n.failf("store %d on %v is at index %d, which is none of its commands", c.id, n, state.AppliedIndex)
 	}
 	expected := states[position]
-	if !state.Summary.HasSameRecords(expected.Summary) || state.Summary.Version != expected.Summary.Version || !hasSameCoverage(state, expected) ||
+	if !state.Summary.HasSameContent(expected.Summary) || state.Summary.Version != expected.Summary.Version || !hasSameCoverage(state, expected) ||
 		state.Move.GetChangesThrough() != expected.Move.GetChangesThrough() || state.Move.GetMaxExportIndex() != expected.Move.GetMaxExportIndex() {
 		n.failf("store %d on %v is in state {%v}, expected {%v}", c.id, n, state, expected)
 	}

@@ -39,7 +39,7 @@ var expectedEvents = []string{
 	"copy restarted", "cutover attempt given up", "command refused at apply", "chunk rejected", "change batch rejected", "export below the floor",
 	"missing file obtained", "command dropped for a repair", "incremental repair", "repair from an empty store", "repair finished",
 	"write omitted from a change batch", "command read from the log", "samples compared",
-	"write acknowledged", "read served",
+	"write acknowledged", "read served", "write repeated", "write repeated after its eviction", "write result exported",
 }
 
 func TestMain(m *testing.M) {
@@ -68,6 +68,7 @@ func drawConfig(seed uint64) config {
 			smallRecordBytes: drawElement[uint64](random, 100, 100, 60<<10), maxSplitBytes: drawElement[uint64](random, 4<<20, 200<<20, 1<<40),
 		})
 	}
+	drawn.generationSize = drawElement[uint32](random, 0, 8, 100, 1000)
 	return drawn
 }
 

@@ -107,7 +107,7 @@ func (n *node) applyEntry(applied *entry) {
 	} else if applied.command.GetWrite() != nil {
 		queued.Done = func(result storemachine.WriteResult, err error) {
 			if err == nil {
-				respond(&clusterpb.Summary{Version: result.Version}, nil)
+				respond(encodeWriteResult(result))
 			}
 		}
 	} else {

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
 const groupSize = 3
@@ -35,6 +36,10 @@ type config struct {
 	bytesPerSecond float64
 	// logRetention, changeIndexLimit and retainedChangeIndexLimit count log entries.
 	logRetention, changeIndexLimit, retainedChangeIndexLimit int
+	// generationSize is Write.GenerationSize. If it is 0, writes have no ID and are never repeated.
+	generationSize uint32
+	// forgetsResults makes every store miss its write results, to show that the oracle notices.
+	forgetsResults bool
 	// trace, if set, receives one line for each call, commit and fault.
 	trace io.Writer
 }
@@ -74,7 +79,8 @@ type simulation struct {
 	models         []*partitionModel
 	network        network
 	// files holds the content of every exported file. A node can read only those that it holds.
-	files map[fileID][]record
+	files       map[fileID][]record
+	fileResults map[fileID][]storemachine.StoredResult
 	// lastID is the latest ID given to a partition, move, replica or written value.
 	lastID uint64
 
@@ -99,6 +105,7 @@ func runSimulation(config config, scenario func(*simulation)) (s *simulation, er
 	s = &simulation{
 		config: config, random: rand.New(rand.NewPCG(config.seed, 0)),
 		nodesByAddress: map[string]*node{}, files: map[fileID][]record{}, counts: map[string]int{},
+		fileResults: map[fileID][]storemachine.StoredResult{},
 	}
 	defer func() {
 		switch cause := recover().(type) {

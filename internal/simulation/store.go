@@ -26,6 +26,8 @@ type changeRecord struct {
 type storeVersion struct {
 	state       *clusterpb.StoreState
 	changeIndex []changeRecord
+	// results is in order of position.
+	results []storemachine.StoredResult
 }
 
 // store holds records in place of partition.Store. Package storemachine makes each change to its state.
@@ -72,6 +74,13 @@ func decodeWrite(write *clusterpb.Write) (records []record) {
 		records = append(records, written)
 	}
 	return records
+}
+
+// meetsCondition evaluates the condition of write, if it has one, on the values that getValue returns.
+func meetsCondition(write *clusterpb.Write, getValue func(key int) uint64) bool {
+	condition := write.Condition
+	return condition == nil ||
+		getValue(int(binary.BigEndian.Uint32(condition.Key))) == binary.BigEndian.Uint64(condition.ExpectedValue)
 }
 
 // getKeyBounds returns the indexes of the keys in keyRange, as [start, end).
@@ -139,9 +148,12 @@ func (s *store) applyCommand(index uint64, command *clusterpb.Command) (result s
 	var err error
 	switch kind := command.Kind.(type) {
 	case *clusterpb.Command_Write:
-		result, err = storemachine.ApplyWrite(state, index, true)
-		s.requireAccepted(err)
-		s.writeRecords(decodeWrite(kind.Write))
+		var changesRecords bool
+		isConditionMet := meetsCondition(kind.Write, func(key int) uint64 { return s.values[key] })
+		result, changesRecords, err = storemachine.ApplyWrite(state, index, kind.Write, isConditionMet, s)
+		if s.requireAccepted(err); changesRecords {
+			s.writeRecords(decodeWrite(kind.Write))
+		}
 	case *clusterpb.Command_Ingest:
 		s.requireAccepted(storemachine.CheckNextIndex(state, index))
 		state.AppliedIndex = index
@@ -202,7 +214,7 @@ func (s *store) applyTransfer(transfer *clusterpb.Transfer) {
 		s.ingestChunk(chunk)
 	}
 	if changes := accepted.Changes; changes != nil {
-		storemachine.ApplyChanges(state, changes)
+		s.requireAccepted(storemachine.ApplyChanges(state, changes, s.fileResults[getFileID(changes.File)], s))
 		s.writeRecords(slices.DeleteFunc(slices.Clone(s.files[getFileID(changes.File)]), func(changed record) bool {
 			return !keyrange.ContainsKey(state.Coverage, encodeKey(changed.key))
 		}))

@@ -62,13 +62,14 @@ func (s *Scrubber) restoreStore(ctx context.Context, local *Copy, store *partiti
 	if err != nil {
 		return err
 	}
-	if damage.IncludesMetadata {
-		if err := local.runTask(ctx, store, store.ResetMetadata); err != nil {
-			return err
-		}
-		s.restoredRangeCount.Add(1)
-	}
 	var errs []error
+	if damage.IncludesMetadata {
+		if err := local.restoreMetadata(ctx, store); err != nil {
+			errs = append(errs, err)
+		} else {
+			s.restoredRangeCount.Add(1)
+		}
+	}
 	for _, keyRange := range damage.Ranges {
 		if local.GetStore() != store {
 			break // A repair follows the previous restore.
@@ -83,6 +84,23 @@ func (s *Scrubber) restoreStore(ctx context.Context, local *Copy, store *partiti
 	_, err = store.ListDamage() // It forgets the tables that were replaced.
 	notify.Wake(s.wakeScrub)
 	return errors.Join(append(errs, err)...)
+}
+
+// restoreMetadata replaces the damaged tables that hold no records. Damaged write results need a repair. Without an
+// intact peer the copy stays as it is, so that one replica can still export; later writes then evict those results.
+func (c *Copy) restoreMetadata(ctx context.Context, store *partition.Store) error {
+	err := c.runTask(ctx, store, store.ResetMetadata)
+	if !errors.Is(err, partition.ErrRangeDamaged) {
+		return err
+	}
+	if !slices.ContainsFunc(c.listPeerExporters(ctx), func(peer exporter) bool { return peer.isIntact }) {
+		return fmt.Errorf("the write results are damaged, and no replica is intact: %w", err)
+	}
+	return c.runTask(ctx, store, func() error {
+		c.isRepairing.Store(true)
+		c.usable.Store(nil)
+		return store.DiscardMetadata()
+	})
 }
 
 func (s *Scrubber) restoreRange(

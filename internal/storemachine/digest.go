@@ -11,7 +11,7 @@ func hasCommittedSummary(state *clusterpb.StoreState, committed *clusterpb.Summa
 }
 
 func isSameSummary(a, b *clusterpb.Summary) bool {
-	return a.HasSameRecords(b) && a.GetVersion() == b.GetVersion()
+	return a.HasSameContent(b) && a.GetVersion() == b.GetVersion()
 }
 
 // Verdict is the result of comparing a copy's digest with those of the other replicas.

@@ -21,6 +21,10 @@ type WriteResult struct {
 	Applied bool
 	// Version is the partition's version after the write.
 	Version uint64
+	// Position is the end of the result table, for the ID of a later write.
+	Position uint64
+	// IsStale is true if the write did not apply because its ID's position is outside the result table.
+	IsStale bool
 }
 
 // Entry is a committed command for one store.

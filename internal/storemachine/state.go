@@ -28,6 +28,11 @@ var (
 func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 	summary := &clusterpb.Summary{Version: state.Summary.Version}
 	summary.Add(state.Summary)
+	if table := state.Summary.Results; table != nil {
+		summary.Results = &clusterpb.ResultTable{
+			Floor: table.Floor, Split: table.Split, End: table.End, OlderChecksum: table.OlderChecksum, NewerChecksum: table.NewerChecksum,
+		}
+	}
 	return &clusterpb.StoreState{
 		FormatVersion:           state.FormatVersion,
 		AppliedIndex:            state.AppliedIndex,
@@ -64,6 +69,9 @@ func ApplyStateCommand(state *clusterpb.StoreState, index uint64, command *clust
 			return fmt.Errorf("create at index %d: the store already has coverage at index %d", index, state.AppliedIndex)
 		}
 		state.Coverage = keyrange.NewFull()
+		if position := kind.CreatePartition.GetWritePosition(); position != 0 {
+			state.Summary.Results = &clusterpb.ResultTable{Floor: position, Split: position, End: position}
+		}
 	case *clusterpb.Command_BeginIncoming:
 		// The store keeps its records and coverage, which are the base of a reverse move.
 		state.Move = &clusterpb.Checkpoint{ChangesThrough: kind.BeginIncoming.StartIndex}
@@ -79,20 +87,32 @@ func ApplyStateCommand(state *clusterpb.StoreState, index uint64, command *clust
 	return nil
 }
 
-// ApplyWrite advances state past the write at index. If the result is Applied, the host writes the mutations and
-// updates the summary's records.
-func ApplyWrite(state *clusterpb.StoreState, index uint64, isConditionMet bool) (WriteResult, error) {
+// ApplyWrite advances state past the write at index. If changesRecords, the host writes the mutations and updates
+// the summary's records. A repeated write changes nothing, and has the result of its first application.
+func ApplyWrite(
+	state *clusterpb.StoreState, index uint64, write *clusterpb.Write, isConditionMet bool, storage ResultStorage,
+) (result WriteResult, changesRecords bool, err error) {
 	if err := CheckNextIndex(state, index); err != nil {
-		return WriteResult{}, err
+		return WriteResult{}, false, err
 	}
 	if !keyrange.IsFull(state.Coverage) {
-		return WriteResult{}, fmt.Errorf("write at index %d: %w", index, ErrNotCovered)
+		return WriteResult{}, false, fmt.Errorf("write at index %d: %w", index, ErrNotCovered)
 	}
 	state.AppliedIndex = index
+	if write.GetId() != nil {
+		if earlier, isFound, err := findEarlierResult(state.Summary.Results, NewWriteID(write.Id), storage); isFound || err != nil {
+			return earlier, false, err
+		}
+	}
 	if isConditionMet {
 		state.Summary.Version++
 	}
-	return WriteResult{Applied: isConditionMet, Version: state.Summary.Version}, nil
+	// An unmet condition is recorded too: a delayed attempt could otherwise meet it after the caller was told it had not.
+	outcome := Outcome{Applied: isConditionMet, Version: state.Summary.Version}
+	if write.GetId() != nil {
+		err = recordResult(editResults(state), NewWriteID(write.Id), outcome, write.GenerationSize, storage)
+	}
+	return WriteResult{Applied: outcome.Applied, Version: outcome.Version, Position: state.Summary.Results.GetEnd()}, isConditionMet, err
 }
 
 // BeginRepair starts a repair whose changes begin after changesThrough. The store keeps its records and coverage.
@@ -133,6 +153,9 @@ func checkRepairResult(state, peer *clusterpb.StoreState) error {
 		return fmt.Errorf("%w at index %d: %s with %d keys, expected %s with %d keys", ErrDigestMismatch, peerIndex,
 			state.Summary.FormatDigest(), state.Summary.KeyCount,
 			peer.GetSummary().FormatDigest(), peer.GetSummary().GetKeyCount())
+	case !state.Summary.Results.IsEqual(peer.GetSummary().GetResults()):
+		return fmt.Errorf("%w at index %d: write results {%v}, expected {%v}", ErrDigestMismatch, peerIndex,
+			state.Summary.Results, peer.GetSummary().GetResults())
 	}
 	return nil
 }

@@ -85,6 +85,8 @@ type Position struct {
 	Coverage       keyrange.Set
 	ChangesThrough uint64
 	SnapshotBounds storemachine.SnapshotBounds
+	// ResultsEnd is the position of the receiver's last write result.
+	ResultsEnd uint64
 	// MinIndex is the oldest exporter snapshot that the receiver can use.
 	MinIndex uint64
 	// WrittenBytesPerSecond is the rate at which the receiver falls behind in a catch-up, and 0 while it copies chunks.

@@ -123,6 +123,11 @@ func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *It
 	if exporter.IsZero() || len(batches) >= WindowChangeBatches || len(batches) > 0 && batches[len(batches)-1].Phase == Exporting {
 		return nil
 	}
+	changes.ResultsFrom = s.position.ResultsEnd
+	for _, item := range batches {
+		// If the receiver misses one of these batches, it rejects the new one.
+		changes.ResultsFrom = max(changes.ResultsFrom, item.Transfer.GetChanges().GetExporterSummary().GetResults().GetEnd())
+	}
 	s.latestIndex = max(s.latestIndex, minIndex)
 	// No chunk starts during an export that has no limit, and with a backlog one export follows another.
 	if s.hasChangeBacklog && !keyrange.IsFull(s.position.Coverage) && s.latestIndex > changes.From {

@@ -1,0 +1,32 @@
+package bulkmoverpb
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// NonceBytes is the size of a WriteID's nonce.
+const NonceBytes = 16
+
+// validateWriteID checks the WriteID of request, if it has one.
+func validateWriteID(request any) error {
+	write, isWrite := request.(interface{ GetWriteId() *WriteID })
+	if !isWrite || write.GetWriteId() == nil {
+		return nil
+	}
+	if size := len(write.GetWriteId().Nonce); size != NonceBytes {
+		return NewInvalid("write_id.nonce is %d bytes; it must be %d", size, NonceBytes)
+	}
+	return nil
+}
+
+// NewStaleWriteIDError returns the error of an attempt that did not apply because of its ID's position. It is a
+// refusal only for a first attempt, because the partition cannot tell whether an earlier one applied.
+func NewStaleWriteIDError(partition string, id *WriteID, writePosition uint64) error {
+	if id.IsFirstAttempt {
+		return newRefusalError(&Refusal{Reason: Refusal_REASON_STALE_WRITE_ID, WritePosition: writePosition},
+			"write_id.position %d is not a recent one of partition %q, whose write_position is %d", id.Position, partition, writePosition)
+	}
+	return status.Errorf(codes.OutOfRange, "partition %q, whose write_position is %d, keeps no results for write_id.position %d; "+
+		"the write will not apply from now on, but an earlier attempt may have", partition, writePosition, id.Position)
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// maxWritePositionAge is the age at which a partition's write position is read again before a write. Other clients
+// may have written so much since that the partition would no longer recognize a second attempt.
+const maxWritePositionAge = 500 * time.Millisecond
+
+var processStartedAt = time.Now()
+
+// writePosition is the latest write position that a partition has returned. Any value is safe to use.
+type writePosition struct {
+	value atomic.Uint64
+	// expiresAfter is a time since processStartedAt.
+	expiresAfter atomic.Int64
+}
+
+func (p *writePosition) update(value uint64) {
+	p.value.Store(value)
+	p.expiresAfter.Store(int64(time.Since(processStartedAt) + maxWritePositionAge))
+}
+
+func (p *writePosition) isRecent() bool {
+	return int64(time.Since(processStartedAt)) < p.expiresAfter.Load()
+}
+
+// identifiedWrite is the ID of a call of kindIdentifiedWrite, in the call's own copy of the request.
+type identifiedWrite struct {
+	id    bulkmoverpb.WriteID
+	nonce [bulkmoverpb.NonceBytes]byte
+	// isSupplied is true if the caller chose the ID, which then never changes.
+	isSupplied bool
+	// wasStale is true once an attempt was refused with REASON_STALE_WRITE_ID.
+	wasStale bool
+}
+
+// attachWriteID replaces the request by a copy that has the ID in c.write.
+func (c *call) attachWriteID(ctx context.Context) error {
+	write := &identifiedWrite{}
+	if supplied := c.request.(interface{ GetWriteId() *bulkmoverpb.WriteID }).GetWriteId(); supplied != nil {
+		write.id.Position, write.id.Nonce, write.id.IsFirstAttempt = supplied.Position, supplied.Nonce, supplied.IsFirstAttempt
+		write.isSupplied = true
+	} else {
+		err := c.refreshWritePosition(ctx)
+		if status.Code(err) == codes.Unimplemented {
+			c.kind = kindWrite // A node of an earlier release ignores the ID, and would apply every attempt.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		binary.LittleEndian.PutUint64(write.nonce[:], rand.Uint64())
+		binary.LittleEndian.PutUint64(write.nonce[8:], rand.Uint64())
+		write.id.Nonce, write.id.IsFirstAttempt = write.nonce[:], true
+	}
+	c.write, c.request = write, copyWithWriteID(c.request, &write.id)
+	return nil
+}
+
+// copyWithWriteID returns a shallow copy of request, because proto.Clone would copy its values.
+func copyWithWriteID(request any, id *bulkmoverpb.WriteID) any {
+	switch r := request.(type) {
+	case *bulkmoverpb.PutRequest:
+		return &bulkmoverpb.PutRequest{Partition: r.Partition, Key: r.Key, Value: r.Value, WriteId: id}
+	case *bulkmoverpb.DeleteRequest:
+		return &bulkmoverpb.DeleteRequest{Partition: r.Partition, Key: r.Key, WriteId: id}
+	case *bulkmoverpb.CompareAndSwapRequest:
+		return &bulkmoverpb.CompareAndSwapRequest{
+			Partition: r.Partition, Key: r.Key, ExpectedValue: r.ExpectedValue, ExpectedAbsent: r.ExpectedAbsent,
+			Value: r.Value, WriteId: id,
+		}
+	default:
+		batch := request.(*bulkmoverpb.BatchRequest)
+		return &bulkmoverpb.BatchRequest{Partition: batch.Partition, Mutations: batch.Mutations, Fence: batch.Fence, WriteId: id}
+	}
+}
+
+// refreshWritePosition reads the partition's write position unless it is recent, within the limits of the call.
+func (c *call) refreshWritePosition(ctx context.Context) error {
+	if c.client.getPartitionEntry(c.partition).writePosition.isRecent() {
+		return nil
+	}
+	read := c.client.newCall(bulkmoverpb.KV_GetWritePosition_FullMethodName, kindRead, c.partition,
+		&bulkmoverpb.GetWritePositionRequest{Partition: c.partition}, &bulkmoverpb.GetWritePositionResponse{})
+	read.startedAt = c.startedAt
+	err := read.run(ctx)
+	c.isAnswered = err == nil
+	return err
+}
+
+// updateWriteID prepares the next attempt. The ID is fixed from the first attempt that may have applied.
+func (c *call) updateWriteID() {
+	switch {
+	case c.write == nil:
+	case c.mayHaveApplied:
+		c.write.id.IsFirstAttempt = false
+	case !c.write.isSupplied:
+		c.write.id.Position = c.entry.writePosition.value.Load()
+	}
+}
+
+// recordWritePosition keeps the write position of a successful call's response, if it has one.
+func (c *call) recordWritePosition() {
+	if response, hasPosition := c.response.(interface{ GetWritePosition() uint64 }); hasPosition && c.entry != nil {
+		c.entry.writePosition.update(response.GetWritePosition())
+	}
+}
+
+// adoptCorrection takes what refusal says that the request should have carried: a recent write position, or the
+// partition's fence. It reports whether to repeat the attempt at once.
+func (c *call) adoptCorrection(refusal *bulkmoverpb.Refusal) bool {
+	if fence := refusal.GetCurrentFence(); len(fence) > 0 && c.fence != nil {
+		c.fence.Store(&fence)
+		c.request.(*bulkmoverpb.BatchRequest).Fence = fence
+		return true
+	}
+	if refusal.GetReason() != bulkmoverpb.Refusal_REASON_STALE_WRITE_ID || c.write == nil || c.write.isSupplied {
+		return false
+	}
+	c.entry.writePosition.update(refusal.WritePosition)
+	isFirst := !c.write.wasStale
+	c.write.wasStale = true
+	return isFirst
+}
