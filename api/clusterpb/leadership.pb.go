@@ -128,8 +128,10 @@ type LeadershipReport struct {
 	// The latest leader that the sender was asked to install, and its term.
 	RequestedNodeId uint64 `protobuf:"varint,3,opt,name=requested_node_id,json=requestedNodeId,proto3" json:"requested_node_id,omitempty"`
 	RequestedTerm   uint64 `protobuf:"varint,4,opt,name=requested_term,json=requestedTerm,proto3" json:"requested_term,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The recent peak of the time that the sender's goroutines wait behind its own work.
+	QueueingNs    int64 `protobuf:"varint,5,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeadershipReport) Reset() {
@@ -190,6 +192,13 @@ func (x *LeadershipReport) GetRequestedTerm() uint64 {
 	return 0
 }
 
+func (x *LeadershipReport) GetQueueingNs() int64 {
+	if x != nil {
+		return x.QueueingNs
+	}
+	return 0
+}
+
 var File_clusterpb_leadership_proto protoreflect.FileDescriptor
 
 const file_clusterpb_leadership_proto_rawDesc = "" +
@@ -202,12 +211,14 @@ const file_clusterpb_leadership_proto_rawDesc = "" +
 	"\fsustained_ns\x18\a \x01(\x03R\vsustainedNs\x12*\n" +
 	"\x11load_dependent_ns\x18\x04 \x01(\x03R\x0floadDependentNs\x12\x17\n" +
 	"\arole_ns\x18\x05 \x01(\x03R\x06roleNs\x12\x14\n" +
-	"\x05cause\x18\x06 \x01(\tR\x05cause\"\xc3\x01\n" +
+	"\x05cause\x18\x06 \x01(\tR\x05cause\"\xe4\x01\n" +
 	"\x10LeadershipReport\x127\n" +
 	"\x05delay\x18\x01 \x01(\v2!.bulkmover.cluster.v1.DelayReportR\x05delay\x12#\n" +
 	"\rrejected_term\x18\x02 \x01(\x04R\frejectedTerm\x12*\n" +
 	"\x11requested_node_id\x18\x03 \x01(\x04R\x0frequestedNodeId\x12%\n" +
-	"\x0erequested_term\x18\x04 \x01(\x04R\rrequestedTermB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x0erequested_term\x18\x04 \x01(\x04R\rrequestedTerm\x12\x1f\n" +
+	"\vqueueing_ns\x18\x05 \x01(\x03R\n" +
+	"queueingNsB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_leadership_proto_rawDescOnce sync.Once

@@ -12,6 +12,13 @@ const (
 	probeInterval = 10 * time.Millisecond
 	// busyUtilization is the share of its cores at which a process alone explains why its goroutines wait.
 	busyUtilization = 0.7
+	// A message waits for a processor up to queueingFactor times in a process: in the goroutines of its sender
+	// and receiver, and in those of their connection.
+	queueingFactor = 4
+	// A probe can outlast several samples, so the queueing delay decays at each instead of ending. Its peak
+	// decays more slowly, by half in about 7 s.
+	queueingDecay     = 0.8
+	peakQueueingDecay = 0.99
 
 	// stealInterval spans enough of the kernel's 10 ms ticks to resolve a share of 1%.
 	stealInterval = 500 * time.Millisecond
@@ -24,9 +31,11 @@ const (
 // CPUProbe measures how long the process waits for a CPU. The zero value is ready to use.
 type CPUProbe struct {
 	mutex sync.Mutex
-	// lateness is how late the probe's timer fired, and imposed the part that the process's own work does not explain.
-	lateness, imposed weightedMean
-	stealDelay        time.Duration
+	// The probe's lateness is the sum of what the process's own work explains, and what was imposed on it.
+	own, imposed weightedMean
+	stealDelay   time.Duration
+	// queueing and peakQueueing are decaying maximums of own.
+	queueing, peakQueueing time.Duration
 }
 
 // Run measures until ctx ends.
@@ -36,6 +45,9 @@ func (p *CPUProbe) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		startedAt, startCPUTime := time.Now(), getProcessCPUTime()
 		time.Sleep(probeInterval)
+		// A timer's goroutine runs next on its processor. One that returns from the network or from a system call
+		// joins the global run queue, which is where an overloaded process keeps its backlog; so does this yield.
+		runtime.Gosched()
 		elapsed, coreCount := time.Since(startedAt), min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 		p.recordProbe(elapsed, (getProcessCPUTime()-startCPUTime)/time.Duration(coreCount))
 		if interval := time.Since(stealAt); interval >= stealInterval {
@@ -54,7 +66,7 @@ func (p *CPUProbe) recordProbe(elapsed, cpuTimePerCore time.Duration) {
 	ownShare := min(1, float64(cpuTimePerCore)/float64(elapsed)/busyUtilization)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lateness.add(lateness)
+	p.own.add(time.Duration(float64(lateness) * ownShare))
 	p.imposed.add(time.Duration(float64(lateness) * (1 - ownShare)))
 }
 
@@ -71,13 +83,29 @@ func (p *CPUProbe) recordStealTime(interval time.Duration, stolenSeconds, demand
 func (p *CPUProbe) TakeDelays(sample *Sample) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// An operation waits for a CPU at least twice: to start and to end.
-	waiting := 2 * p.lateness.take()
+	own, imposed := p.own.take(), p.imposed.take()
+	p.queueing = max(own, time.Duration(float64(p.queueing)*queueingDecay))
+	p.peakQueueing = max(own, time.Duration(float64(p.peakQueueing)*peakQueueingDecay))
 	for cause := LogSync; cause < LateFlush; cause++ {
-		sample[cause] = max(0, sample[cause]-waiting)
+		sample[cause] = max(0, sample[cause]-queueingFactor*p.queueing-imposed)
 	}
 	// Steal time also makes the timer late.
-	sample[StealTime], sample[Scheduling] = p.stealDelay, max(0, p.imposed.take()-p.stealDelay)
+	sample[StealTime], sample[Scheduling] = p.stealDelay, max(0, imposed-p.stealDelay)
+}
+
+// GetPeakQueueing returns how long the process's goroutines have recently waited behind its own work.
+func (p *CPUProbe) GetPeakQueueing() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peakQueueing
+}
+
+// ComputeTimeoutFactor returns by how much a group extends its election timeout while its leader has peakQueueing.
+// Go has no priorities, so an overloaded leader's heartbeats wait behind its requests, and an election would only
+// pass the overload to a replica with a colder cache. The limit keeps an election within 2 s at the default timeout.
+func ComputeTimeoutFactor(peakQueueing, electionTimeout time.Duration) int {
+	const maxFactor = 3
+	return min(1+int(2*queueingFactor*peakQueueing/electionTimeout), maxFactor)
 }
 
 func getProcessCPUTime() time.Duration {

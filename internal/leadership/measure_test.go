@@ -20,7 +20,7 @@ func TestStopwatchReportsSlowAndUnfinishedOperations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var stopwatch Stopwatch
 		timeOperation := func(duration time.Duration) {
-			stopwatch.Start(1)
+			stopwatch.Start(0)
 			time.Sleep(duration)
 			stopwatch.Stop()
 		}
@@ -35,16 +35,16 @@ func TestStopwatchReportsSlowAndUnfinishedOperations(t *testing.T) {
 		requireDelay(t, "idle after two", stopwatch.TakeDelay(), 100*time.Millisecond)
 		time.Sleep(idleValidity)
 		requireDelay(t, "idle for long", stopwatch.TakeDelay(), 0)
-		stopwatch.Start(1)
+		stopwatch.Start(0)
 		time.Sleep(time.Minute)
-		if stopwatch.Start(1) {
+		if stopwatch.Start(0) {
 			t.Error("a second operation has replaced the one that hangs")
 		}
 		requireDelay(t, "an operation that hangs", stopwatch.TakeDelay(), time.Minute)
 	})
 }
 
-func TestLargeReadCountsInProportion(t *testing.T) {
+func TestLargeReadHasAnAllowance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var stopwatch Stopwatch
 		memory := vfs.NewMem()
@@ -58,8 +58,8 @@ func TestLargeReadCountsInProportion(t *testing.T) {
 		}
 		_, _ = file.ReadAt(make([]byte, 4096), 0)
 		requireDelay(t, "a block", stopwatch.TakeDelay(), time.Second)
-		_, _ = file.ReadAt(make([]byte, 10*typicalReadBytes), 0)
-		requireDelay(t, "a large read", stopwatch.TakeDelay(), time.Second/10)
+		_, _ = file.ReadAt(make([]byte, minReadBytesPerSecond/4), 0)
+		requireDelay(t, "a large read", stopwatch.TakeDelay(), 750*time.Millisecond)
 	})
 }
 
@@ -71,6 +71,10 @@ func TestWaitingThatTheProcessCausesItselfIsNoDelay(t *testing.T) {
 	if probe.TakeDelays(&overloaded); overloaded != (Sample{}) {
 		t.Errorf("an overloaded process has the delays %v; expected none", overloaded)
 	}
+	if factor := ComputeTimeoutFactor(probe.GetPeakQueueing(), 300*time.Millisecond); factor != 2 {
+		t.Errorf("an overloaded leader's timeout factor is %d; expected 2", factor)
+	}
+	probe = CPUProbe{}
 	probe.recordProbe(probeInterval+lateness, 0)
 	probe.recordStealTime(time.Second, 0.5, 2)
 	var deprived Sample

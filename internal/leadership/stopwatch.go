@@ -11,9 +11,9 @@ import (
 const (
 	// idleValidity is how long the durations of a stopwatch's last operations describe its device.
 	idleValidity = 10 * time.Second
-	// typicalReadBytes is the largest read whose duration counts in full. A larger one, as for an export or a
-	// scrub, counts in proportion.
-	typicalReadBytes = 64 << 10
+	// A read may take the time of its bytes at minReadBytesPerSecond without counting as a delay, so that the
+	// large reads of an export or a scrub do not make their replica look slow.
+	minReadBytesPerSecond = 16 << 20
 )
 
 // weightedMean is a mean of durations, each weighted by itself. It is what a request that arrives at a random
@@ -38,24 +38,23 @@ type Stopwatch struct {
 	isTiming atomic.Bool
 
 	mutex sync.Mutex
-	// startedAt is zero unless an operation is being timed. Its duration is divided by divisor.
+	// startedAt is zero unless an operation is being timed. It includes the operation's allowance.
 	startedAt time.Time
-	divisor   time.Duration
 	completed weightedMean
 	// lastDelays are the latest two results of TakeDelay that had operations, the latest at lastAt.
 	lastDelays [2]time.Duration
 	lastAt     time.Time
 }
 
-// Start begins to time an operation that is as much work as workCount typical ones, unless another is being
+// Start begins to time an operation, of which the first allowance does not count, unless another is being
 // timed. If it returns true, the caller must call Stop.
-func (s *Stopwatch) Start(workCount int) bool {
+func (s *Stopwatch) Start(allowance time.Duration) bool {
 	if !s.isTiming.CompareAndSwap(false, true) {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.startedAt, s.divisor = time.Now(), time.Duration(max(workCount, 1))
+	s.startedAt = time.Now().Add(allowance)
 	return true
 }
 
@@ -63,7 +62,8 @@ func (s *Stopwatch) Start(workCount int) bool {
 func (s *Stopwatch) Stop() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.completed.add(time.Since(s.startedAt) / s.divisor)
+	// An operation within its allowance still has to replace the earlier results.
+	s.completed.add(max(time.Since(s.startedAt), time.Nanosecond))
 	s.startedAt = time.Time{}
 	s.isTiming.Store(false)
 }
@@ -83,7 +83,7 @@ func (s *Stopwatch) TakeDelay() time.Duration {
 	if s.startedAt.IsZero() {
 		return completed
 	}
-	return max(completed, time.Since(s.startedAt)/s.divisor)
+	return max(completed, time.Since(s.startedAt))
 }
 
 // TimeReads returns fs with the reads of its tables timed by stopwatch.
@@ -110,7 +110,7 @@ type timedFile struct {
 }
 
 func (t *timedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if t.stopwatch.Start(len(buffer) / typicalReadBytes) {
+	if t.stopwatch.Start(time.Duration(len(buffer)) * time.Second / minReadBytesPerSecond) {
 		defer t.stopwatch.Stop()
 	}
 	return t.File.ReadAt(buffer, offset)

@@ -16,6 +16,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/control"
 	"github.com/porchester-graph/bulkmover/internal/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/leadership"
 	"github.com/porchester-graph/bulkmover/internal/mover"
 	"github.com/porchester-graph/bulkmover/internal/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
@@ -146,9 +147,11 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors,
 	})
 	defer n.bulk.Close()
+	readTimer := &leadership.Stopwatch{}
 	n.engine = partition.NewEngine(partition.EngineConfig{
 		RetainedChangeIndexBytes: config.ChangeIndexBytes,
-		FS:                       fs, Logger: n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
+		FS:                       leadership.TimeReads(fs, readTimer),
+		Logger:                   n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
 		OpenTableCount: resourceBudget.OpenTableCount, ReadCount: resourceBudget.ReadCount, StoreCount: resourceBudget.StoreCount,
 		CompactionCount: resourceBudget.CompactionCount,
 		CompactionPacer: n.budget.NewCompactionPacer(),
@@ -160,6 +163,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		Resources:       resourceBudget,
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes, MaxChunkBytes: config.MaxChunkBytes,
 		ScrubInterval: config.ScrubInterval,
+		ReadTimer:     readTimer, WarmSuccessor: n.warmSuccessor,
 	}
 	if config.Group != controlGroupID {
 		replicaConfig.GetGroupProgress = n.getGroupProgress

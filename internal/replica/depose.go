@@ -40,7 +40,7 @@ func (j *leaderRejection) update(latest *decision) (rejectedTerm uint64) {
 	case leader.IsLeader:
 	case latest.verdict == leadership.Stalled:
 		successorID = latest.successorID
-	case j.silentSamples >= leadership.ShortWindow:
+	case j.silentSamples >= leadership.ShortWindow*latest.timeoutFactor:
 		successorID = latest.view.FindSuccessor(func(leadership.Member) bool { return true })
 	}
 	switch {

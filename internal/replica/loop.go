@@ -41,6 +41,8 @@ type loop struct {
 	// The messages of deposedNodeID are ignored until deposedUntil; see leaderRejection.
 	deposedNodeID uint64
 	deposedUntil  time.Time
+	// pendingTickCount counts the ticks since raft's latest.
+	pendingTickCount int
 	// lastID is the last ID given to a proposal or a read. It starts at a random value, so that the
 	// results of other processes do not match.
 	lastID uint64
@@ -147,7 +149,10 @@ func (r *Replica) runInLoop(ctx context.Context, request func(*loop)) error {
 func (l *loop) tick() {
 	now := time.Now()
 	l.tickFlowControl(now)
-	l.raw.Tick()
+	if l.pendingTickCount++; l.pendingTickCount >= l.getTimeoutFactor() {
+		l.pendingTickCount = 0
+		l.raw.Tick()
+	}
 	if l.GetLeadership().NodeID != 0 {
 		l.lastLeaderAt = now
 	}

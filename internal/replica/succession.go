@@ -36,6 +36,9 @@ type decision struct {
 	verdict     leadership.Verdict
 	// delay is this replica's.
 	delay *clusterpb.DelayReport
+	// queueing is this replica's peak, and timeoutFactor follows from the leader's.
+	queueing      time.Duration
+	timeoutFactor int
 	// rejectedTerm is 0 unless this replica wants to depose the leader of that term.
 	rejectedTerm uint64
 }
@@ -60,7 +63,8 @@ func (r *Replica) runLeadershipRule(ctx context.Context) error {
 	workers.Go(func() error {
 		return notify.RunPeriodically(ctx, r.getSampleInterval(), func() error {
 			history.Add(meter.takeSample(time.Now()))
-			next := &decision{leader: r.GetLeadership(), delay: history.NewReport()}
+			next := &decision{leader: r.GetLeadership(), delay: history.NewReport(), queueing: meter.cpu.GetPeakQueueing()}
+			next.timeoutFactor = r.computeTimeoutFactor(next)
 			next.view = r.newView(next.leader, next.delay)
 			next.successorID, next.verdict = judge.Decide(&next.view)
 			next.rejectedTerm = rejection.update(next)
@@ -71,6 +75,23 @@ func (r *Replica) runLeadershipRule(ctx context.Context) error {
 		})
 	})
 	return workers.Wait()
+}
+
+func (r *Replica) computeTimeoutFactor(latest *decision) int {
+	queueing := latest.queueing
+	if !latest.leader.IsLeader {
+		// The latest answer counts even if later exchanges have timed out, as they do in an overload.
+		queueing = time.Duration(r.peers.getPeer(latest.leader.NodeID).status.GetLeadership().GetQueueingNs())
+	}
+	return leadership.ComputeTimeoutFactor(queueing, r.config.ElectionTimeout)
+}
+
+// getTimeoutFactor returns how many of the loop's ticks make one of raft's.
+func (r *Replica) getTimeoutFactor() int {
+	if latest := r.succession.decision.Load(); latest != nil {
+		return latest.timeoutFactor
+	}
+	return 1
 }
 
 func (r *Replica) newView(leader Leadership, ownDelay *clusterpb.DelayReport) leadership.View {
@@ -99,7 +120,7 @@ func (r *Replica) newView(leader Leadership, ownDelay *clusterpb.DelayReport) le
 func (r *Replica) getLeadershipReport() *clusterpb.LeadershipReport {
 	report := &clusterpb.LeadershipReport{}
 	if latest := r.succession.decision.Load(); latest != nil && r.IsRunning() {
-		report.Delay, report.RejectedTerm = latest.delay, latest.rejectedTerm
+		report.Delay, report.RejectedTerm, report.QueueingNs = latest.delay, latest.rejectedTerm, int64(latest.queueing)
 	}
 	if requested := r.succession.requested.Load(); requested != nil {
 		report.RequestedNodeId, report.RequestedTerm = requested.NodeID, requested.Term

@@ -111,3 +111,23 @@ func TestHeartbeatIsDeliveredPastAFullInbox(t *testing.T) {
 		t.Fatal("the heartbeat waits behind the appends")
 	}
 }
+
+func TestFollowerWaitsLongerForAnOverloadedLeader(t *testing.T) {
+	for queueing, expectedFactor := range map[time.Duration]int{0: 1, time.Hour: 3} {
+		r, _ := newTestReplica(t, newVoters(3))
+		raftLoop, err := newLoop(r)
+		requireNoError(t, err)
+		requireNoError(t, raftLoop.receiveMessage(newMessageFromLeader(raftpb.MsgHeartbeat, 1)))
+		setPeerStatus(r, 2, &clusterpb.ReplicaStatus{Leadership: &clusterpb.LeadershipReport{QueueingNs: int64(queueing)}})
+		latest := &decision{leader: Leadership{NodeID: 2, Term: 2}}
+		latest.timeoutFactor = r.computeTimeoutFactor(latest)
+		r.succession.decision.Store(latest)
+		tickCount := 0
+		for ; raftLoop.raw.BasicStatus().Lead != 0; tickCount++ {
+			raftLoop.tick()
+		}
+		if minCount := expectedFactor * electionTicks; tickCount < minCount || tickCount >= 2*minCount {
+			t.Errorf("at a queueing delay of %v, an election starts after %d ticks; expected %d to %d", queueing, tickCount, minCount, 2*minCount)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/workload"
 )
 
 // requestLeader makes id the leader. Only a stall then replaces it, and no difference between the test's nodes does.
@@ -64,6 +66,33 @@ func TestLeaderThatCannotAppendIsDeposed(t *testing.T) {
 				t.Errorf("no write of node %d stalled", leader)
 			}
 			c.setFaults(faultinject.Faults{}, leader)
+			c.checkPartition(model, sourceGroup)
+		})
+	}
+}
+
+func TestLeaderWhoseReadsHangHandsOver(t *testing.T) {
+	t.Parallel()
+	for name, isWrite := range map[string]bool{"under reads": false, "under writes": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, "--cache-size", "1MiB")
+			// After a move the records are in tables, most of which are not cached.
+			model := c.loadPartition("p", destinationGroup, partitionBytes)
+			c.runMove(model.Partition, sourceGroup)
+			leader := listFounders(sourceGroup)[0]
+			c.requestLeader(leader)
+			c.setFaults(faultinject.Faults{ReadDelay: time.Hour}, leader)
+			ctx, stopTraffic := context.WithCancel(t.Context())
+			stopped := make(chan error, 1)
+			go func() {
+				_, err := workload.Stream{Store: c.client, Model: model, Rate: 50, IsWrite: isWrite, IsUniform: true}.Run(ctx)
+				stopped <- err
+			}()
+			c.waitForSuccessor(leader)
+			c.waitForSlowReason(leader, "disk_read")
+			c.setFaults(faultinject.Faults{}, leader)
+			stopTraffic()
+			c.requireNoError(<-stopped)
 			c.checkPartition(model, sourceGroup)
 		})
 	}
