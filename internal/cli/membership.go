@@ -131,8 +131,12 @@ Its nodes can then be stopped and deleted. The group's ID cannot be used again.`
 func newLeaderCommand() *cobra.Command {
 	var nodeID uint64
 	transfer := newClientCommand(&cobra.Command{
-		Use:     "transfer GROUP [--to NODE]",
-		Short:   "Transfer a group's leadership to another replica",
+		Use:   "transfer GROUP [--to NODE]",
+		Short: "Transfer a group's leadership to another replica",
+		Long: `Transfer a group's leadership to another replica.
+
+A group moves its leadership off a slower machine by itself. A leader that this command has installed
+is replaced only if it stalls or fails.`,
 		Example: "  bulkmover leader transfer 1\n  bulkmover leader transfer 1 --to 6",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation) error {
