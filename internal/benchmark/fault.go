@@ -32,9 +32,11 @@ var localFaults = map[FaultKind]faultFunc{
 	"pause":   newProcessFault((*localcluster.Cluster).PauseNode, (*localcluster.Cluster).ResumeNode),
 	"isolate": isolateNode,
 
-	"hung-disk":  newInjectedFault(faultinject.Faults{SyncDelay: time.Hour, ReadDelay: time.Hour}),
-	"slow-disk":  newInjectedFault(faultinject.Faults{SyncDelay: 10 * time.Millisecond, DiskBytesPerSecond: 25 << 20}),
-	"slow-link":  newInjectedFault(faultinject.Faults{NetworkDelay: 18 * time.Millisecond, NetworkBytesPerSecond: 250e6 / 8}),
+	"hung-disk": newInjectedFault(faultinject.Faults{SyncDelay: time.Hour, ReadDelay: time.Hour}),
+	"slow-disk": newInjectedFault(faultinject.Faults{SyncDelay: 10 * time.Millisecond, DiskBytesPerSecond: 25 << 20}),
+	"slow-link": newInjectedFault(faultinject.Faults{
+		NetworkDelay: 18 * time.Millisecond, NetworkBytesPerSecond: 250e6 / 8,
+	}),
 	"slow-cpu":   newCPUFault(pausePeriod * 9 / 10),
 	"stolen-cpu": newCPUFault(pausePeriod / 5),
 }
@@ -71,7 +73,8 @@ func isolateNode(ctx context.Context, cluster *localcluster.Cluster, nodeID uint
 	for _, node := range cluster.GetNodes() {
 		nodeIDs = append(nodeIDs, node.ID)
 	}
-	return newInjectedFault(faultinject.Faults{BlockInbound: nodeIDs, BlockOutbound: nodeIDs, BlockClients: true})(ctx, cluster, nodeID)
+	faults := faultinject.Faults{BlockInbound: nodeIDs, BlockOutbound: nodeIDs, BlockClients: true}
+	return newInjectedFault(faults)(ctx, cluster, nodeID)
 }
 
 // newCPUFault pauses the node for pauseDuration in each pausePeriod.
@@ -97,7 +100,8 @@ func (r *run) runFaultCommand(ctx context.Context, nodeID uint64) error {
 		// The fault must be ended even if the benchmark is interrupted.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), adminTimeout)
 		defer cancel()
-		output, err := exec.CommandContext(ctx, r.FaultCommand, step, string(r.getFaultKind()), fmt.Sprint(nodeID)).CombinedOutput()
+		command := exec.CommandContext(ctx, r.FaultCommand, step, string(r.getFaultKind()), fmt.Sprint(nodeID))
+		output, err := command.CombinedOutput()
 		if err != nil {
 			return fmt.Errorf("run %s %s for node %d: %w; its output is %q", r.FaultCommand, step, nodeID, err, output)
 		}

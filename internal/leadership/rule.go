@@ -128,7 +128,8 @@ func (j *Judge) Decide(view *View) (successorID uint64, verdict Verdict) {
 	}
 	j.updateRoleDelay(view)
 	leader := view.GetDelay(view.LeaderID)
-	if successorID = view.FindSuccessor(func(m Member) bool { return Compare(leader, m.Delay) == Stalled }); successorID != 0 {
+	successorID = view.FindSuccessor(func(m Member) bool { return Compare(leader, m.Delay) == Stalled })
+	if successorID != 0 {
 		if j.stalledAt == nil {
 			j.stalledAt = map[uint64]int{}
 		}

@@ -34,11 +34,13 @@ func (g *modelGroup) run(duration time.Duration, getSample sampleFunc) {
 		for index := range g.histories {
 			nodeID := uint64(index + 1)
 			g.histories[index].Add(getSample(nodeID, nodeID == g.leaderID, elapsed))
-			members = append(members, Member{NodeID: nodeID, Delay: g.histories[index].NewReport(), CanLead: true, IsCurrent: true})
+			members = append(members, Member{NodeID: nodeID, Delay: g.histories[index].NewReport(), CanLead: true,
+				IsCurrent: true})
 		}
 		leaderID := g.leaderID
 		for index, member := range members {
-			view := View{NodeID: member.NodeID, LeaderID: leaderID, Members: members, IsRequested: g.isRequested, IsFrozen: g.isFrozen}
+			view := View{NodeID: member.NodeID, LeaderID: leaderID, Members: members, IsRequested: g.isRequested,
+				IsFrozen: g.isFrozen}
 			if successorID, _ := g.judges[index].Decide(&view); successorID != 0 && member.NodeID == leaderID {
 				g.leaderID, g.handoverTimes = successorID, append(g.handoverTimes, elapsed+SampleInterval)
 			}
@@ -57,7 +59,8 @@ func newSteadySamples(cause Cause, milliseconds ...time.Duration) sampleFunc {
 func (g *modelGroup) requireOneHandover(t *testing.T, expectedID uint64, timeout time.Duration) {
 	t.Helper()
 	if len(g.handoverTimes) != 1 || g.handoverTimes[0] > timeout || g.leaderID != expectedID {
-		t.Errorf("node %d leads after handovers at %v; expected one to node %d within %v", g.leaderID, g.handoverTimes, expectedID, timeout)
+		t.Errorf("node %d leads after handovers at %v; expected one to node %d within %v", g.leaderID, g.handoverTimes,
+			expectedID, timeout)
 	}
 }
 
@@ -155,7 +158,8 @@ func TestLeadershipFollowsDriftingStealTime(t *testing.T) {
 		return sample
 	})
 	if len(g.handoverTimes) != 19 || slowSampleCount > 19*5*samplesPerSecond {
-		t.Errorf("%d handovers and %d samples with a slow leader; expected 19, each within 5 s", len(g.handoverTimes), slowSampleCount)
+		t.Errorf("%d handovers and %d samples with a slow leader; expected 19, each within 5 s", len(g.handoverTimes),
+			slowSampleCount)
 	}
 }
 

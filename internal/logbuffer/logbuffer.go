@@ -57,7 +57,8 @@ func (w *Writer) run(destination io.Writer) {
 		w.pending, w.droppedCount = nil, 0
 		w.mutex.Unlock()
 		if droppedCount > 0 {
-			lines = fmt.Appendf(lines, "time=%s level=WARN msg=\"dropped log lines, because the log's destination was too slow\" count=%d\n",
+			lines = fmt.Appendf(lines,
+				"time=%s level=WARN msg=\"dropped log lines, because the log's destination was too slow\" count=%d\n",
 				time.Now().Format(time.RFC3339), droppedCount)
 		}
 		if len(lines) > 0 {

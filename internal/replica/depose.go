@@ -64,8 +64,8 @@ func (j *leaderRejection) deposeIfAgreed(ctx context.Context) {
 	}
 	rejectionCount := 0
 	for _, member := range members {
-		isRejecting := member.NodeId == j.config.NodeID || j.peers.getStatus(member).GetLeadership().GetRejectedTerm() == rejected.Term
-		if member.Voter && isRejecting {
+		rejectedTerm := j.peers.getStatus(member).GetLeadership().GetRejectedTerm()
+		if member.Voter && (member.NodeId == j.config.NodeID || rejectedTerm == rejected.Term) {
 			rejectionCount++
 		}
 	}

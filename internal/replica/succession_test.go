@@ -34,7 +34,8 @@ func (f *ruleFixture) setPeerSample(nodeID uint64, sample leadership.Sample) {
 	for range leadership.LongWindow {
 		history.Add(sample)
 	}
-	setPeerStatus(f.Replica, nodeID, &clusterpb.ReplicaStatus{Leadership: &clusterpb.LeadershipReport{Delay: history.NewReport()}})
+	setPeerStatus(f.Replica, nodeID,
+		&clusterpb.ReplicaStatus{Leadership: &clusterpb.LeadershipReport{Delay: history.NewReport()}})
 	f.peers.peers[nodeID].isCatalogCurrent = true
 }
 
@@ -56,7 +57,8 @@ func (f *ruleFixture) requireSuccessor(sampleCount int, expectedID uint64, expec
 		successorID, _ = f.judge.Decide(&view)
 	}
 	if successorID != expectedID || expectedID != 0 && report.Cause != expectedCause {
-		f.Errorf("the successor is node %d for the cause %q; expected node %d for %q", successorID, report.Cause, expectedID, expectedCause)
+		f.Errorf("the successor is node %d for the cause %q; expected node %d for %q", successorID, report.Cause,
+			expectedID, expectedCause)
 	}
 }
 
@@ -81,14 +83,16 @@ func TestLeaderThatCannotFlushFindsSuccessor(t *testing.T) {
 
 func TestNewFlushOfOldCheckpointIsNotStalled(t *testing.T) {
 	f := newRuleFixture(t)
-	truncator := &truncator{replica: f.Replica, latest: checkpoint{index: 9, capturedAt: time.Now().Add(-2 * stalledFlushTimeout)}}
+	truncator := &truncator{replica: f.Replica, latest: checkpoint{index: 9,
+		capturedAt: time.Now().Add(-2 * stalledFlushTimeout)}}
 	truncator.flushStores(t.Context())
 	f.requireSuccessor(1, 0, "")
 }
 
 func TestLeaderThatCannotCommitFindsSuccessorUnlessItsFollowersAreTheCause(t *testing.T) {
 	f := newRuleFixture(t)
-	requireNoError(t, f.log.Append(&raftpb.HardState{Term: new(uint64(2))}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(2))}}))
+	requireNoError(t, f.log.Append(&raftpb.HardState{Term: new(uint64(2))}, []*raftpb.Entry{{Index: new(uint64(2)),
+		Term: new(uint64(2))}}))
 	f.requireSuccessor(leadership.ShortWindow/2, 0, "")
 	f.requireSuccessor(2*leadership.ShortWindow, 3, "commit")
 	f.setPeerSample(2, leadership.Sample{leadership.LogSync: time.Second})
@@ -127,7 +131,8 @@ func TestFollowerWaitsLongerForAnOverloadedLeader(t *testing.T) {
 			raftLoop.tick()
 		}
 		if minCount := expectedFactor * electionTicks; tickCount < minCount || tickCount >= 2*minCount {
-			t.Errorf("at a queueing delay of %v, an election starts after %d ticks; expected %d to %d", queueing, tickCount, minCount, 2*minCount)
+			t.Errorf("at a queueing delay of %v, an election starts after %d ticks; expected %d to %d", queueing, tickCount,
+				minCount, 2*minCount)
 		}
 	}
 }

@@ -41,7 +41,8 @@ func (c *testCluster) waitForSlowReason(id uint64, expected string) {
 		for _, group := range status.GetGroups() {
 			for _, node := range group.Nodes {
 				if node.Id == id {
-					return checkCondition(node.SlowReason == expected, "node %d is slow for %q; expected %q", id, node.SlowReason, expected)
+					return checkCondition(node.SlowReason == expected, "node %d is slow for %q; expected %q", id, node.SlowReason,
+						expected)
 				}
 			}
 		}
