@@ -114,6 +114,8 @@ func NewEngine(config EngineConfig) *Engine {
 	e.writerOptions = e.baseOptions.MakeWriterOptions(bottomLevel, pebbleFormat.MaxTableFormat())
 	// WritingToLowestLevel would mark the deletions of a change batch as obsolete.
 	e.writerOptions.WritingToLowestLevel = false
+	// A filter would add to the CPU time and the bytes of every move. A compaction adds one when it rewrites the table.
+	e.writerOptions.FilterPolicy = pebble.NoFilterPolicy
 	e.readerOptions = e.baseOptions.MakeReaderOptions()
 
 	ctx, cancel := context.WithCancel(context.Background())

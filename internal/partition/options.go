@@ -55,7 +55,6 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 		// Half of a chunk, so that SplitRange finds a table boundary near its target.
 		options.TargetFileSizes[level] = 16 << 20
 	}
-	options.Levels[bottomLevel].FilterPolicy = pebble.NoFilterPolicy
 	// An ingest that is queued as a flushable is durable only through the write-ahead log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.IngestSplit = func() bool { return true }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -15,6 +16,8 @@ const (
 	minKeysPerCopyWorker = 1024
 	// minScanKeys is the key count from which a scan that finds them sparse adds little to the reads.
 	minScanKeys = 64
+	// minAbsentRunKeys is the number of consecutive absent keys after which the next one is expected to be absent.
+	minAbsentRunKeys = 4
 	// A scan may skip scanBytesPerKey for each key that it resolves, which costs about as much as a
 	// point read. A skipped record or tombstone counts as its size plus skippedRecordOverheadBytes.
 	scanBytesPerKey            = 4 << 10
@@ -27,9 +30,9 @@ type trackedRecord struct {
 	// position is the index of one of the key's uses among the batch's conditions and mutations.
 	position int
 	digest   recordDigest
-	// value is maintained only if hasCondition is set.
-	value        []byte
-	hasCondition bool
+	// value is maintained only if hasCondition or isChanged is set.
+	value                   []byte
+	hasCondition, isChanged bool
 }
 
 // mergeEqualKeys overwrites uses with one record per key, in key order, and maps each use to it.
@@ -112,19 +115,42 @@ func (r *trackedRecord) setStoredValue(hasher *recordHasher, value []byte) {
 	}
 }
 
-// readRecords needs no snapshot, because its caller is the only mutator. It uses no iterator: a seek
-// visits every level, whereas a point read stops at the first that has the key.
+// readRecords reads sorted records. It needs no snapshot, because its caller is the only mutator.
+//
+// A point read is best for a key that exists, because it stops at the first level that has it. For an absent key it
+// opens a table in every level, and reads a block of the bottom one. An iterator keeps its tables open, and also uses
+// the bottom level's filters, so it takes over after a run of absent keys, as in a load.
 func (s *Store) readRecords(records []trackedRecord) error {
 	hasher := hasherPool.Get().(*recordHasher)
 	defer hasherPool.Put(hasher)
 	var dataKey []byte
+	var iterator *pebble.Iterator
+	absentCount := 0
 	for index := range records {
 		record := &records[index]
 		dataKey = appendDataKey(dataKey[:0], record.key)
-		// The write that follows adds the key to the cache.
-		err := s.records.visitValue(s.database, dataKey, false, func(value []byte) { record.setStoredValue(hasher, value) })
+		var err error
+		if absentCount == minAbsentRunKeys && iterator == nil {
+			options := newDataBounds(nil, nil)
+			options.UseL6Filters = true
+			if iterator, err = s.database.NewIter(options); err != nil {
+				return err
+			}
+			defer iterator.Close() // Its error repeats that of the last seek.
+		}
+		if absentCount < minAbsentRunKeys {
+			// The write that follows adds the key to the cache.
+			err = s.records.visitValue(s.database, dataKey, false, func(value []byte) { record.setStoredValue(hasher, value) })
+		} else if value, isFound, seekError := seekValue(iterator, dataKey); isFound {
+			record.setStoredValue(hasher, value)
+		} else {
+			err = seekError
+		}
 		if err != nil {
 			return err
+		}
+		if absentCount++; record.digest.keyCount > 0 {
+			absentCount = 0
 		}
 	}
 	return nil

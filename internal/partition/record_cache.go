@@ -19,8 +19,9 @@ const (
 	minRecordBufferBytes = 32 << 20
 	// The copy of a record over maxCachedRecordBytes costs about as much as finding it in the block cache.
 	maxCachedRecordBytes = 2 << 10
-	// A batch with more keys than maxCachedBatchKeys is part of a load or a move, and would evict the hot records.
-	maxCachedBatchKeys = 1024
+	// A batch with more keys than maxCachedBatchKeys is part of a load or a move. It discards its store's entries,
+	// which costs less than updating them, and evicts none of another store.
+	maxCachedBatchKeys = 4096
 	recordStripeCount  = 4096
 
 	// The first byte of a cached entry tells whether the key exists. The value follows.
@@ -137,10 +138,15 @@ func (r *cachedRecords) commitBatch(batch *pebble.Batch) error {
 	if namespace == 0 {
 		return batch.Commit(pebble.NoSync)
 	}
+	if batch.Count() > maxCachedBatchKeys {
+		r.suspend()
+		defer r.resume()
+		return batch.Commit(pebble.NoSync)
+	}
 	buffers := recordBufferPool.Get().(*recordBuffers)
 	defer recordBufferPool.Put(buffers)
 	// The reader refers to the batch's memory, which a commit keeps or hands to the garbage collector.
-	operations, addsEntries := batch.Reader(), batch.Count() <= maxCachedBatchKeys
+	operations := batch.Reader()
 	visitOperations := func(visit func(stripe *recordStripe, kind pebble.InternalKeyKind, value []byte)) {
 		for reader := operations; ; {
 			kind, storedKey, value, hasOperation, _ := reader.Next() // A batch that this process built is well-formed.
@@ -164,7 +170,7 @@ func (r *cachedRecords) commitBatch(batch *pebble.Batch) error {
 		stripe.writeCount--
 		stripe.version.Add(1)
 		// Of several operations on one key, only the last may be cached, and no write is in progress after that one.
-		if err != nil || !addsEntries || stripe.writeCount > 0 {
+		if err != nil || stripe.writeCount > 0 {
 			return
 		}
 		marker := byte(absentMarker)

@@ -45,7 +45,7 @@ func (r *Restore) ReplayWrite(write IndexedWrite) error {
 		if err := writer.applyMutations(mutations); err != nil {
 			return err
 		}
-		return s.commitBatch(writer.batch, state)
+		return writer.commitRecords()
 	})
 }
 

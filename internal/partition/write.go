@@ -56,8 +56,10 @@ type recordWriter struct {
 	results resultWriter
 	// records has the record of each condition and mutation that has not been visited, in order.
 	records []*trackedRecord
-	hasher  *recordHasher
-	scratch []byte
+	// sortedRecords has each of those records once, in key order.
+	sortedRecords []trackedRecord
+	hasher        *recordHasher
+	scratch       []byte
 }
 
 // newRecordWriter reads the current record of every key of writes. The caller must then apply
@@ -91,15 +93,38 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 	s.writeRate.addBytes(writtenBytes)
 	batch := s.database.NewBatchWithSize(batchBytes)
 	return &recordWriter{
-		store: s, batch: batch, state: state, results: resultWriter{batch: batch}, records: byPosition, hasher: hasherPool.Get().(*recordHasher),
+		store: s, batch: batch, state: state, results: resultWriter{batch: batch},
+		records: byPosition, sortedRecords: distinct, hasher: hasherPool.Get().(*recordHasher),
 	}, nil
 }
 
+// commitRecords commits the batch with the final content of each changed record. They are in key order, so that each
+// insertion into the memtable continues from the previous one instead of searching the whole skip list.
+func (w *recordWriter) commitRecords() error {
+	for index := range w.sortedRecords {
+		record := &w.sortedRecords[index]
+		if !record.isChanged {
+			continue
+		}
+		var err error
+		if w.scratch = appendDataKey(w.scratch[:0], record.key); record.digest.keyCount == 0 {
+			err = w.batch.Delete(w.scratch, nil)
+		} else {
+			err = w.batch.Set(w.scratch, record.value, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.store.commitBatch(w.batch, w.state)
+}
+
+// commit is commitRecords with the results of the writes.
 func (w *recordWriter) commit() error {
 	if err := w.results.writeSegment(); err != nil {
 		return err
 	}
-	if err := w.store.commitBatch(w.batch, w.state); err != nil {
+	if err := w.commitRecords(); err != nil {
 		return err
 	}
 	w.store.engine.results.addResults(&w.store.cachedResults, w.state.Summary.Results.GetEnd(), w.results.uncommitted)
@@ -138,23 +163,16 @@ func (r *trackedRecord) meetsCondition(condition *clusterpb.Write_Condition) boo
 	return !condition.ExpectedAbsent && bytes.Equal(r.value, condition.ExpectedValue)
 }
 
-// applyMutations writes mutations, and lists them in the change index at the applied index unless
+// applyMutations applies mutations to the tracked records, and lists them in the change index at the applied index unless
 // the store is under repair.
 func (w *recordWriter) applyMutations(mutations []*bulkmoverpb.Mutation) error {
 	for position, record := range w.takeRecords(len(mutations)) {
 		mutation := mutations[position]
 		record.digest.subtractFrom(w.state.Summary)
-		w.scratch = appendDataKey(w.scratch[:0], record.key)
-		var err error
-		if mutation.GetDelete() {
+		if record.isChanged = true; mutation.GetDelete() {
 			record.digest, record.value = recordDigest{}, nil
-			err = w.batch.Delete(w.scratch, nil)
 		} else {
 			record.digest, record.value = w.hasher.computeDigest(record.key, mutation.GetValue()), mutation.GetValue()
-			err = w.batch.Set(w.scratch, record.value, nil)
-		}
-		if err != nil {
-			return err
 		}
 		record.digest.addTo(w.state.Summary)
 	}
