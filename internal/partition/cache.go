@@ -16,3 +16,6 @@ func (e *Engine) PauseBlockReads(ctx context.Context) (resume func()) {
 	}
 	return func() { e.blockReads.Release(capacity) }
 }
+
+// CountBlockReads returns the number of uncached blocks that are being read.
+func (e *Engine) CountBlockReads() int { return int(e.blockReads.Stats().Outstanding) }
