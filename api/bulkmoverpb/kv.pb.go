@@ -30,6 +30,9 @@ const (
 	CallBatch_Call_METHOD_DELETE             CallBatch_Call_Method = 3
 	CallBatch_Call_METHOD_COMPARE_AND_SWAP   CallBatch_Call_Method = 4
 	CallBatch_Call_METHOD_GET_WRITE_POSITION CallBatch_Call_Method = 5
+	CallBatch_Call_METHOD_MULTI_GET          CallBatch_Call_Method = 6
+	CallBatch_Call_METHOD_SCAN               CallBatch_Call_Method = 7
+	CallBatch_Call_METHOD_BATCH              CallBatch_Call_Method = 8
 )
 
 // Enum value maps for CallBatch_Call_Method.
@@ -41,6 +44,9 @@ var (
 		3: "METHOD_DELETE",
 		4: "METHOD_COMPARE_AND_SWAP",
 		5: "METHOD_GET_WRITE_POSITION",
+		6: "METHOD_MULTI_GET",
+		7: "METHOD_SCAN",
+		8: "METHOD_BATCH",
 	}
 	CallBatch_Call_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":        0,
@@ -49,6 +55,9 @@ var (
 		"METHOD_DELETE":             3,
 		"METHOD_COMPARE_AND_SWAP":   4,
 		"METHOD_GET_WRITE_POSITION": 5,
+		"METHOD_MULTI_GET":          6,
+		"METHOD_SCAN":               7,
+		"METHOD_BATCH":              8,
 	}
 )
 
@@ -1583,7 +1592,8 @@ type ResultBatch_Result struct {
 	// The encoded google.rpc.Status of a failed call.
 	Status []byte `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// The call had no effect and must be repeated as a unary call: the node does not know its
-	// method, or its request or the value that it read is over 64 KiB.
+	// method, its request or what it read is over 64 KiB, it has over 64 keys, or it read over 4 KiB
+	// while the stream is behind.
 	RequiresUnary bool `protobuf:"varint,4,opt,name=requires_unary,json=requiresUnary,proto3" json:"requires_unary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1721,15 +1731,15 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\fScanResponse\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.bulkmover.v1.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe0\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x99\x03\n" +
 	"\tCallBatch\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x122\n" +
-	"\x05calls\x18\x02 \x03(\v2\x1c.bulkmover.v1.CallBatch.CallR\x05calls\x1a\xff\x01\n" +
+	"\x05calls\x18\x02 \x03(\v2\x1c.bulkmover.v1.CallBatch.CallR\x05calls\x1a\xb8\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x06method\x18\x02 \x01(\x0e2#.bulkmover.v1.CallBatch.Call.MethodR\x06method\x12\x18\n" +
-	"\arequest\x18\x03 \x01(\fR\arequest\"\x8f\x01\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\"\xc8\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1738,7 +1748,10 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"METHOD_PUT\x10\x02\x12\x11\n" +
 	"\rMETHOD_DELETE\x10\x03\x12\x1b\n" +
 	"\x17METHOD_COMPARE_AND_SWAP\x10\x04\x12\x1d\n" +
-	"\x19METHOD_GET_WRITE_POSITION\x10\x05\"\xbe\x01\n" +
+	"\x19METHOD_GET_WRITE_POSITION\x10\x05\x12\x14\n" +
+	"\x10METHOD_MULTI_GET\x10\x06\x12\x0f\n" +
+	"\vMETHOD_SCAN\x10\a\x12\x10\n" +
+	"\fMETHOD_BATCH\x10\b\"\xbe\x01\n" +
 	"\vResultBatch\x12:\n" +
 	"\aresults\x18\x01 \x03(\v2 .bulkmover.v1.ResultBatch.ResultR\aresults\x1as\n" +
 	"\x06Result\x12\x0e\n" +

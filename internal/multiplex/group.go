@@ -37,12 +37,16 @@ func computeCallBytes(call *bulkmoverpb.CallBatch_Call) int64 {
 }
 
 func isRead(call *bulkmoverpb.CallBatch_Call) bool {
-	return call.Method == bulkmoverpb.CallBatch_Call_METHOD_GET
+	switch call.Method {
+	case bulkmoverpb.CallBatch_Call_METHOD_GET, bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET, bulkmoverpb.CallBatch_Call_METHOD_SCAN:
+		return true
+	}
+	return false
 }
 
 // startGroup starts or refuses each of calls. A timeout of 0 is no limit.
 func (s *Server) startGroup(stream *serverStream, calls []*bulkmoverpb.CallBatch_Call, timeout time.Duration) {
-	group, ctx := &callGroup{stream: stream}, stream.stream.Context()
+	group, ctx := &callGroup{stream: stream}, stream.ctx
 	if timeout > 0 {
 		ctx, group.cancel = context.WithTimeout(ctx, timeout)
 	} else {

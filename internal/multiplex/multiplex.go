@@ -13,8 +13,14 @@ import (
 type Method = bulkmoverpb.CallBatch_Call_Method
 
 const (
-	// MaxPayloadBytes bounds a request, and the value in a response. A larger one would delay the calls behind it.
+	// MaxPayloadBytes bounds a request, and the records in a response. A larger one would delay the calls behind it.
 	MaxPayloadBytes = 64 << 10
+	// MaxCallKeys bounds the keys of a Batch or a MultiGet, so that its decoded request fits in workerBytes.
+	MaxCallKeys = 64
+	// A response over maxSmallResponseBytes is left to a unary call while maxLargeQueueBytes wait to be sent. Large
+	// values therefore neither fill the queue nor delay small calls for long.
+	maxSmallResponseBytes = 4 << 10
+	maxLargeQueueBytes    = 2 << 20
 	// targetBatchBytes ends a message, so that the receiver can start on it while the next is in transit.
 	targetBatchBytes = 256 << 10
 	// itemOverheadBytes approximates the memory of a queued call or result beyond its payload. It also

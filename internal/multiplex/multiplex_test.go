@@ -322,6 +322,35 @@ func TestUnreceivedResultsAreBounded(t *testing.T) {
 	}
 }
 
+func TestLargeResultsNeitherFillTheStreamNorCauseRefusals(t *testing.T) {
+	var callCount atomic.Int64
+	large := &bulkmoverpb.Record{Value: make([]byte, MaxPayloadBytes)}
+	server := newTestServer(t, func(_ context.Context, _ Method, request []byte) (proto.Message, error) {
+		if callCount.Add(1); len(request) > 0 {
+			return &bulkmoverpb.Record{Value: request}, nil
+		}
+		return large, nil
+	})
+	const largeCount, smallID = bulkmoverpb.MaxMultiplexedCalls, 1 << 20
+	stream, small := openStream(t, server), newBatch(1, methodGet, []byte("small"))
+	small.Calls[0].Id = smallID
+	for index, message := range []*bulkmoverpb.CallBatch{newBatch(largeCount, methodGet, nil), small} {
+		requireNoError(t, stream.Send(message))
+		waitUntil(t, "every Get has returned", func() bool {
+			return callCount.Load() == int64(largeCount+index) && server.runningBytes.Load() == 0
+		})
+	}
+	for resultCount := 0; resultCount <= largeCount; {
+		batch, err := stream.Recv()
+		requireNoError(t, err)
+		for _, result := range batch.Results {
+			if resultCount++; len(result.Status) > 0 || result.Id == smallID && result.RequiresUnary {
+				t.Fatalf("a call got the result {%v}", result)
+			}
+		}
+	}
+}
+
 func TestServerChecksMessageLimits(t *testing.T) {
 	var putCount atomic.Int64
 	stream := openStream(t, newTestServer(t, echoGetAndBlockPut(&putCount)))
@@ -343,6 +372,7 @@ func TestUnreceivedResultsOfAllStreamsAreBounded(t *testing.T) {
 		callCount.Add(1)
 		return response, nil
 	})
+	server.largeQueueLimitBytes = maxQueuedResultBytes // Otherwise each stream would stop before the node's limit.
 	streams := make([]bulkmoverpb.KV_MultiplexClient, streamCount)
 	for index := range streams {
 		streams[index] = openStream(t, server)

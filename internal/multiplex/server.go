@@ -23,7 +23,7 @@ const workerBytes = 8 << 10
 
 // Handler serves the calls.
 type Handler struct {
-	// Serve returns ErrRequiresUnary for a method that it does not know, and in place of a value over MaxPayloadBytes.
+	// Serve returns ErrRequiresUnary for a method that it does not know, and in place of records over MaxPayloadBytes.
 	Serve func(ctx context.Context, method Method, request []byte) (proto.Message, error)
 	// PrepareReads, if set, does the waiting that several reads can share, and returns the context to serve them with.
 	PrepareReads func(ctx context.Context) context.Context
@@ -39,6 +39,7 @@ type Server struct {
 	backlogBytes atomic.Int64
 
 	maxRunningBytes, maxBacklogBytes int64
+	largeQueueLimitBytes             int
 	// The statuses of an overloaded node are encoded once, so that a refusal costs less than a call.
 	tooManyCallsStatus, tooManyResultsStatus []byte
 }
@@ -47,6 +48,7 @@ type Server struct {
 // The caller bounds the number of streams.
 func NewServer(handler Handler, budget *resources.Budget) *Server {
 	s := &Server{handler: handler, maxRunningBytes: budget.CallBytes, maxBacklogBytes: budget.ResultBytes}
+	s.largeQueueLimitBytes = maxLargeQueueBytes
 	s.tooManyCallsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 		"the node is at its limit of %d bytes of calls in progress (%v)", budget.CallBytes, budget))
 	s.tooManyResultsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
@@ -56,6 +58,11 @@ func NewServer(handler Handler, budget *resources.Budget) *Server {
 	return s
 }
 
+type streamKey struct{}
+
+// IsMultiplexed reports whether ctx is that of a call that a Server has passed to its handler.
+func IsMultiplexed(ctx context.Context) bool { return ctx.Value(streamKey{}) != nil }
+
 // Close ends the idle workers. Every call of Serve must have returned.
 func (s *Server) Close() { s.workers.Close() }
 
@@ -64,7 +71,7 @@ func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}
-	accepted := &serverStream{server: s, stream: stream}
+	accepted := &serverStream{server: s, stream: stream, ctx: context.WithValue(stream.Context(), streamKey{}, true)}
 	accepted.hasResults.L, accepted.hasSpace.L = &accepted.mutex, &accepted.mutex
 	var sender sync.WaitGroup
 	sender.Go(accepted.sendResults)
@@ -113,6 +120,7 @@ func encodeStatus(err error) []byte {
 type serverStream struct {
 	server *Server
 	stream bulkmoverpb.KV_MultiplexServer
+	ctx    context.Context
 	// groups counts the call groups that have a call in progress.
 	groups sync.WaitGroup
 
@@ -148,7 +156,11 @@ func (s *serverStream) waitForSpace() {
 
 func (s *serverStream) enqueueResult(result *bulkmoverpb.ResultBatch_Result, isRead bool) {
 	s.mutex.Lock()
-	if isRead && s.isFullLocked() {
+	isLarge := len(result.Response) > maxSmallResponseBytes
+	switch {
+	case isRead && isLarge && (s.unsent.byteCount >= s.server.largeQueueLimitBytes || s.isFullLocked()):
+		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, RequiresUnary: true}
+	case isRead && s.isFullLocked():
 		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, Status: s.server.tooManyResultsStatus}
 	}
 	s.unsent.push(result, len(result.Response)+len(result.Status))

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,13 +12,12 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
-	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
-const ()
+// A MultiGet lets waiting reads run after each multiGetStepCount keys, which take about a millisecond.
+const multiGetStepCount = 128
 
 // kvServer implements the data API. The router has validated each request.
 type kvServer struct {
@@ -51,10 +50,14 @@ func (s kvServer) readStore(ctx context.Context, name string, read func(*partiti
 func (s kvServer) readView(ctx context.Context, name string, read func(*partition.View) (int, error)) error {
 	return s.readStore(ctx, name, func(store *partition.Store) (int, error) {
 		// A view holds a block of each level, whose size is not known in advance.
-		if err := s.viewSlots.Acquire(ctx, 1); err != nil {
-			return 0, status.FromContextError(err).Err()
+		if err := s.viewSlots.Acquire(ctx); err != nil {
+			return 0, err
 		}
-		defer s.viewSlots.Release(1)
+		defer s.viewSlots.Release()
+		if err := s.readSlots.Acquire(ctx); err != nil {
+			return 0, err
+		}
+		defer s.readSlots.Release()
 		view, err := store.NewView()
 		if err != nil {
 			return 0, err
@@ -65,19 +68,16 @@ func (s kvServer) readView(ctx context.Context, name string, read func(*partitio
 }
 
 func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
-	return s.getValue(ctx, request, math.MaxInt)
-}
-
-// getValue returns multiplex.ErrRequiresUnary if the value is over maxValueBytes.
-func (s kvServer) getValue(ctx context.Context, request *bulkmoverpb.GetRequest, maxValueBytes int) (*bulkmoverpb.GetResponse, error) {
 	response := &bulkmoverpb.GetResponse{}
 	return response, s.readStore(ctx, request.Partition, func(store *partition.Store) (int, error) {
+		if err := s.readSlots.Acquire(ctx); err != nil {
+			return 0, err
+		}
+		defer s.readSlots.Release()
 		s.warming.Reads.RecordGet(request.Partition, request.Key)
 		var refusal error
 		err := store.VisitValue(request.Key, func(value []byte) {
-			if len(value) > maxValueBytes {
-				refusal = multiplex.ErrRequiresUnary
-			} else if refusal = transport.ReserveResponse(ctx, len(value)); refusal == nil {
+			if refusal = reserveResponse(ctx, len(value)); refusal == nil {
 				response.Value, response.Found = bytes.Clone(value), true
 			}
 		})
@@ -88,7 +88,10 @@ func (s kvServer) getValue(ctx context.Context, request *bulkmoverpb.GetRequest,
 func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetRequest) (*bulkmoverpb.MultiGetResponse, error) {
 	response := &bulkmoverpb.MultiGetResponse{}
 	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
-		for _, key := range request.Keys {
+		for index, key := range request.Keys {
+			if (index+1)%multiGetStepCount == 0 {
+				s.readSlots.Yield()
+			}
 			s.warming.Reads.RecordGet(request.Partition, key)
 			value, found, err := view.PeekValue(key)
 			if err != nil {
@@ -98,7 +101,7 @@ func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetReq
 				return 0, bulkmoverpb.NewInvalid("the first %d records of the MultiGet are %d bytes; the limit is %d",
 					len(response.Results)+1, byteCount, bulkmoverpb.MaxBatchBytes)
 			}
-			if err := transport.ReserveResponse(ctx, byteCount+len(response.Results)*recordOverheadBytes); err != nil {
+			if err := reserveResponse(ctx, byteCount+len(response.Results)*recordOverheadBytes); err != nil {
 				return 0, err
 			}
 			response.Results = append(response.Results, &bulkmoverpb.GetResponse{Found: found, Value: bytes.Clone(value)})
@@ -110,7 +113,7 @@ func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetReq
 func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
 	response := &bulkmoverpb.ScanResponse{}
 	return response, s.readView(ctx, request.Partition, func(view *partition.View) (int, error) {
-		byteCount, err := readPage(ctx, view, request, response)
+		byteCount, err := readPage(ctx, view, request, response, s.readSlots.Yield)
 		startKey, _ := getScanBounds(request)
 		s.warming.Reads.RecordScan(request.Partition, startKey, byteCount)
 		return byteCount, err
@@ -172,3 +175,6 @@ func (s kvServer) CompareAndSwap(ctx context.Context, request *bulkmoverpb.Compa
 	})
 	return &bulkmoverpb.CompareAndSwapResponse{Swapped: result.Applied, Version: result.Version, WritePosition: result.Position}, err
 }
+
+// countReadSlots leaves a quarter of the cores to Raft, the mover and the network.
+func countReadSlots() int { return max(min(runtime.NumCPU(), runtime.GOMAXPROCS(0))*3/4, 2) }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
 func (s kvServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
@@ -37,7 +38,13 @@ func getStartTime(ctx context.Context) time.Time {
 func (s kvServer) serveMultiplexedCall(ctx context.Context, method multiplex.Method, request []byte) (proto.Message, error) {
 	switch method {
 	case bulkmoverpb.CallBatch_Call_METHOD_GET:
-		return serveEncodedRequest(ctx, s.node, "KV/Get", request, &bulkmoverpb.GetRequest{}, s.getSmallValue)
+		return serveEncodedRequest(ctx, s.node, "KV/Get", request, &bulkmoverpb.GetRequest{}, s.Get)
+	case bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET:
+		return serveEncodedRequest(ctx, s.node, "KV/MultiGet", request, &bulkmoverpb.MultiGetRequest{}, s.MultiGet)
+	case bulkmoverpb.CallBatch_Call_METHOD_SCAN:
+		return serveEncodedRequest(ctx, s.node, "KV/Scan", request, &bulkmoverpb.ScanRequest{}, s.Scan)
+	case bulkmoverpb.CallBatch_Call_METHOD_BATCH:
+		return serveEncodedRequest(ctx, s.node, "KV/Batch", request, &bulkmoverpb.BatchRequest{}, s.Batch)
 	case bulkmoverpb.CallBatch_Call_METHOD_PUT:
 		return serveEncodedRequest(ctx, s.node, "KV/Put", request, &bulkmoverpb.PutRequest{}, s.Put)
 	case bulkmoverpb.CallBatch_Call_METHOD_DELETE:
@@ -50,14 +57,21 @@ func (s kvServer) serveMultiplexedCall(ctx context.Context, method multiplex.Met
 	return nil, multiplex.ErrRequiresUnary
 }
 
-func (s kvServer) getSmallValue(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
-	return s.getValue(ctx, request, multiplex.MaxPayloadBytes)
+// reserveResponse returns an error unless the response of the read that has ctx may grow to totalBytes.
+func reserveResponse(ctx context.Context, totalBytes int) error {
+	if totalBytes > multiplex.MaxPayloadBytes && multiplex.IsMultiplexed(ctx) {
+		return multiplex.ErrRequiresUnary
+	}
+	return transport.ReserveResponse(ctx, totalBytes)
 }
 
 // serveEncodedRequest does for a multiplexed call what the interceptors do for a unary one, except forwarding.
 func serveEncodedRequest[Request, Response proto.Message](
 	ctx context.Context, n *node, method string, encoded []byte, request Request, handler func(context.Context, Request) (Response, error),
 ) (proto.Message, error) {
+	if bulkmoverpb.CountElements(encoded, request) > multiplex.MaxCallKeys {
+		return nil, multiplex.ErrRequiresUnary
+	}
 	if err := proto.Unmarshal(encoded, request); err != nil {
 		return nil, bulkmoverpb.NewInvalid("decode the request of %s: %v", method, err)
 	}

@@ -9,8 +9,6 @@ import (
 	"log/slog"
 	"net"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/bulk"
 	"github.com/porchester-graph/bulkmover/internal/control"
@@ -21,6 +19,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/pacing"
 	"github.com/porchester-graph/bulkmover/internal/partition"
+	"github.com/porchester-graph/bulkmover/internal/readlimit"
 	"github.com/porchester-graph/bulkmover/internal/replica"
 	"github.com/porchester-graph/bulkmover/internal/resources"
 	"github.com/porchester-graph/bulkmover/internal/security"
@@ -52,8 +51,9 @@ type node struct {
 	resources   *resources.Budget
 	connections *transport.ConnectionLimiter
 	dataLimiter *transport.CallLimiter
-	// viewSlots has one unit for each Scan or MultiGet that may read a store.
-	viewSlots *semaphore.Weighted
+	// viewSlots bounds the memory of Scan and MultiGet calls, and readSlots the CPU use of all reads. A call that
+	// needs both takes viewSlots first.
+	viewSlots, readSlots *readlimit.Limiter
 	// beginShutdown starts the shutdownTimeout.
 	beginShutdown context.CancelCauseFunc
 	// control is nil outside the control group.
@@ -126,7 +126,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	n := &node{
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), load: newLoadTracker(),
 		requests: newRequestMetrics(), budget: pacing.NewBudget(config.getPacingConfig()),
-		beginShutdown: beginShutdown, resources: resourceBudget, viewSlots: semaphore.NewWeighted(int64(resourceBudget.ReadCount)),
+		beginShutdown: beginShutdown, resources: resourceBudget,
 		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
 	}
 	n.warming = newCacheWarming(resourceBudget, n.pool)
@@ -157,6 +157,8 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		CompactionPacer: n.budget.NewCompactionPacer(),
 	})
 	defer n.engine.Close()
+	n.viewSlots = readlimit.New(resourceBudget.ReadCount, func() int { return 0 })
+	n.readSlots = readlimit.New(countReadSlots(), n.engine.CountBlockReads)
 	replicaConfig := replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
 		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Bulk: n.bulk, Pool: n.pool, Budget: n.budget, Logger: n.logger,

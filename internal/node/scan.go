@@ -10,7 +10,6 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/partition"
-	"github.com/porchester-graph/bulkmover/internal/transport"
 )
 
 const (
@@ -20,6 +19,8 @@ const (
 	recordOverheadBytes = 32
 	// After each tombstoneStepCount consecutive deleted keys, a scan checks whether it needs to go on.
 	tombstoneStepCount = 1024
+	// A scan lets waiting reads run after each scanStepCount keys, which take about a millisecond.
+	scanStepCount = 2048
 )
 
 // getScanBounds returns the range [start, end) that request selects. An empty end is no bound.
@@ -42,15 +43,19 @@ func getScanBounds(request *bulkmoverpb.ScanRequest) (start, end []byte) {
 }
 
 // readPage fills response, and returns the size of its records. It passes deleted keys only within the requested
-// range, and only while the page has room and the caller is waiting.
+// range, and only while the page has room and the caller is waiting. It calls yield after each scanStepCount keys.
 func readPage(
 	ctx context.Context, view *partition.View, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse,
+	yield func(),
 ) (byteCount int, _ error) {
 	response.Version = view.GetState().Summary.GetVersion()
 	hasReachedLimit := func() bool { return request.Limit > 0 && uint32(len(response.Records)) == request.Limit }
 	var stopError error
-	keysSinceRecord := 0
+	keyCount, keysSinceRecord := 0, 0
 	admitKey := func(key []byte) bool {
+		if keyCount++; keyCount%scanStepCount == 0 {
+			yield()
+		}
 		if keysSinceRecord++; keysSinceRecord%tombstoneStepCount != 0 {
 			return true
 		}
@@ -70,7 +75,7 @@ func readPage(
 			response.NextKey = bytes.Clone(key)
 			return false
 		}
-		if stopError = transport.ReserveResponse(ctx, pageBytes); stopError != nil {
+		if stopError = reserveResponse(ctx, pageBytes); stopError != nil {
 			return false
 		}
 		record := slices.Concat(key, value)

@@ -72,7 +72,7 @@ func TestScanPassesOnlyTheDeletedKeysThatItMust(t *testing.T) {
 	requirePage := func(ctx context.Context, request *bulkmoverpb.ScanRequest, expectedKey string) (nextKey []byte) {
 		t.Helper()
 		page := &bulkmoverpb.ScanResponse{}
-		_, err := readPage(ctx, view, request, page)
+		_, err := readPage(ctx, view, request, page, func() {})
 		if err != nil || len(page.Records) != 1 || string(page.Records[0].Key) != expectedKey {
 			t.Fatalf("{%v} gave {%v} and error %v; expected only key %q", request, page, err, expectedKey)
 		}
@@ -86,7 +86,7 @@ func TestScanPassesOnlyTheDeletedKeysThatItMust(t *testing.T) {
 		t.Errorf("the full page has next key %q; expected a deleted key", nextKey)
 	}
 	requirePage(t.Context(), &bulkmoverpb.ScanRequest{StartKey: nextKey, Limit: 1}, "c")
-	_, err := readPage(cancelled, view, &bulkmoverpb.ScanRequest{}, &bulkmoverpb.ScanResponse{})
+	_, err := readPage(cancelled, view, &bulkmoverpb.ScanRequest{}, &bulkmoverpb.ScanResponse{}, func() {})
 	if status.Code(err) != codes.Canceled {
 		t.Errorf("the cancelled scan of all keys gave %v; expected code Canceled", err)
 	}
