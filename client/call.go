@@ -81,6 +81,8 @@ type call struct {
 	lastRefusal    error // the latest that a node sent, other than REASON_NOT_LEADER
 	isAnswered     bool  // by any node, in any attempt
 	mayHaveApplied bool
+	// pathChangeCount counts the attempts that were abandoned for another connection or a relay.
+	pathChangeCount int
 }
 
 func (c *call) run(ctx context.Context) error {
@@ -123,6 +125,10 @@ func (c *call) run(ctx context.Context) error {
 		}
 		c.record(ctx, result)
 		if c.adoptCorrection(result.refusal) && ctx.Err() == nil {
+			continue
+		}
+		if result.hasOtherPath && c.isRetryable() && ctx.Err() == nil {
+			c.next, c.pathChangeCount = nil, c.pathChangeCount+1
 			continue
 		}
 		c.visited = append(c.visited, target)
@@ -219,12 +225,18 @@ func (c *call) resolveGroup(ctx context.Context) *group {
 // attempt sends the request to target once.
 func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome {
 	c.updateWriteID()
-	method := c.getMultiplexedMethod()
+	method, mode := c.getMultiplexedMethod(), redirectCall
+	if current := owner.getRelay(); current != nil && current.follower == target {
+		method, mode = notMultiplexed, forwardCall
+		if time.Since(current.confirmedAt) > relayRefreshAge {
+			c.client.probeGroup(owner, c.entry)
+		}
+	}
 	connection, isReady, err := target.selectConnection(method != notMultiplexed)
 	if err != nil {
 		return newUnsentOutcome("%v", err)
 	}
-	if !isReady && !waitForHandshake(ctx, connection, stallTimeout) {
+	if !isReady && !waitForHandshake(ctx, connection, maxStallTimeout) {
 		if ctx.Err() == nil {
 			target.markSuspect()
 			c.client.probeGroup(owner, c.entry)
@@ -232,13 +244,19 @@ func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome 
 		return newUnsentOutcome("no connection to %s: the handshake has not completed", target.address)
 	}
 	watcher := stallWatcher{
-		client: c.client, entry: c.entry, group: owner, node: target,
+		client: c.client, entry: c.entry, group: owner, node: target, connection: connection, mode: mode,
 		startedAt: time.Now(), answerCount: target.answerCount.Load(),
+		stallTimeout: min(target.getStallTimeout(), maxStallTimeout),
+		request:      c.request, pathChangeCount: c.pathChangeCount,
 	}
 	if c.kind == kindWrite {
 		watcher.minAge = minAbandonedWriteAge
 	}
-	return c.send(ctx, watcher, connection, method)
+	result := c.send(ctx, watcher, method)
+	if !isReady && result.refusal != nil && !result.isAnswered {
+		c.client.probeGroup(owner, c.entry) // A follower may reach the node that this client cannot connect to.
+	}
+	return result
 }
 
 // updateRouting applies what a failed attempt at target revealed to the caches, and sets c.next.

@@ -24,7 +24,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/security"
 )
 
-// DirectHeader is the metadata key that marks this client's calls. A node redirects a call that
+// DirectHeader is the metadata key that marks this client's direct calls. A node redirects a call that
 // carries it, and proxies any other.
 const DirectHeader = "bulkmover-direct"
 
@@ -48,6 +48,7 @@ type Client struct {
 
 type settings struct {
 	disableRetries       bool
+	disableRelays        bool
 	connectionCount      int
 	retryTimeout         time.Duration
 	unreachableTimeout   time.Duration
@@ -64,6 +65,12 @@ type Option func(*settings)
 // still follows redirects, and skips replicas that it cannot connect to.
 func WithoutRetries() Option {
 	return func(s *settings) { s.disableRetries = true }
+}
+
+// WithoutRelays keeps the client from sending calls through a follower when it cannot reach a leader. A node uses it
+// for the calls that it forwards, so that none is forwarded twice.
+func WithoutRelays() Option {
+	return func(s *settings) { s.disableRelays = true }
 }
 
 // WithCertificates selects mutual TLS with the files ca.crt, tls.crt and tls.key in directory, which

@@ -25,6 +25,8 @@ type group struct {
 	preferred atomic.Pointer[node]
 	// confirmation is the latest probe that a leader answered.
 	confirmation atomic.Pointer[confirmation]
+	// relay is nil unless the leader was unreachable. getRelay tells whether it is still of use.
+	relay atomic.Pointer[relay]
 }
 
 type confirmation struct {
@@ -39,8 +41,11 @@ func newGroup(id uint64, nodes []*node) *group {
 	return g
 }
 
-// selectNode returns the preferred node, or its successor while it is suspect.
+// selectNode returns the relay's follower, or else the preferred node, or its successor while it is suspect.
 func (g *group) selectNode() *node {
+	if current := g.getRelay(); current != nil {
+		return current.follower
+	}
 	preferred := g.preferred.Load()
 	if preferred.isSuspect() {
 		return g.getSuccessor(preferred)

@@ -33,19 +33,19 @@ func (c *call) getMultiplexedMethod() multiplex.Method {
 }
 
 // send makes the attempt that watcher describes: on the connection's stream if it can, and otherwise as a unary call.
-func (c *call) send(ctx context.Context, watcher stallWatcher, connection *connection, method multiplex.Method) outcome {
+func (c *call) send(ctx context.Context, watcher stallWatcher, method multiplex.Method) outcome {
 	request, isRequestMessage := c.request.(proto.Message)
 	response, isResponseMessage := c.response.(proto.Message)
 	var started *multiplex.Call
 	if method != notMultiplexed && isRequestMessage && isResponseMessage {
 		var err error
-		if started, err = connection.multiplexer.Start(ctx, method, request); errors.Is(err, multiplex.ErrQueueFull) {
+		if started, err = watcher.connection.multiplexer.Start(ctx, method, request); errors.Is(err, multiplex.ErrQueueFull) {
 			c.client.probeGroup(watcher.group, c.entry) // The node may be paused.
 			return watcher.node.queueFull
 		}
 	}
 	// Nearly every call ends here, without the context and the timer that watching it takes.
-	if started != nil && started.WaitForAnswer(ctx, stallTimeout) {
+	if started != nil && started.WaitForAnswer(ctx, watcher.stallTimeout) {
 		return watcher.node.recordOutcome(started.Wait(ctx, response))
 	}
 	return watcher.watchAttempt(ctx, func(ctx context.Context) outcome {
@@ -54,6 +54,6 @@ func (c *call) send(ctx context.Context, watcher stallWatcher, connection *conne
 				return watcher.node.recordOutcome(err)
 			}
 		}
-		return watcher.node.send(ctx, connection, c.method, c.request, c.response, c.options)
+		return watcher.node.send(ctx, watcher.connection, watcher.mode, c.method, c.request, c.response, c.options)
 	})
 }

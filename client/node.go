@@ -45,14 +45,17 @@ type node struct {
 	mutex       sync.Mutex // serializes the creation and the closing of connections
 	connections atomic.Pointer[[]*connection]
 
-	answerCount  atomic.Uint64 // responses and refusals received
-	suspectUntil atomic.Pointer[time.Time]
-	isProbing    atomic.Bool
+	answerCount               atomic.Uint64 // responses and refusals received
+	suspectUntil              atomic.Pointer[time.Time]
+	isProbing, isProbingRelay atomic.Bool
+	// roundTrip estimates the time.Duration of a health check; 0 before the first.
+	roundTrip atomic.Int64
 }
 
 type connection struct {
 	*grpc.ClientConn
 	multiplexer *multiplex.Client
+	health      connectionHealth
 }
 
 func newNode(clientContext context.Context, address string, settings *settings) *node {
@@ -101,7 +104,7 @@ func (n *node) getConnections() ([]*connection, error) {
 		if err != nil {
 			return nil, fmt.Errorf("create a connection to %s: %w", n.address, err)
 		}
-		connections[index] = &connection{created, multiplex.NewClient(n.clientContext, created)}
+		connections[index] = &connection{ClientConn: created, multiplexer: multiplex.NewClient(n.clientContext, created)}
 	}
 	n.connections.Store(&connections)
 	return connections, nil
@@ -117,14 +120,15 @@ func (n *node) close() {
 	}
 }
 
-// selectConnection returns a ready connection if there is one, and starts connecting those that it skips.
+// selectConnection returns a ready connection if there is one, and starts connecting those that it skips. A stalled
+// one is the last choice.
 // Multiplexed calls prefer the first, where they share messages, and unary calls, which can be large, the others.
 func (n *node) selectConnection(isMultiplexed bool) (connection *connection, isReady bool, err error) {
 	connections, err := n.getConnections()
 	if err != nil {
 		return nil, false, err
 	}
-	if isMultiplexed && connections[0].multiplexer.IsOpen() {
+	if isMultiplexed && connections[0].multiplexer.IsOpen() && !n.isStalled(connections[0]) {
 		return connections[0], true, nil // GetState takes a mutex that every call would share.
 	}
 	offset := 0
@@ -132,15 +136,19 @@ func (n *node) selectConnection(isMultiplexed bool) (connection *connection, isR
 		offset = 1 + rand.IntN(len(connections)-1)
 	}
 	for index := range connections {
-		connection = connections[(offset+index)%len(connections)]
-		switch connection.GetState() {
-		case connectivity.Ready:
-			return connection, true, nil
-		case connectivity.Idle:
-			connection.Connect()
+		candidate := connections[(offset+index)%len(connections)]
+		state := candidate.GetState()
+		if state == connectivity.Idle {
+			candidate.Connect()
+		}
+		if state == connectivity.Ready && !n.isStalled(candidate) {
+			return candidate, true, nil
+		}
+		if !isReady {
+			connection, isReady = candidate, state == connectivity.Ready
 		}
 	}
-	return connection, false, nil
+	return connection, isReady, nil
 }
 
 // waitForHandshake reports whether connection became ready or failed within timeout. A paused
@@ -167,6 +175,8 @@ type outcome struct {
 	refusal *bulkmoverpb.Refusal
 	// isAnswered tells whether the node sent a response or a refusal.
 	isAnswered bool
+	// hasOtherPath is true if the attempt was abandoned for another connection or a relay to the same leader.
+	hasOtherPath bool
 }
 
 // isFromLeader reports whether only the node that serves its group gives this outcome.
@@ -187,10 +197,24 @@ func newUnsentOutcome(format string, arguments ...any) outcome {
 // option before Invoke returns if, and only if, it did (clientStream.finish).
 var unsentMarker net.Addr = &net.TCPAddr{}
 
+// forwarding tells a node what to do with a call that it does not serve.
+type forwarding bool
+
+const (
+	redirectCall forwarding = false
+	forwardCall  forwarding = true
+)
+
 // send makes one unary call on connection.
-func (n *node) send(ctx context.Context, connection *connection, method string, request, response any, options []grpc.CallOption) outcome {
+func (n *node) send(
+	ctx context.Context, connection *connection, mode forwarding, method string, request, response any, options []grpc.CallOption,
+) outcome {
+	callContext := ctx
+	if mode == redirectCall {
+		callContext = metadata.AppendToOutgoingContext(ctx, DirectHeader, "1")
+	}
 	remote, wasClusterKnown := peer.Peer{Addr: unsentMarker}, n.settings.clusterID.isKnown()
-	err := connection.Invoke(metadata.AppendToOutgoingContext(ctx, DirectHeader, "1"), method, request, response,
+	err := connection.Invoke(callContext, method, request, response,
 		append(slices.Clip(options), grpc.Peer(&remote))...)
 	if err == nil {
 		return n.recordOutcome(nil)
@@ -202,7 +226,7 @@ func (n *node) send(ctx context.Context, connection *connection, method string, 
 		return n.recordOutcome(err)
 	case !wasClusterKnown && len(refusal.ClusterId) > 0:
 		n.settings.clusterID.adopt(string(refusal.ClusterId))
-		return n.send(ctx, connection, method, request, response, options)
+		return n.send(ctx, connection, mode, method, request, response, options)
 	}
 	// Another cluster's refusal is no answer: to this cluster, the address is unreachable.
 	return newUnsentOutcome("%s refused the call: %s", n.address, status.Convert(err).Message())

@@ -165,7 +165,7 @@ func (c *Client) discoverRoute(partition string, endpoints []*node) *partitionRo
 		go func() {
 			semaphore <- struct{}{}
 			defer func() { <-semaphore }()
-			result := endpoint.sendProbe(ctx, partition)
+			result := endpoint.sendProbe(ctx, partition, redirectCall)
 			switch route := result.refusal.GetRoute(); {
 			case isDataRoute(route):
 				routes <- &partitionRoute{group: c.updateGroup(route), epoch: route.Epoch}

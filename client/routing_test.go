@@ -209,7 +209,7 @@ func TestSlowWriteAtLiveLeaderCompletes(t *testing.T) {
 	c := cluster.newWarmClient(t)
 	cluster.source.setLeader(0, func(ctx context.Context, request any) (proto.Message, error) {
 		if _, isPut := request.(*bulkmoverpb.PutRequest); isPut {
-			_ = notify.Sleep(ctx, minAbandonedWriteAge+stallTimeout)
+			_ = notify.Sleep(ctx, minAbandonedWriteAge+maxStallTimeout)
 		}
 		return nil, nil
 	})

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/notify"
@@ -16,30 +17,44 @@ import (
 
 // A paused or disconnected leader gives no error, and a timeout cannot tell it from a slow call.
 // So an attempt without an answer only starts probes, and is abandoned once they show that another
-// node serves its partition.
+// node serves its partition, or that another path leads to its node.
 const (
-	// stallTimeout is the age at which an attempt starts probes.
-	stallTimeout = 250 * time.Millisecond
-	// minAbandonedWriteAge gives a former leader time to answer a write, whose outcome is otherwise unknown.
+	// An attempt starts probes at an age between these, which depends on its node's round trip.
+	minStallTimeout, maxStallTimeout = 100 * time.Millisecond, 250 * time.Millisecond
+	// minAbandonedWriteAge gives a former leader time to answer a write that cannot be repeated.
 	minAbandonedWriteAge = 800 * time.Millisecond
-	minProbeInterval     = 25 * time.Millisecond
-	maxProbeInterval     = time.Second
-	probeTimeout         = 2 * time.Second
+	// A large request on a slow link delays its connection's health check. It keeps that connection for as long as it
+	// would take at minPathBytesPerSecond.
+	minPathBytesPerSecond = 1 << 20
+	// maxPathChangeDoublings bounds the doubling of the time for which a call keeps each further path.
+	maxPathChangeDoublings = 10
+	minProbeInterval       = 10 * time.Millisecond
+	maxProbeInterval       = time.Second
+	probeTimeout           = 2 * time.Second
 	// maxProbedNodes excludes most of the endpoints that follow the control group's members.
 	maxProbedNodes = 8
 	// probeName is the key or partition that a probe reads. Whether it exists does not matter.
 	probeName = "bulkmover-probe"
 )
 
-var errSuperseded = errors.New("another node now serves the request")
+var (
+	errSuperseded  = errors.New("another node now serves the request")
+	errPathStalled = errors.New("the connection has stalled")
+)
 
 // stallWatcher describes an attempt, for the goroutine that watches it.
 type stallWatcher struct {
-	client    *Client
-	entry     *partitionEntry // nil for a call to the control group
-	group     *group
-	node      *node
-	startedAt time.Time
+	client     *Client
+	entry      *partitionEntry // nil for a call to the control group
+	group      *group
+	node       *node
+	connection *connection
+	mode       forwarding
+	request    any
+	// pathChangeCount is that of the call.
+	pathChangeCount int
+	stallTimeout    time.Duration
+	startedAt       time.Time
 	// answerCount is that of node at startedAt.
 	answerCount uint64
 	minAge      time.Duration // before the attempt may be abandoned
@@ -47,7 +62,9 @@ type stallWatcher struct {
 	ctx         context.Context
 	abandon     context.CancelCauseFunc
 	nextProbeAt time.Time
-	next        *stallWatcher // in the monitor's added stack
+	// minPathAge is the age before which the attempt keeps its connection, even if that seems to have stalled.
+	minPathAge time.Duration
+	next       *stallWatcher // in the monitor's added stack
 }
 
 // stallMonitor watches all of a client's stalled attempts on one goroutine. An overloaded node stalls
@@ -63,15 +80,17 @@ type stallMonitor struct {
 func (w stallWatcher) watchAttempt(ctx context.Context, send func(context.Context) outcome) outcome {
 	w.ctx, w.abandon = context.WithCancelCause(ctx)
 	defer w.abandon(nil)
-	if remaining := stallTimeout - time.Since(w.startedAt); remaining > 0 {
+	if remaining := w.stallTimeout - time.Since(w.startedAt); remaining > 0 {
 		defer time.AfterFunc(remaining, w.start).Stop()
 	} else {
 		w.start()
 	}
 	result := send(w.ctx)
-	if result.err != nil && result.refusal == nil && errors.Is(context.Cause(w.ctx), errSuperseded) {
+	cause := context.Cause(w.ctx)
+	result.hasOtherPath = result.err != nil && !result.isAnswered && errors.Is(cause, errPathStalled)
+	if result.err != nil && result.refusal == nil && (errors.Is(cause, errSuperseded) || result.hasOtherPath) {
 		result.err = status.Errorf(codes.Unavailable, "%s did not answer within %v, and %v",
-			w.node.address, time.Since(w.startedAt).Round(time.Millisecond), errSuperseded)
+			w.node.address, time.Since(w.startedAt).Round(time.Millisecond), cause)
 	}
 	return result
 }
@@ -81,6 +100,10 @@ func (w *stallWatcher) start() {
 	if w.node.answerCount.Load() == w.answerCount {
 		w.node.markSuspect()
 	}
+	// A large response can delay the health check too. The doubling lets such a call complete in the end.
+	request, _ := w.request.(proto.Message)
+	w.minPathAge = w.stallTimeout<<min(w.pathChangeCount, maxPathChangeDoublings) +
+		time.Duration(proto.Size(request))*time.Second/minPathBytesPerSecond
 	w.probeIfDue(time.Now())
 	w.client.stalls.addWatcher(w)
 }
@@ -106,8 +129,12 @@ func (m *stallMonitor) run() {
 		}
 		now, previousCount := time.Now(), len(watchers)
 		watchers = slices.DeleteFunc(watchers, func(w *stallWatcher) bool {
-			if w.ctx.Err() == nil && now.Sub(w.startedAt) >= w.minAge && w.isSuperseded() {
+			switch age := now.Sub(w.startedAt); {
+			case w.ctx.Err() != nil || age < w.minAge:
+			case w.isSuperseded():
 				w.abandon(errSuperseded)
+			case age >= w.minPathAge && w.hasOtherPath():
+				w.abandon(errPathStalled)
 			}
 			if w.ctx.Err() != nil {
 				return true
@@ -121,9 +148,20 @@ func (m *stallMonitor) run() {
 
 func (w *stallWatcher) probeIfDue(now time.Time) {
 	if !now.Before(w.nextProbeAt) {
+		w.node.checkConnections()
 		w.client.probeGroup(w.group, w.entry)
-		w.nextProbeAt = now.Add(min(now.Sub(w.startedAt)/20, maxProbeInterval))
+		w.nextProbeAt = now.Add(min(now.Sub(w.startedAt)/50, maxProbeInterval))
 	}
+}
+
+// hasOtherPath reports whether the attempt's connection has stalled, and a call would now take a working one.
+func (w *stallWatcher) hasOtherPath() bool {
+	if w.node.hasOtherConnection(w.connection) {
+		w.node.suspectUntil.Store(nil)
+		return true
+	}
+	current := w.group.getRelay()
+	return current != nil && current.follower != w.node && w.node.isStalled(w.connection)
 }
 
 func (w *stallWatcher) isSuperseded() bool {
@@ -169,29 +207,32 @@ func (c *Client) probeNode(g *group, entry *partitionEntry, replica *node) {
 		partition = entry.name
 	}
 	sentAt := time.Now()
-	result := replica.sendProbe(ctx, partition)
+	result := replica.sendProbe(ctx, partition, redirectCall)
 	route := result.refusal.GetRoute()
 	switch reason := result.refusal.GetReason(); {
 	case result.isFromLeader():
 		g.preferred.Store(replica)
+		g.relay.Store(nil)
 		g.confirmation.Store(&confirmation{leader: replica, sentAt: sentAt})
 	case reason == bulkmoverpb.Refusal_REASON_NOT_LEADER && len(route.GetAddresses()) > 0:
-		c.updateGroup(route)
+		if c.updateGroup(route) == g && route.LeaderAddress != "" {
+			c.probeRelay(g, partition, replica, c.getNode(route.LeaderAddress))
+		}
 	case reason == bulkmoverpb.Refusal_REASON_MOVED && entry != nil && isDataRoute(route):
 		c.followMove(entry, route)
 	}
 }
 
 // sendProbe makes a small read of partition, or of the directory if partition is empty.
-func (n *node) sendProbe(ctx context.Context, partition string) outcome {
+func (n *node) sendProbe(ctx context.Context, partition string, mode forwarding) outcome {
 	connection, _, err := n.selectConnection(false)
 	if err != nil {
 		return newUnsentOutcome("%v", err)
 	}
 	if partition == "" {
 		request := &bulkmoverpb.LookupRequest{Partition: probeName}
-		return n.send(ctx, connection, bulkmoverpb.Directory_Lookup_FullMethodName, request, &bulkmoverpb.Route{}, nil)
+		return n.send(ctx, connection, mode, bulkmoverpb.Directory_Lookup_FullMethodName, request, &bulkmoverpb.Route{}, nil)
 	}
 	request := &bulkmoverpb.GetRequest{Partition: partition, Key: []byte(probeName)}
-	return n.send(ctx, connection, bulkmoverpb.KV_Get_FullMethodName, request, &bulkmoverpb.GetResponse{}, nil)
+	return n.send(ctx, connection, mode, bulkmoverpb.KV_Get_FullMethodName, request, &bulkmoverpb.GetResponse{}, nil)
 }

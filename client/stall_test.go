@@ -39,10 +39,10 @@ func TestMonitorAbandonsEverySupersededAttempt(t *testing.T) {
 	})
 }
 
-// BenchmarkRecoveryFromStall makes open-loop reads while the leader stalls for longer than stallTimeout. It
+// BenchmarkRecoveryFromStall makes open-loop reads while the leader stalls for longer than maxStallTimeout. It
 // reports the time from the stall's end until the backlog has drained, and the total wait for mutexes.
 func BenchmarkRecoveryFromStall(b *testing.B) {
-	const callsPerSecond, maxInFlightCount, drainedCount, stallDuration = 40_000, 32_000, 400, 3 * stallTimeout
+	const callsPerSecond, maxInFlightCount, drainedCount, stallDuration = 40_000, 32_000, 400, 3 * maxStallTimeout
 	cluster := startMockCluster(b)
 	c := cluster.newWarmClient(b)
 	mutexWait := []metrics.Sample{{Name: "/sync/mutex/wait/total:seconds"}}

@@ -85,7 +85,7 @@ func TestNoRefusalAfterAnUnknownAttemptIsDefinite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startMockCluster(t)
-			c := cluster.newWarmClient(t, WithRetryTimeout(stallTimeout))
+			c := cluster.newWarmClient(t, WithRetryTimeout(maxStallTimeout))
 			cluster.source.setHandler(switchAfter(1, failWith(errMockUnknownOutcome), second))
 			err := putTestKey(t, c)
 			requireErrorClass(t, err, ErrOutcomeUnknown)

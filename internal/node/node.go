@@ -133,7 +133,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	n.multiplexer = kvServer{node: n}.newMultiplexer()
 	defer n.multiplexer.Close()
 	defer n.pool.Close()
-	if n.router, err = newRouter(config, n.pool); err != nil {
+	if n.router, err = newRouter(config, n.pool.AddLocalDialing(injector.Dial)); err != nil {
 		return err
 	}
 	defer n.router.close()

@@ -36,12 +36,12 @@ type router struct {
 	proxy *client.Client
 }
 
-func newRouter(config Config, pool *transport.Pool) (*router, error) {
+func newRouter(config Config, dial transport.DialFunc) (*router, error) {
 	// This node is an endpoint too, so that the proxy learns a new control membership from it.
 	proxy, err := client.New(append([]string{config.getAddress()}, config.ControlAddresses...),
 		client.WithClusterID(config.ClusterID), client.WithCertificates(config.CertificateDirectory),
-		client.WithDialOptions(grpc.WithContextDialer(pool.DialLocalOrTCP)), client.WithConnections(1),
-		client.WithRetryTimeout(proxyRetryTimeout))
+		client.WithDialOptions(grpc.WithContextDialer(dial)), client.WithConnections(1),
+		client.WithRetryTimeout(proxyRetryTimeout), client.WithoutRelays())
 	if err != nil {
 		return nil, fmt.Errorf("--control: %w", err)
 	}

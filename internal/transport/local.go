@@ -15,12 +15,15 @@ const localBufferBytes = 64 << 10
 // must not depend on it.
 func (p *Pool) GetLocalListener() net.Listener { return p.local }
 
-// DialLocalOrTCP connects to the local listener if hostPort is the node's own, and otherwise over TCP.
-func (p *Pool) DialLocalOrTCP(ctx context.Context, hostPort string) (net.Conn, error) {
-	if hostPort == p.config.Address.GetHostPort() {
-		return p.local.DialContext(ctx)
+// AddLocalDialing returns a dial function that connects to the local listener for the node's own address, and
+// otherwise calls dial.
+func (p *Pool) AddLocalDialing(dial DialFunc) DialFunc {
+	return func(ctx context.Context, hostPort string) (net.Conn, error) {
+		if hostPort == p.config.Address.GetHostPort() {
+			return p.local.DialContext(ctx)
+		}
+		return dial(ctx, hostPort)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
 }
 
 // selectDialer returns the dial function for address; nil selects gRPC's own.
