@@ -13,15 +13,21 @@ import (
 
 const notMultiplexed = bulkmoverpb.CallBatch_Call_METHOD_UNSPECIFIED
 
+// maxMultiplexedScanLimit is about the number of short records that fit in multiplex.MaxPayloadBytes.
+const maxMultiplexedScanLimit = 1000
+
 var multiplexedMethods = map[string]multiplex.Method{
 	bulkmoverpb.KV_Get_FullMethodName:              bulkmoverpb.CallBatch_Call_METHOD_GET,
+	bulkmoverpb.KV_MultiGet_FullMethodName:         bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET,
+	bulkmoverpb.KV_Scan_FullMethodName:             bulkmoverpb.CallBatch_Call_METHOD_SCAN,
+	bulkmoverpb.KV_Batch_FullMethodName:            bulkmoverpb.CallBatch_Call_METHOD_BATCH,
 	bulkmoverpb.KV_Put_FullMethodName:              bulkmoverpb.CallBatch_Call_METHOD_PUT,
 	bulkmoverpb.KV_Delete_FullMethodName:           bulkmoverpb.CallBatch_Call_METHOD_DELETE,
 	bulkmoverpb.KV_CompareAndSwap_FullMethodName:   bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP,
 	bulkmoverpb.KV_GetWritePosition_FullMethodName: bulkmoverpb.CallBatch_Call_METHOD_GET_WRITE_POSITION,
 }
 
-// getMultiplexedMethod returns notMultiplexed if the call's method or one of its options needs a unary call.
+// getMultiplexedMethod returns notMultiplexed if the call's method, size or options need a unary call.
 func (c *call) getMultiplexedMethod() multiplex.Method {
 	for _, option := range c.options {
 		// Generated clients add this option to every call.
@@ -29,7 +35,25 @@ func (c *call) getMultiplexedMethod() multiplex.Method {
 			return notMultiplexed
 		}
 	}
+	if isLikelyLarge(c.request) {
+		return notMultiplexed
+	}
 	return multiplexedMethods[c.method]
+}
+
+// isLikelyLarge reports whether the node would probably leave request to a unary call, after a wasted round trip.
+func isLikelyLarge(request any) bool {
+	switch request := request.(type) {
+	case *bulkmoverpb.BatchRequest:
+		return len(request.Mutations) > multiplex.MaxCallKeys
+	case *bulkmoverpb.MultiGetRequest:
+		return len(request.Keys) > multiplex.MaxCallKeys
+	case *bulkmoverpb.ScanRequest:
+		hasLowLimit := request.Limit > 0 && request.Limit <= maxMultiplexedScanLimit
+		isFirstPageOfPrefix := len(request.Prefix) > 0 && len(request.StartKey) == 0
+		return !hasLowLimit && !isFirstPageOfPrefix
+	}
+	return false
 }
 
 // send makes the attempt that watcher describes: on the connection's stream if it can, and otherwise as a unary call.
