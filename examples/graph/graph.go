@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -28,13 +27,8 @@ func (g graph) addEdges(ctx context.Context, predicate string, edges ...edge) er
 	for _, added := range edges {
 		mutations = append(mutations, &bulkmoverpb.Mutation{Key: []byte(added.subject + "\x00" + added.object)})
 	}
-	for {
-		// The client retries refusals, such as those of a cutover. It leaves an unknown outcome to its
-		// caller. Repeating is safe here, because this program never deletes an edge.
-		if err := g.cluster.Batch(ctx, g.getPartition(predicate), mutations); !errors.Is(err, client.ErrOutcomeUnknown) || ctx.Err() != nil {
-			return err
-		}
-	}
+	// The client sends the batch again after a cutover or a lost leader, and it applies once.
+	return g.cluster.Batch(ctx, g.getPartition(predicate), mutations)
 }
 
 // traverse returns the sorted vertices that are reached from start by one edge of each predicate in turn.
