@@ -44,6 +44,10 @@ func (m *delayMeter) takeSample(now time.Time) (sample leadership.Sample) {
 	sample[leadership.Commit] = max(0, m.measureCommitStall(now)-sample[leadership.LogSync])
 	sample[leadership.Apply] = max(0, m.measureApplyStall(now)-sample[leadership.DiskRead])
 	m.cpu.TakeDelays(&sample)
+	// An overloaded process's round trips measure its own backlog. A link that fails still stalls its commits.
+	if leadership.ComputeTimeoutFactor(m.cpu.GetPeakQueueing(), m.config.ElectionTimeout) > 1 {
+		sample[leadership.Network] = 0
+	}
 
 	unflushed := m.unflushed.Load()
 	sample.SetFault(leadership.LateFlush, unflushed != nil && now.Sub(unflushed.requestedAt) > stalledFlushTimeout)
