@@ -49,7 +49,7 @@ type callKind int
 const (
 	kindRead            callKind = iota // repeat it; it has no effect
 	kindIdempotentWrite                 // repeat it, and remember that it may have taken effect
-	kindIdentifiedWrite                 // likewise, with its write ID; even a final refusal then leaves the outcome unknown
+	kindIdentifiedWrite                 // likewise, with its write ID; no later refusal is definite
 	kindWrite                           // fail
 )
 
@@ -180,7 +180,8 @@ func (c *call) fail(cause error) error {
 	if cause == nil && status.Code(c.last.err) == codes.DeadlineExceeded {
 		cause = context.DeadlineExceeded // the server can notice the deadline first
 	}
-	if c.lastRefusal != nil && c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_LEADER && c.client.ctx.Err() == nil {
+	if c.lastRefusal != nil && c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_LEADER &&
+		c.client.ctx.Err() == nil {
 		c.last.err = c.lastRefusal // A follower's redirect would hide why the leader refuses.
 	}
 	if c.mayHaveApplied && c.kind == kindIdentifiedWrite {
@@ -316,7 +317,9 @@ func (c *call) refreshRoute() {
 	switch c.last.refusal.GetReason() {
 	case bulkmoverpb.Refusal_REASON_MOVED:
 		c.client.startLookup(c.entry, c.route, refreshInterval)
-	case bulkmoverpb.Refusal_REASON_NOT_LEADER, bulkmoverpb.Refusal_REASON_UNAVAILABLE, bulkmoverpb.Refusal_REASON_UNSPECIFIED:
+	case bulkmoverpb.Refusal_REASON_NOT_LEADER,
+		bulkmoverpb.Refusal_REASON_UNAVAILABLE,
+		bulkmoverpb.Refusal_REASON_UNSPECIFIED:
 		c.client.startLookup(c.entry, nil, refreshInterval)
 	}
 }
@@ -324,15 +327,21 @@ func (c *call) refreshRoute() {
 // waitForNextRound sleeps for the backoff. It returns the reason if the call must end instead.
 func (c *call) waitForNextRound(ctx context.Context) error {
 	elapsed := time.Since(c.startedAt)
-	if !c.isAnswered && (c.unreachableTimeout > 0 && elapsed >= c.unreachableTimeout || c.retryTimeout > 0 && elapsed >= c.retryTimeout) {
+	if !c.isAnswered &&
+		(c.unreachableTimeout > 0 && elapsed >= c.unreachableTimeout || c.retryTimeout > 0 && elapsed >= c.retryTimeout) {
 		return c.newUnreachableError()
 	}
 	if c.retryTimeout > 0 && elapsed >= c.retryTimeout {
-		return fmt.Errorf("still unavailable after %v of retries through endpoints %s", c.retryTimeout, strings.Join(c.client.endpoints, ","))
+		return fmt.Errorf(
+			"still unavailable after %v of retries through endpoints %s",
+			c.retryTimeout,
+			strings.Join(c.client.endpoints, ","),
+		)
 	}
 	c.refreshRoute()
 	c.backoff = computeBackoff(c.backoff, elapsed)
-	if isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED; isOverloaded && c.isWrite() {
+	if isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED; isOverloaded &&
+		c.isWrite() {
 		c.backoff = min(max(elapsed, minOverloadWriteBackoff), maxOverloadWriteBackoff)
 		if deadline, ok := ctx.Deadline(); ok && time.Until(deadline)-c.backoff < min(elapsed, overloadDeadlineMargin) {
 			return errDeadlineNear

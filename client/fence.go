@@ -19,7 +19,8 @@ type FencedWriter struct {
 // NewFencedWriter advances the fence of partition and returns a writer for it.
 func (c *Client) NewFencedWriter(ctx context.Context, partition string) (*FencedWriter, error) {
 	writer := &FencedWriter{client: c, partition: partition}
-	response, err := bulkmoverpb.NewKVClient(c).AdvanceFence(ctx, &bulkmoverpb.AdvanceFenceRequest{Partition: partition})
+	response, err := bulkmoverpb.NewKVClient(c).
+		AdvanceFence(ctx, &bulkmoverpb.AdvanceFenceRequest{Partition: partition})
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +34,13 @@ func (w *FencedWriter) Batch(ctx context.Context, mutations []*bulkmoverpb.Mutat
 	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
 		return newCallError(err, false, nil)
 	}
-	batch := w.client.newCall(bulkmoverpb.KV_Batch_FullMethodName, kindIdentifiedWrite, w.partition, request, &bulkmoverpb.WriteResponse{})
+	batch := w.client.newCall(
+		bulkmoverpb.KV_Batch_FullMethodName,
+		kindIdentifiedWrite,
+		w.partition,
+		request,
+		&bulkmoverpb.WriteResponse{},
+	)
 	// After another writer's start or a move, the call sends the refused batch again with the current fence.
 	batch.fence = &w.fence
 	return batch.run(ctx)

@@ -37,9 +37,11 @@ type node struct {
 	settings *settings
 	// clientContext ends before close is called, so that no connection is created afterwards.
 	clientContext context.Context
-	// queueFull is the outcome of multiplex.ErrQueueFull and of a timeout at writeLimiter, built once because an overload repeats it.
+	// queueFull is the outcome of multiplex.ErrQueueFull and of a timeout at writeLimiter, built once because an
+	// overload repeats it.
 	queueFull outcome
-	// writeLimiter keeps the writes that the node cannot complete soon in the client, and out of the stream that reads share.
+	// writeLimiter keeps the writes that the node cannot complete soon in the client, and out of the stream that reads
+	// share.
 	writeLimiter writelimit.Limiter
 
 	mutex       sync.Mutex // serializes the creation and the closing of connections
@@ -59,7 +61,13 @@ type connection struct {
 }
 
 func newNode(clientContext context.Context, address string, settings *settings) *node {
-	err := bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil, "%s is overloaded or paused: %v", address, multiplex.ErrQueueFull)
+	err := bulkmoverpb.NewRefusal(
+		bulkmoverpb.Refusal_REASON_OVERLOADED,
+		nil,
+		"%s is overloaded or paused: %v",
+		address,
+		multiplex.ErrQueueFull,
+	)
 	return &node{
 		address: address, settings: settings, clientContext: clientContext,
 		queueFull:    outcome{err: err, refusal: bulkmoverpb.GetRefusal(err)},
@@ -75,7 +83,12 @@ func buildDialOptions(settings *settings) []grpc.DialOption {
 		// Leaves only gRPC's transparent retry, of a request that the server did not process.
 		grpc.WithDisableRetry(),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 200 * time.Millisecond},
+			Backoff: backoff.Config{
+				BaseDelay:  20 * time.Millisecond,
+				Multiplier: 1.6,
+				Jitter:     0.2,
+				MaxDelay:   200 * time.Millisecond,
+			},
 			MinConnectTimeout: 5 * time.Second,
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
@@ -104,7 +117,10 @@ func (n *node) getConnections() ([]*connection, error) {
 		if err != nil {
 			return nil, fmt.Errorf("create a connection to %s: %w", n.address, err)
 		}
-		connections[index] = &connection{ClientConn: created, multiplexer: multiplex.NewClient(n.clientContext, created)}
+		connections[index] = &connection{
+			ClientConn:  created,
+			multiplexer: multiplex.NewClient(n.clientContext, created),
+		}
 	}
 	n.connections.Store(&connections)
 	return connections, nil
@@ -182,7 +198,8 @@ type outcome struct {
 // isFromLeader reports whether only the node that serves its group gives this outcome.
 func (o outcome) isFromLeader() bool {
 	reason := o.refusal.GetReason()
-	return o.err == nil || reason == bulkmoverpb.Refusal_REASON_NOT_FOUND || reason == bulkmoverpb.Refusal_REASON_CUTOVER
+	return o.err == nil || reason == bulkmoverpb.Refusal_REASON_NOT_FOUND ||
+		reason == bulkmoverpb.Refusal_REASON_CUTOVER
 }
 
 func (o outcome) getMessage() string { return status.Convert(o.err).Message() }
@@ -207,7 +224,12 @@ const (
 
 // send makes one unary call on connection.
 func (n *node) send(
-	ctx context.Context, connection *connection, mode forwarding, method string, request, response any, options []grpc.CallOption,
+	ctx context.Context,
+	connection *connection,
+	mode forwarding,
+	method string,
+	request, response any,
+	options []grpc.CallOption,
 ) outcome {
 	callContext := ctx
 	if mode == redirectCall {

@@ -71,7 +71,8 @@ func (n *node) runCheck(checked *connection, check *healthCheck) {
 
 // getStalledCheck returns the health check that shows that checked has stalled, or nil.
 func (n *node) getStalledCheck(checked *connection) *healthCheck {
-	if check := checked.health.latest.Load(); check != nil && !check.isEnded.Load() && time.Since(check.sentAt) > n.getStallTimeout() {
+	if check := checked.health.latest.Load(); check != nil && !check.isEnded.Load() &&
+		time.Since(check.sentAt) > n.getStallTimeout() {
 		return check
 	}
 	return nil
@@ -108,7 +109,8 @@ func (g *group) getRelay() *relay {
 	if latest == nil {
 		return nil
 	}
-	if time.Since(latest.confirmedAt) > maxRelayAge || !latest.leader.isUnreachable() || latest.follower.isUnreachable() {
+	if time.Since(latest.confirmedAt) > maxRelayAge || !latest.leader.isUnreachable() ||
+		latest.follower.isUnreachable() {
 		g.relay.CompareAndSwap(latest, nil)
 		return nil
 	}
@@ -116,7 +118,8 @@ func (g *group) getRelay() *relay {
 }
 
 // probeRelay follows a probe in which follower has named leader. If that is unreachable, it asks follower in the
-// background to forward a probe. With a dead leader the probe waits for the election, so no call goes that way meanwhile.
+// background to forward a probe. With a dead leader the probe waits for the election, so no call goes that way
+// meanwhile.
 func (c *Client) probeRelay(g *group, partition string, follower, leader *node) {
 	if c.settings.disableRelays || leader == follower {
 		return
@@ -131,7 +134,8 @@ func (c *Client) probeRelay(g *group, partition string, follower, leader *node) 
 		defer follower.isProbingRelay.Store(false)
 		ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 		defer cancel()
-		if sentAt := time.Now(); follower.sendProbe(ctx, partition, forwardCall).isFromLeader() && !g.hasOtherLeader(leader, sentAt) {
+		if sentAt := time.Now(); follower.sendProbe(ctx, partition, forwardCall).isFromLeader() &&
+			!g.hasOtherLeader(leader, sentAt) {
 			g.relay.Store(&relay{leader: leader, follower: follower, confirmedAt: time.Now()})
 		}
 	}()

@@ -49,8 +49,8 @@ type identifiedWrite struct {
 func (c *call) attachWriteID(ctx context.Context) error {
 	write := &identifiedWrite{}
 	if supplied := c.request.(interface{ GetWriteId() *bulkmoverpb.WriteID }).GetWriteId(); supplied != nil {
-		write.id.Position, write.id.Nonce, write.id.IsFirstAttempt = supplied.Position, supplied.Nonce, supplied.IsFirstAttempt
-		write.isSupplied = true
+		write.id.Position, write.id.Nonce = supplied.Position, supplied.Nonce
+		write.id.IsFirstAttempt, write.isSupplied = supplied.IsFirstAttempt, true
 	} else {
 		err := c.refreshWritePosition(ctx)
 		if status.Code(err) == codes.Unimplemented {
@@ -81,7 +81,12 @@ func copyWithWriteID(request any, id *bulkmoverpb.WriteID) any {
 		}
 	default:
 		batch := request.(*bulkmoverpb.BatchRequest)
-		return &bulkmoverpb.BatchRequest{Partition: batch.Partition, Mutations: batch.Mutations, Fence: batch.Fence, WriteId: id}
+		return &bulkmoverpb.BatchRequest{
+			Partition: batch.Partition,
+			Mutations: batch.Mutations,
+			Fence:     batch.Fence,
+			WriteId:   id,
+		}
 	}
 }
 

@@ -126,13 +126,18 @@ func TestCopyOfAWriteHasEveryField(t *testing.T) {
 	id := &bulkmoverpb.WriteID{Position: 1}
 	for _, request := range []proto.Message{
 		&bulkmoverpb.PutRequest{WriteId: id}, &bulkmoverpb.DeleteRequest{WriteId: id},
-		&bulkmoverpb.CompareAndSwapRequest{WriteId: id}, &bulkmoverpb.BatchRequest{WriteId: id, Mutations: []*bulkmoverpb.Mutation{{}}},
+		&bulkmoverpb.CompareAndSwapRequest{WriteId: id},
+		&bulkmoverpb.BatchRequest{WriteId: id, Mutations: []*bulkmoverpb.Mutation{{}}},
 	} {
 		message := request.ProtoReflect()
 		for index := range message.Descriptor().Fields().Len() {
 			field := message.Descriptor().Fields().Get(index)
 			if !message.Has(field) {
-				values := map[protoreflect.Kind]any{protoreflect.StringKind: "a", protoreflect.BytesKind: []byte(field.Name()), protoreflect.BoolKind: true}
+				values := map[protoreflect.Kind]any{
+					protoreflect.StringKind: "a",
+					protoreflect.BytesKind:  []byte(field.Name()),
+					protoreflect.BoolKind:   true,
+				}
 				message.Set(field, protoreflect.ValueOf(values[field.Kind()]))
 			}
 		}

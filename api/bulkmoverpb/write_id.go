@@ -24,9 +24,20 @@ func validateWriteID(request any) error {
 // refusal only for a first attempt, because the partition cannot tell whether an earlier one applied.
 func NewStaleWriteIDError(partition string, id *WriteID, writePosition uint64) error {
 	if id.IsFirstAttempt {
-		return newRefusalError(&Refusal{Reason: Refusal_REASON_STALE_WRITE_ID, WritePosition: writePosition},
-			"write_id.position %d is not a recent one of partition %q, whose write_position is %d", id.Position, partition, writePosition)
+		return newRefusalError(
+			&Refusal{Reason: Refusal_REASON_STALE_WRITE_ID, WritePosition: writePosition},
+			"write_id.position %d is not a recent one of partition %q, whose write_position is %d",
+			id.Position,
+			partition,
+			writePosition,
+		)
 	}
-	return status.Errorf(codes.OutOfRange, "partition %q, whose write_position is %d, keeps no results for write_id.position %d; "+
-		"the write will not apply from now on, but an earlier attempt may have", partition, writePosition, id.Position)
+	return status.Errorf(
+		codes.OutOfRange,
+		"partition %q, whose write_position is %d, keeps no results for write_id.position %d; "+
+			"the write will not apply from now on, but an earlier attempt may have",
+		partition,
+		writePosition,
+		id.Position,
+	)
 }

@@ -33,7 +33,13 @@ func (r *Restore) ReplayWrite(write IndexedWrite) error {
 		if r.replay == nil {
 			r.replay = newResultReplay(s, state)
 		}
-		_, changesRecords, err := storemachine.ApplyWrite(r.replay.state, write.Index, write.Write, isConditionMet, r.replay)
+		_, changesRecords, err := storemachine.ApplyWrite(
+			r.replay.state,
+			write.Index,
+			write.Write,
+			isConditionMet,
+			r.replay,
+		)
 		if err != nil || !changesRecords || len(mutations) == 0 {
 			return err
 		}
@@ -61,7 +67,10 @@ func (r *Restore) isReplayedConditionMet(write IndexedWrite, hasOtherMutations b
 		err := r.store.readRecords(records)
 		return records[0].meetsCondition(condition), err
 	case hasOtherMutations:
-		return false, fmt.Errorf("the write at index %d changes another key than its condition's, whose value is lost", write.Index)
+		return false, fmt.Errorf(
+			"the write at index %d changes another key than its condition's, whose value is lost",
+			write.Index,
+		)
 	}
 	return true, nil
 }
@@ -79,7 +88,9 @@ func newResultReplay(store *Store, state *clusterpb.StoreState) *resultReplay {
 	state = storemachine.CopyState(state)
 	state.Repair = nil
 	return &resultReplay{
-		state: state, stored: resultFinder{store: store, minPosition: state.Summary.Results.GetFloor()}, outcomes: map[storemachine.WriteID]storemachine.Outcome{},
+		state:    state,
+		stored:   resultFinder{store: store, minPosition: state.Summary.Results.GetFloor()},
+		outcomes: map[storemachine.WriteID]storemachine.Outcome{},
 	}
 }
 
@@ -103,8 +114,9 @@ func (r *Restore) containsWrite(key []byte, index uint64) bool {
 	return part != nil && part.state.AppliedIndex >= index
 }
 
-// FinishReplay ends the repair at the state of the newest chunk. If the replay's write results differ from that state's,
-// it discards them and returns ErrDigestMismatch. The ordinary repair then needs only those results and later changes.
+// FinishReplay ends the repair at the state of the newest chunk. If the replay's write results differ from that
+// state's, it discards them and returns ErrDigestMismatch. The ordinary repair then needs only those results and later
+// changes.
 func (r *Restore) FinishReplay() error {
 	newest := r.getNewestState()
 	err := r.store.runMutation(func(state *clusterpb.StoreState) error {

@@ -61,7 +61,11 @@ func (c *resultCache) findResult(
 }
 
 // addResults adds the committed results of one batch, which have consecutive positions up to end.
-func (c *resultCache) addResults(part *cachedResults, end uint64, outcomes map[storemachine.WriteID]storemachine.Outcome) {
+func (c *resultCache) addResults(
+	part *cachedResults,
+	end uint64,
+	outcomes map[storemachine.WriteID]storemachine.Outcome,
+) {
 	if len(outcomes) == 0 {
 		return
 	}

@@ -62,8 +62,8 @@ func decodeSegment(results []storemachine.StoredResult, segment []byte) ([]store
 	return results, nil
 }
 
-// readResults returns the results in (from, through] in order. from must not be below the table's floor, and through must
-// have been the table's end after some update of this store, so that a segment ends there.
+// readResults returns the results in (from, through] in order. from must not be below the table's floor, and through
+// must have been the table's end after some update of this store, so that a segment ends there.
 func (v *View) readResults(from, through uint64) ([]storemachine.StoredResult, error) {
 	var newestFirst, decoded []storemachine.StoredResult
 	bounds := &pebble.IterOptions{LowerBound: encodeSegmentKey(through), UpperBound: encodeSegmentKey(from)}
@@ -79,7 +79,9 @@ func (v *View) readResults(from, through uint64) ([]storemachine.StoredResult, e
 		return true, nil
 	})
 	if err == nil && uint64(len(newestFirst)) != through-from {
-		err = v.store.classifyError(fmt.Errorf("%w: it has %d write results in (%d, %d]", ErrDamaged, len(newestFirst), from, through))
+		err = v.store.classifyError(
+			fmt.Errorf("%w: it has %d write results in (%d, %d]", ErrDamaged, len(newestFirst), from, through),
+		)
 	}
 	slices.Reverse(newestFirst)
 	return newestFirst, err
@@ -121,7 +123,11 @@ func (s *Store) newResultFinder(writes []IndexedWrite) resultFinder {
 
 func (f *resultFinder) findResult(id storemachine.WriteID) (outcome storemachine.Outcome, isFound bool, err error) {
 	s := f.store
-	outcome, isFound, cachedFrom := s.engine.results.findResult(&s.cachedResults, s.GetState().Summary.Results.GetEnd(), id)
+	outcome, isFound, cachedFrom := s.engine.results.findResult(
+		&s.cachedResults,
+		s.GetState().Summary.Results.GetEnd(),
+		id,
+	)
 	if isFound || id.Position >= cachedFrom {
 		return outcome, isFound, nil
 	}
@@ -173,7 +179,12 @@ func (w *resultWriter) AddResult(result storemachine.StoredResult) error {
 	if w.uncommitted != nil {
 		w.uncommitted[result.ID] = result.Outcome
 	}
-	if w.segment, w.lastPosition = appendToSegment(w.segment, result), result.Position; len(w.segment) >= maxSegmentBytes {
+	if w.segment, w.lastPosition = appendToSegment(
+		w.segment,
+		result,
+	), result.Position; len(
+		w.segment,
+	) >= maxSegmentBytes {
 		return w.writeSegment()
 	}
 	return nil

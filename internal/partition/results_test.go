@@ -49,8 +49,11 @@ func (c *resendingClient) generateWrite(conditionShare float64) *clusterpb.Write
 	}
 	key, lag := c.generateKey(), min(c.endPosition, c.random.Uint64N(4))
 	write := &clusterpb.Write{
-		Mutations:      []*bulkmoverpb.Mutation{newPut(key, []byte{byte(c.random.IntN(3))})},
-		Id:             &bulkmoverpb.WriteID{Position: c.endPosition - lag, Nonce: generateBytes(c.random, bulkmoverpb.NonceBytes)},
+		Mutations: []*bulkmoverpb.Mutation{newPut(key, []byte{byte(c.random.IntN(3))})},
+		Id: &bulkmoverpb.WriteID{
+			Position: c.endPosition - lag,
+			Nonce:    generateBytes(c.random, bulkmoverpb.NonceBytes),
+		},
 		GenerationSize: c.generationSize,
 	}
 	if c.random.Float64() < conditionShare {
@@ -68,7 +71,10 @@ func (c *resendingClient) sendWrites(store *testStore, batchCount int, condition
 	for range batchCount {
 		var writes []IndexedWrite
 		for offset := range 1 + c.random.Uint64N(8) {
-			writes = append(writes, IndexedWrite{Index: store.getIndex() + 1 + offset, Write: c.generateWrite(conditionShare)})
+			writes = append(
+				writes,
+				IndexedWrite{Index: store.getIndex() + 1 + offset, Write: c.generateWrite(conditionShare)},
+			)
 		}
 		results, err := store.ApplyWrites(writes)
 		requireNoError(c.t, err)
@@ -127,7 +133,10 @@ func (c *resendingClient) requireRecords(store *testStore) {
 func (s *testStore) receiveChanges(source *testStore) *clusterpb.ChangeBatch {
 	s.t.Helper()
 	part := source.exportRequestedChanges(&clusterpb.ExportRequest_Changes{
-		From: storemachine.GetCheckpoint(s.GetState()).ChangesThrough, ResultsFrom: s.GetState().Summary.Results.GetEnd(),
+		From: storemachine.GetCheckpoint(
+			s.GetState(),
+		).ChangesThrough,
+		ResultsFrom: s.GetState().Summary.Results.GetEnd(),
 	}, 1<<20)
 	s.receive(part)
 	return part.transfer.Changes
@@ -158,7 +167,11 @@ func TestWritesApplyOnceThroughMovesRepairsAndRestarts(t *testing.T) {
 					client.sendWrites(owner, client.random.IntN(1+client.random.IntN(40)), 0.5)
 					end, floor := next.GetState().Summary.Results.GetEnd(), owner.GetState().Summary.Results.GetFloor()
 					if batch := next.receiveChanges(owner); batch.ResultsFrom != max(end, floor) {
-						t.Fatalf("the batch has the results after %d, expected after %d", batch.ResultsFrom, max(end, floor))
+						t.Fatalf(
+							"the batch has the results after %d, expected after %d",
+							batch.ResultsFrom,
+							max(end, floor),
+						)
 					}
 					requireEqualMessages(t, next.GetState().Summary, owner.GetState().Summary)
 				}
@@ -169,7 +182,11 @@ func TestWritesApplyOnceThroughMovesRepairsAndRestarts(t *testing.T) {
 				client.requireRecords(owner)
 			}
 			if client.repeatedCount == 0 || client.staleCount == 0 {
-				t.Fatalf("%d writes were repeated and %d were stale; expected some of each", client.repeatedCount, client.staleCount)
+				t.Fatalf(
+					"%d writes were repeated and %d were stale; expected some of each",
+					client.repeatedCount,
+					client.staleCount,
+				)
 			}
 		})
 	}
@@ -182,7 +199,13 @@ func TestStoresThatShareACacheApplyEachWriteOnce(t *testing.T) {
 	second := &testStore{Store: opened, t: t, fs: first.fs, model: newModel()}
 	requireNoError(t, second.Create(1))
 	// Both clients have the same seed, so the stores receive the same IDs at different times.
-	stores, clients := []*testStore{first, second}, []*resendingClient{newResendingClient(first, 1, 100), newResendingClient(second, 1, 100)}
+	stores, clients := []*testStore{
+		first,
+		second,
+	}, []*resendingClient{
+		newResendingClient(first, 1, 100),
+		newResendingClient(second, 1, 100),
+	}
 	for random := newRandom(2); clients[0].endPosition < 2000; {
 		selected := random.IntN(2)
 		clients[selected].sendWrites(stores[selected], 1+random.IntN(5), 0.5)
@@ -209,7 +232,9 @@ func TestOtherResultsFailARepairAndAnActivation(t *testing.T) {
 	destination.receiveChanges(source)
 	other := proto.CloneOf(source.GetState())
 	other.Summary.Results.NewerChecksum++
-	activate := &clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: &clusterpb.Activate{Summary: other.Summary}}}
+	activate := &clusterpb.Command{
+		Kind: &clusterpb.Command_Activate{Activate: &clusterpb.Activate{Summary: other.Summary}},
+	}
 	requireError(t, destination.ApplyCommand(destination.getIndex()+1, activate, nil), storemachine.ErrDigestMismatch)
 	requireNoError(t, source.BeginRepair(source.getIndex()))
 	requireError(t, source.FinishRepair(other), storemachine.ErrDigestMismatch)
@@ -219,9 +244,20 @@ func TestWriteToADroppedPartitionDoesNotApplyInItsSuccessor(t *testing.T) {
 	for _, creationIDs := range [][2]uint64{{1, 2}, {2, 1}} {
 		store := openTestStore(t, vfs.NewMem())
 		create := &clusterpb.CreatePartition{WritePosition: storemachine.NewWritePosition(creationIDs[0])}
-		requireNoError(t, store.ApplyCommand(1, &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{CreatePartition: create}}, nil))
+		requireNoError(
+			t,
+			store.ApplyCommand(
+				1,
+				&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{CreatePartition: create}},
+				nil,
+			),
+		)
 		id := &bulkmoverpb.WriteID{Position: storemachine.NewWritePosition(creationIDs[1])}
-		results, err := store.ApplyWrites([]IndexedWrite{{Index: 2, Write: &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{newPut("a", nil)}, Id: id}}})
+		results, err := store.ApplyWrites(
+			[]IndexedWrite{
+				{Index: 2, Write: &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{newPut("a", nil)}, Id: id}},
+			},
+		)
 		if err != nil || !results[0].IsStale || store.GetState().Summary.KeyCount != 0 {
 			t.Fatalf("the result is %+v with error %v; expected a stale write", results, err)
 		}
@@ -274,7 +310,10 @@ func TestDamagedMetadataKeepsOrRefetchesTheResults(t *testing.T) {
 				if !isResultDamaged {
 					return flipBit(content, 10)
 				}
-				position := slices.IndexFunc(client.sent, func(write *clusterpb.Write) bool { return bytes.Contains(content, write.Id.Nonce) })
+				position := slices.IndexFunc(
+					client.sent,
+					func(write *clusterpb.Write) bool { return bytes.Contains(content, write.Id.Nonce) },
+				)
 				return flipBit(content, bytes.Index(content, client.sent[position].Id.Nonce))
 			})
 			err := store.ResetMetadata()
@@ -295,7 +334,12 @@ func TestDamagedMetadataKeepsOrRefetchesTheResults(t *testing.T) {
 }
 
 func FuzzDecodeSegment(f *testing.F) {
-	f.Add(appendToSegment(nil, storemachine.StoredResult{Position: 300, Outcome: storemachine.Outcome{Applied: true, Version: 7}}))
+	f.Add(
+		appendToSegment(
+			nil,
+			storemachine.StoredResult{Position: 300, Outcome: storemachine.Outcome{Applied: true, Version: 7}},
+		),
+	)
 	f.Fuzz(func(t *testing.T, segment []byte) {
 		results, err := decodeSegment(nil, segment)
 		if err != nil || len(results) == 0 {

@@ -22,7 +22,13 @@ func TestFollowerForwardsCallsWhileNoClientReachesTheLeader(t *testing.T) {
 	fresh, err := client.New(endpoints)
 	c.requireNoError(err)
 	defer fresh.Close()
-	if swapped, err := fresh.CompareAndSwap(c.newContext(), records.partition, []byte("before"), []byte("value"), []byte("value")); !swapped {
+	if swapped, err := fresh.CompareAndSwap(
+		c.newContext(),
+		records.partition,
+		[]byte("before"),
+		[]byte("value"),
+		[]byte("value"),
+	); !swapped {
 		t.Fatalf("the swap failed with error %v", err)
 	}
 	if c.getFaultStatus(leader).StalledTransferCount == 0 {

@@ -48,7 +48,8 @@ func (k *counter) increment(ctx context.Context, partition string) error {
 func (c *testCluster) newLossyCounter(key string, changesNonce bool) *counter {
 	var swapCount atomic.Int64
 	intercept := func(
-		ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		ctx context.Context, method string, request, response any,
+		connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 	) error {
 		swap, isSwap := request.(*bulkmoverpb.CompareAndSwapRequest)
 		if isSwap && changesNonce {
@@ -62,7 +63,11 @@ func (c *testCluster) newLossyCounter(key string, changesNonce bool) *counter {
 	}
 	lossy := c.newClient(client.WithDialOptions(grpc.WithUnaryInterceptor(intercept)))
 	// A call option keeps the call off the stream, which has no interceptor.
-	return &counter{key: []byte(key), service: bulkmoverpb.NewKVClient(lossy), options: []grpc.CallOption{grpc.EmptyCallOption{}}}
+	return &counter{
+		key:     []byte(key),
+		service: bulkmoverpb.NewKVClient(lossy),
+		options: []grpc.CallOption{grpc.EmptyCallOption{}},
+	}
 }
 
 func (c *testCluster) restartLeader(group uint64) {
@@ -91,7 +96,10 @@ func TestCountersEqualReportedSwapsThroughLeaderKillsAndMoves(t *testing.T) {
 	undeduplicated := c.newLossyCounter("undeduplicated", true)
 	counters := []*counter{undeduplicated, c.newLossyCounter("lossy", false)}
 	for index := range 16 {
-		counters = append(counters, &counter{key: []byte(strconv.Itoa(index)), service: bulkmoverpb.NewKVClient(c.client)})
+		counters = append(
+			counters,
+			&counter{key: []byte(strconv.Itoa(index)), service: bulkmoverpb.NewKVClient(c.client)},
+		)
 	}
 	var isStopped atomic.Bool
 	var running sync.WaitGroup
@@ -123,7 +131,8 @@ func TestCountersEqualReportedSwapsThroughLeaderKillsAndMoves(t *testing.T) {
 	for _, checked := range counters {
 		value, _, err := c.client.Get(c.newContext(), partition, checked.key)
 		c.requireNoError(err)
-		if swapCount := checked.swapCount.Load(); (string(value) == strconv.FormatInt(swapCount, 10)) == (checked == undeduplicated) {
+		swapCount := checked.swapCount.Load()
+		if (string(value) == strconv.FormatInt(swapCount, 10)) == (checked == undeduplicated) {
 			t.Errorf("counter %s is %s after %d reported swaps", checked.key, value, swapCount)
 		}
 	}
@@ -178,7 +187,11 @@ func TestRepeatedPutNeverOverwritesALaterValue(t *testing.T) {
 	}
 	c.requireNoError(writers.Wait())
 	requireEvicted := func() {
-		if _, err := service.Put(c.newContext(), request); status.Code(err) != codes.OutOfRange || bulkmoverpb.GetRefusal(err) != nil {
+		if _, err := service.Put(
+			c.newContext(),
+			request,
+		); status.Code(err) != codes.OutOfRange ||
+			bulkmoverpb.GetRefusal(err) != nil {
 			t.Fatalf("the Put after its eviction returned %v, expected OUT_OF_RANGE without a refusal", err)
 		}
 		records.checkScan()

@@ -72,11 +72,21 @@ func (s *simulation) drawRecords(model *partitionModel, load *workload) (records
 func (s *simulation) newWrite(model *partitionModel, records []record) *clusterpb.Write {
 	write := &clusterpb.Write{Partition: model.name}
 	for _, written := range records {
-		write.Mutations = append(write.Mutations, &bulkmoverpb.Mutation{Key: encodeKey(written.key), Value: encodeValue(written.value), Delete: written.value == 0})
+		write.Mutations = append(
+			write.Mutations,
+			&bulkmoverpb.Mutation{
+				Key:    encodeKey(written.key),
+				Value:  encodeValue(written.value),
+				Delete: written.value == 0,
+			},
+		)
 	}
 	if s.generationSize > 0 {
 		nonce := append(encodeValue(0), encodeValue(s.allocateID())...)
-		write.Id, write.GenerationSize = &bulkmoverpb.WriteID{Position: model.writePosition, Nonce: nonce}, s.generationSize
+		write.Id, write.GenerationSize = &bulkmoverpb.WriteID{
+			Position: model.writePosition,
+			Nonce:    nonce,
+		}, s.generationSize
 	}
 	return write
 }
@@ -85,7 +95,8 @@ func (s *simulation) sendWrite(to *node, model *partitionModel, records []record
 	s.sendAttempts(to, model, s.newWrite(model, records), 1, func(storemachine.Outcome, error) {})
 }
 
-// sendAttempts sends attempt number attemptCount of write and any that must follow, and passes the last result to handle.
+// sendAttempts sends attempt number attemptCount of write and any that must follow, and passes the last result to
+// handle.
 func (s *simulation) sendAttempts(
 	to *node, model *partitionModel, write *clusterpb.Write, attemptCount int, handle func(storemachine.Outcome, error),
 ) {
@@ -93,43 +104,63 @@ func (s *simulation) sendAttempts(
 	if write.Id != nil {
 		timeout = attemptTimeout
 	}
-	s.startCall(nil, to, &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}, timeout, func(response proto.Message, err error) {
-		expected, hasApplied := model.outcomes[write]
-		switch {
-		case err == nil:
-			s.checkAcknowledgement(model, write, response.(*bulkmoverpb.CompareAndSwapResponse))
-		case errors.Is(err, errStaleWriteID):
-			model.writePosition = response.(*bulkmoverpb.CompareAndSwapResponse).WritePosition
-		case write.Id != nil && attemptCount < maxAttemptCount:
-			s.schedule(s.drawDuration(0, attemptTimeout), func() {
-				if leaders := model.owner.listLeaders(); len(leaders) > 0 {
-					to = drawElement(s.random, leaders...)
+	s.startCall(
+		nil,
+		to,
+		&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}},
+		timeout,
+		func(response proto.Message, err error) {
+			expected, hasApplied := model.outcomes[write]
+			switch {
+			case err == nil:
+				s.checkAcknowledgement(model, write, response.(*bulkmoverpb.CompareAndSwapResponse))
+			case errors.Is(err, errStaleWriteID):
+				model.writePosition = response.(*bulkmoverpb.CompareAndSwapResponse).WritePosition
+			case write.Id != nil && attemptCount < maxAttemptCount:
+				s.schedule(s.drawDuration(0, attemptTimeout), func() {
+					if leaders := model.owner.listLeaders(); len(leaders) > 0 {
+						to = drawElement(s.random, leaders...)
+					}
+					s.sendAttempts(to, model, write, attemptCount+1, handle)
+				})
+				return
+			case write.Id == nil && !errors.Is(err, errConnectionLost):
+				if model.refused[write] = true; hasApplied {
+					s.failf("the write {%v} committed and was refused with: %v", write, err)
 				}
-				s.sendAttempts(to, model, write, attemptCount+1, handle)
-			})
-			return
-		case write.Id == nil && !errors.Is(err, errConnectionLost):
-			if model.refused[write] = true; hasApplied {
-				s.failf("the write {%v} committed and was refused with: %v", write, err)
 			}
-		}
-		handle(expected, err)
-	})
+			handle(expected, err)
+		},
+	)
 }
 
 // encodeWriteResult returns a node's answer to a write.
 func encodeWriteResult(result storemachine.WriteResult) (proto.Message, error) {
-	response := &bulkmoverpb.CompareAndSwapResponse{Swapped: result.Applied, Version: result.Version, WritePosition: result.Position}
+	response := &bulkmoverpb.CompareAndSwapResponse{
+		Swapped:       result.Applied,
+		Version:       result.Version,
+		WritePosition: result.Position,
+	}
 	if result.IsStale {
 		return response, errStaleWriteID
 	}
 	return response, nil
 }
 
-func (s *simulation) checkAcknowledgement(model *partitionModel, write *clusterpb.Write, response *bulkmoverpb.CompareAndSwapResponse) {
+func (s *simulation) checkAcknowledgement(
+	model *partitionModel,
+	write *clusterpb.Write,
+	response *bulkmoverpb.CompareAndSwapResponse,
+) {
 	expected, hasApplied := model.outcomes[write]
 	if !hasApplied || expected != (storemachine.Outcome{Applied: response.Swapped, Version: response.Version}) {
-		s.failf("the write {%v} is acknowledged with {%v}, expected %+v (applied: %t)", write, response, expected, hasApplied)
+		s.failf(
+			"the write {%v} is acknowledged with {%v}, expected %+v (applied: %t)",
+			write,
+			response,
+			expected,
+			hasApplied,
+		)
 	}
 	s.counts["write acknowledged"]++
 	if model.lastAcknowledgedAt != 0 {

@@ -32,7 +32,10 @@ func (s *store) EvictResults(floor uint64) error {
 }
 
 func (s *store) listResultsAfter(position uint64) []storemachine.StoredResult {
-	first := slices.IndexFunc(s.results, func(result storemachine.StoredResult) bool { return result.Position > position })
+	first := slices.IndexFunc(
+		s.results,
+		func(result storemachine.StoredResult) bool { return result.Position > position },
+	)
 	if first < 0 {
 		return nil
 	}

@@ -28,14 +28,20 @@ func (s *simulation) runCounter(model *partitionModel, c *counter, isStopped *bo
 	value := model.getInitialValue(c.key) + c.swapCount
 	write := s.newWrite(model, []record{{c.key, value + 1}})
 	write.Condition = &clusterpb.Write_Condition{Key: encodeKey(c.key), ExpectedValue: encodeValue(value)}
-	s.sendAttempts(drawElement(s.random, model.owner.nodes...), model, write, 1, func(outcome storemachine.Outcome, err error) {
-		if err != nil {
-			c.unknownCount++
-		} else if outcome.Applied {
-			c.swapCount++
-		}
-		s.schedule(s.drawDuration(0, 20*time.Millisecond), func() { s.runCounter(model, c, isStopped) })
-	})
+	s.sendAttempts(
+		drawElement(s.random, model.owner.nodes...),
+		model,
+		write,
+		1,
+		func(outcome storemachine.Outcome, err error) {
+			if err != nil {
+				c.unknownCount++
+			} else if outcome.Applied {
+				c.swapCount++
+			}
+			s.schedule(s.drawDuration(0, 20*time.Millisecond), func() { s.runCounter(model, c, isStopped) })
+		},
+	)
 }
 
 // moveOutAndBackWithLeaderKills moves the first partition and reverses that move. Leaders crash throughout.
@@ -71,7 +77,8 @@ func checkCountersThroughMoves(s *simulation) {
 	isStopped = true
 	s.runFor(30 * time.Second)
 	for _, c := range counters {
-		count := model.owner.references[model.owner.reference.GetPartition(model.name).StoreId].values[c.key] - model.getInitialValue(c.key)
+		owned := model.owner.references[model.owner.reference.GetPartition(model.name).StoreId]
+		count := owned.values[c.key] - model.getInitialValue(c.key)
 		if count != c.swapCount || c.swapCount == 0 || c.unknownCount > 0 || c.isBusy {
 			s.failf("the counter is %d, and its client is %+v", count, *c)
 		}
@@ -79,7 +86,8 @@ func checkCountersThroughMoves(s *simulation) {
 	s.requireEvents("write repeated", "reverse move committed")
 }
 
-// Each write arrives again at the present owner, up to 10 s late. The oracle compares every store with a model that applies each once.
+// Each write arrives again at the present owner, up to 10 s late. The oracle compares every store with a model that
+// applies each once.
 func checkDelayedPutsThroughMoves(s *simulation) {
 	load := &workload{interval: requestInterval}
 	isRepeated := map[*clusterpb.Write]bool{}
@@ -88,7 +96,13 @@ func checkDelayedPutsThroughMoves(s *simulation) {
 			isRepeated[write] = true
 			s.schedule(s.drawDuration(0, 10*time.Second), func() {
 				if !load.isStopped {
-					s.sendAttempts(s.models[0].owner.nodes[0], s.models[0], write, 1, func(storemachine.Outcome, error) {})
+					s.sendAttempts(
+						s.models[0].owner.nodes[0],
+						s.models[0],
+						write,
+						1,
+						func(storemachine.Outcome, error) {},
+					)
 				}
 			})
 		}
@@ -102,7 +116,9 @@ func checkDelayedPutsThroughMoves(s *simulation) {
 }
 
 func TestRepeatedWritesApplyOnce(t *testing.T) {
-	for name, scenario := range map[string]func(*simulation){"counters": checkCountersThroughMoves, "puts": checkDelayedPutsThroughMoves} {
+	for name, scenario := range map[string]func(*simulation){
+		"counters": checkCountersThroughMoves, "puts": checkDelayedPutsThroughMoves,
+	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(5) {
 				config := newConfig(seed, 10)
@@ -111,8 +127,16 @@ func TestRepeatedWritesApplyOnce(t *testing.T) {
 					t.Fatal(err)
 				}
 				config.forgetsResults = true
-				if _, err := runSimulation(config, scenario); err == nil || !strings.Contains(err.Error(), "the write {") {
-					t.Fatalf("without deduplication, seed %d gave %v; expected a violation that names a write", seed, err)
+				if _, err := runSimulation(
+					config,
+					scenario,
+				); err == nil ||
+					!strings.Contains(err.Error(), "the write {") {
+					t.Fatalf(
+						"without deduplication, seed %d gave %v; expected a violation that names a write",
+						seed,
+						err,
+					)
 				}
 			}
 		})
@@ -125,7 +149,9 @@ func TestMoveAbortsIfAWriteResultChangesOnTheWay(t *testing.T) {
 	runScenario(t, config, requestInterval, func(s *simulation) {
 		s.runFor(time.Second)
 		s.onAppend = func(_ *group, command *clusterpb.Command) {
-			if results := s.fileResults[getFileID(command.GetIngest().GetTransfer().GetChanges().GetFile())]; len(results) > 0 {
+			if results := s.fileResults[getFileID(command.GetIngest().GetTransfer().GetChanges().GetFile())]; len(
+				results,
+			) > 0 {
 				results[0].Version++
 				s.onAppend = nil
 			}

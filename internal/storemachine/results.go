@@ -77,11 +77,16 @@ func NewWritePosition(creationID uint64) uint64 { return creationID % (1 << 19) 
 // IsStaleWriteID reports whether a leader whose copy has table should answer a write with id as stale, without
 // proposing it. A first attempt must leave half a generation for later ones. The copy may lag, which lets more through.
 func IsStaleWriteID(table *clusterpb.ResultTable, id *bulkmoverpb.WriteID, generationSize uint32) bool {
-	return id.Position < table.GetFloor() || id.IsFirstAttempt && table.GetEnd()-min(id.Position, table.GetEnd()) > uint64(generationSize/2)
+	return id.Position < table.GetFloor() ||
+		id.IsFirstAttempt && table.GetEnd()-min(id.Position, table.GetEnd()) > uint64(generationSize/2)
 }
 
 // findEarlierResult returns the answer to a write with id that must not apply: it has applied before, or is stale.
-func findEarlierResult(table *clusterpb.ResultTable, id WriteID, storage ResultStorage) (result WriteResult, isFound bool, err error) {
+func findEarlierResult(
+	table *clusterpb.ResultTable,
+	id WriteID,
+	storage ResultStorage,
+) (result WriteResult, isFound bool, err error) {
 	if id.Position < table.GetFloor() || id.Position > table.GetEnd() {
 		return WriteResult{IsStale: true, Position: table.GetEnd()}, true, nil
 	}
@@ -101,7 +106,13 @@ func editResults(state *clusterpb.StoreState) *clusterpb.ResultTable {
 }
 
 // recordResult appends the result of a write that has just applied, after it has evicted a generation if necessary.
-func recordResult(table *clusterpb.ResultTable, id WriteID, outcome Outcome, generationSize uint32, storage ResultStorage) error {
+func recordResult(
+	table *clusterpb.ResultTable,
+	id WriteID,
+	outcome Outcome,
+	generationSize uint32,
+	storage ResultStorage,
+) error {
 	if table.End-table.Split >= uint64(max(generationSize, 1)) {
 		if err := advanceGenerations(table, table.Split, table.End, storage); err != nil {
 			return err
@@ -129,7 +140,8 @@ func appendResult(table *clusterpb.ResultTable, result StoredResult, storage Res
 	return storage.AddResult(result)
 }
 
-// GetResultsFrom returns ChangeBatch.ResultsFrom for an exporter with table, and a receiver whose table ends at receiverEnd.
+// GetResultsFrom returns ChangeBatch.ResultsFrom for an exporter with table, and a receiver whose table ends at
+// receiverEnd.
 func GetResultsFrom(table *clusterpb.ResultTable, receiverEnd uint64) uint64 {
 	return min(max(receiverEnd, table.GetFloor()), table.GetEnd())
 }
@@ -141,7 +153,12 @@ func continuesResults(table *clusterpb.ResultTable, batch *clusterpb.ChangeBatch
 
 // MergeResults brings the table of state up to the exporter's. The result at a position never changes, so those that
 // the receiver has are skipped. It computes the checksums from the results that arrive, for the cutover to compare.
-func MergeResults(state *clusterpb.StoreState, exporter *clusterpb.ResultTable, results []StoredResult, storage ResultStorage) error {
+func MergeResults(
+	state *clusterpb.StoreState,
+	exporter *clusterpb.ResultTable,
+	results []StoredResult,
+	storage ResultStorage,
+) error {
 	if exporter.GetEnd() <= state.Summary.Results.GetEnd() {
 		return nil
 	}

@@ -30,7 +30,11 @@ func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 	summary.Add(state.Summary)
 	if table := state.Summary.Results; table != nil {
 		summary.Results = &clusterpb.ResultTable{
-			Floor: table.Floor, Split: table.Split, End: table.End, OlderChecksum: table.OlderChecksum, NewerChecksum: table.NewerChecksum,
+			Floor:         table.Floor,
+			Split:         table.Split,
+			End:           table.End,
+			OlderChecksum: table.OlderChecksum,
+			NewerChecksum: table.NewerChecksum,
 		}
 	}
 	return &clusterpb.StoreState{
@@ -66,7 +70,11 @@ func ApplyStateCommand(state *clusterpb.StoreState, index uint64, command *clust
 	switch kind := command.GetKind().(type) {
 	case *clusterpb.Command_CreatePartition:
 		if len(state.Coverage) > 0 {
-			return fmt.Errorf("create at index %d: the store already has coverage at index %d", index, state.AppliedIndex)
+			return fmt.Errorf(
+				"create at index %d: the store already has coverage at index %d",
+				index,
+				state.AppliedIndex,
+			)
 		}
 		state.Coverage = keyrange.NewFull()
 		if position := kind.CreatePartition.GetWritePosition(); position != 0 {
@@ -100,19 +108,29 @@ func ApplyWrite(
 	}
 	state.AppliedIndex = index
 	if write.GetId() != nil {
-		if earlier, isFound, err := findEarlierResult(state.Summary.Results, NewWriteID(write.Id), storage); isFound || err != nil {
+		if earlier, isFound, err := findEarlierResult(
+			state.Summary.Results,
+			NewWriteID(write.Id),
+			storage,
+		); isFound ||
+			err != nil {
 			return earlier, false, err
 		}
 	}
 	if isConditionMet {
 		state.Summary.Version++
 	}
-	// An unmet condition is recorded too: a delayed attempt could otherwise meet it after the caller was told it had not.
+	// An unmet condition is recorded too: a delayed attempt could otherwise meet it after the caller was told it had
+	// not.
 	outcome := Outcome{Applied: isConditionMet, Version: state.Summary.Version}
 	if write.GetId() != nil {
 		err = recordResult(editResults(state), NewWriteID(write.Id), outcome, write.GenerationSize, storage)
 	}
-	return WriteResult{Applied: outcome.Applied, Version: outcome.Version, Position: state.Summary.Results.GetEnd()}, isConditionMet, err
+	return WriteResult{
+		Applied:  outcome.Applied,
+		Version:  outcome.Version,
+		Position: state.Summary.Results.GetEnd(),
+	}, isConditionMet, err
 }
 
 // BeginRepair starts a repair whose changes begin after changesThrough. The store keeps its records and coverage.

@@ -81,7 +81,8 @@ func PlanTransfer(
 		}
 	}
 	setCheckpoint(afterChunks, checkpoint)
-	if acceptsChanges(afterChunks.Coverage, checkpoint, transfer.GetChanges()) && continuesResults(state.Summary.Results, transfer.Changes) {
+	if acceptsChanges(afterChunks.Coverage, checkpoint, transfer.GetChanges()) &&
+		continuesResults(state.Summary.Results, transfer.Changes) {
 		accepted.Changes = transfer.Changes
 	}
 	return accepted, afterChunks
@@ -95,7 +96,12 @@ func ListNeededFiles(state *clusterpb.StoreState, transfer *clusterpb.Transfer) 
 
 // ApplyChanges advances state past a batch that PlanTransfer has accepted, whose file holds results. The host writes
 // the batch's records that state.Coverage contains.
-func ApplyChanges(state *clusterpb.StoreState, batch *clusterpb.ChangeBatch, results []StoredResult, storage ResultStorage) error {
+func ApplyChanges(
+	state *clusterpb.StoreState,
+	batch *clusterpb.ChangeBatch,
+	results []StoredResult,
+	storage ResultStorage,
+) error {
 	state.Summary.Version = batch.ExporterSummary.GetVersion()
 	setCheckpoint(state, advanceByChanges(GetCheckpoint(state), batch))
 	return MergeResults(state, batch.ExporterSummary.GetResults(), results, storage)
