@@ -1,0 +1,80 @@
+# Warming the cache of the replica that takes over
+
+## The problem
+
+On separate machines, with a hot set of 1.5 GB and 10,000 reads/s, the p99 of the destination's other partitions was 190-370 ms for
+5 s after a cutover, against 17 ms later. A handover cost 150-240 ms for 2 s. Staged files bypass the page cache, and a follower
+serves no reads, so the new leader read every block from its disk. The score ends at the acknowledgement, and did not see it.
+
+## Options that were not built
+
+- **Send the block cache's contents.** Each replica has its own files, so blocks do not correspond. Keys do.
+- **Stage through the page cache.** That keeps the last gigabytes of the move, not the hot ones.
+- **Record only the reads that hit the source's cache.** Pebble's `Get` does not report hits, and the page cache shows only in timing.
+- **Ask the index how close two keys are** (`EstimateDiskUsage`). It counts a block of every overlapping table, and change batches overlap everything.
+- **Warm once, just before the cutover.** Reading 1.5 GB takes at least 6 s, all of it added to the move.
+
+## First design: repeat every recent read on every replica
+
+The leader listed its reads in a ring. Each destination replica repeated them in key order with one iterator, and then followed the new
+reads every second. I expected the memory limit to bound the cost, and Pebble's readahead to help.
+
+It removed the spike, but on separate machines (8 GB, `reference` traffic) each replica read the whole partition, at 120 MB/s and 3-4 CPU s/GB,
+and the move fell from about 190 to 135 MB/s. Both guesses were wrong:
+
+- Most keys of Zipfian traffic are read once. Each costs a block of 16 KiB, which is not read again.
+- Pebble treats reads of one iterator within 256 KiB as sequential, and reads ahead across the gaps. The pacer saw a third of the bytes.
+
+My own measurement had uniform reads of a small partition, where everything is hot, so it could show neither.
+
+A held move also counted as warm after its first round, however far pacing had since delayed it. One run in three then had a median of 110 ms after the cutover.
+
+## The design now
+
+- Only reads of the last minute count, and only the destination's leader is warmed, each range once as it arrives.
+- A key with three reads is loaded. Other keys are loaded while neighbors share blocks. After four keys in a row that each need a block, 128
+  are skipped. That finds dense ranges without any knowledge of the files, and samples about 4% of a sparse one.
+- An iterator ends at each gap, and after 128 KiB. Readahead then happens in dense ranges, where it saves disk operations.
+- All reads go in one request, of at most 16 MiB. Requests divided by time would each look sparse.
+
+Listing a read cost 24 ns for a hot key and 78 ns for a new one in the first design. The present one also reads the clock.
+
+One store of 3.1 GB on a real disk (`read_ahead_kb` 8192), with a minute of the reads of an 8 GB partition scaled by 3/8; three runs:
+
+| Traffic | Loaded | Read from the disk | CPU | Block cache misses per later read |
+| --- | --- | --- | --- | --- |
+| `reference` | 84 MB | 111 MB (3.6% of the store) | 0.77-0.84 s (0.26 s/GB) | 0.43 |
+| `cold`, hot set of 560 MB | 619 MB | 641-645 MB | 3.1-3.6 s | 0.12 |
+
+The 25 MB or so that is read but not loaded is the same in both, so it is probably the opening of each table. I did not confirm that.
+
+## Before and after
+
+All runs shared a busy machine. "Without" is the same binary with no read listed.
+
+A held move of 600 MB under 20,000 uniform key reads/s, `slow` profile. The moved partition's median was 5-6 ms before the cutover. From 0.2 to 2.2 s after it:
+
+| | p50 in ms | p99 in ms | Other partition's p99 in ms |
+| --- | --- | --- | --- |
+| Without (three runs under the earlier pacing, one under the present) | 628, 677, 654, 627 | 980, 868, 944, 925 | 37, 67, 40, 30 |
+| With | 8, 8, 8 | 14, 16, 20 | 11, 14, 9 |
+
+`bench --profile cold --size 500MB --hot-size 400MB`, alternately. The p99 is that of the reads in the 10 s after the cutover, in ms.
+
+| Pacing, load average | | Moved partition | Other partitions | Their cutover ratio | Seconds of the move |
+| --- | --- | --- | --- | --- | --- |
+| Earlier, 22-68 | Without | 1171, 1147, 1196 | 75, 51, 51 | 5.4, 4.0, 7.9 | 3.7, 4.2, 5.8 |
+| | With | 16, 42, 11 | 14, 30, 10 | 1.2, 0.6, 1.5 | 6.1, 9.6, 15.8 |
+| Present, 53-209 | Without | 1663, failed, failed | 270, 453, 231 | 1.8, 1.4, 9.0 | 4.6, 8.4, 5.3 |
+| | With | 823, failed, 522 | 565, 1475, 217 | 5.8, 10.5, 4.1 | 9.4, 12.8, 9.7 |
+
+The second series had steady p99s of 26-580 ms, so the machine's load dominates it, and it shows no gain. It needs repeating on a quiet machine.
+
+Four fifths of this partition are hot, so the warming is as large as the copy, and the cutover waits for it. That wait is at most 5 s whatever
+the size. Under the earlier pacing the warming's reads probably also lowered the copy's rate. Neither was measured at 20 GB.
+
+## Left open
+
+- The destination's followers stay cold, so an election just after a cutover has the old spike.
+- Warmed blocks can be evicted, or rewritten by a compaction, before they are read. A long copy is warmed again every two minutes.
+- A leader that has just been elected has no recent reads to pass on.
