@@ -69,6 +69,7 @@ A held move of 600 MB under 20,000 uniform key reads/s, `slow` profile. The move
 | | With | 823, failed, 522 | 565, 1475, 217 | 5.8, 10.5, 4.1 | 9.4, 12.8, 9.7 |
 
 The second series had steady p99s of 26-580 ms, so the machine's load dominates it, and it shows no gain. It needs repeating on a quiet machine.
+One more run with warming, at a load of 94-158, had no spike: 60 ms for the moved partition and 43 ms for the others, a ratio of 0.7, in 8.9 s.
 
 Four fifths of this partition are hot, so the warming is as large as the copy, and the cutover waits for it. That wait is at most 5 s whatever
 the size. Under the earlier pacing the warming's reads probably also lowered the copy's rate. Neither was measured at 20 GB.
