@@ -52,12 +52,13 @@ func findDamagedPath(err error) string {
 	return ""
 }
 
-// markFileDamaged records damage to the file at path. It returns ErrRangeDamaged if the file is a table of an open
-// store. Otherwise the whole store is damaged, and it returns ErrDamaged.
+// markFileDamaged records damage to the file at path. It returns ErrRangeDamaged if the file is a table.
+// Otherwise the whole store is damaged, and it returns ErrDamaged. Pebble reads tables in the background from the
+// moment that it opens, so this can run before the store has its state.
 func (s *Store) markFileDamaged(path string, cause error) error {
 	name, isTable := strings.CutSuffix(s.engine.fs.PathBase(path), tableSuffix)
 	fileNumber, err := strconv.ParseUint(name, 10, 64)
-	if !isTable || err != nil || s.GetState() == nil {
+	if !isTable || err != nil {
 		s.markDamaged(cause)
 		return ErrDamaged
 	}

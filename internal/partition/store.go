@@ -74,9 +74,17 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 		return nil, err
 	}
 	if err := errors.Join(s.loadState(), s.removeIngestFiles()); err != nil {
-		return nil, errors.Join(s.classifyError(err), s.database.Close())
+		return nil, errors.Join(s.classifyOpenError(err), s.database.Close())
 	}
 	return s, nil
+}
+
+// classifyOpenError is classifyError for a store that cannot be opened, in which no range can be restored.
+func (s *Store) classifyOpenError(err error) error {
+	if isDamagedFile(err) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return s.classifyError(err)
 }
 
 func (s *Store) openDatabase() error {
@@ -97,7 +105,7 @@ func (s *Store) openDatabase() error {
 		if isDamagedDirectory(err) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
-		return s.classifyError(err)
+		return s.classifyOpenError(err)
 	}
 	s.database, s.memtables.allocatedBytes = database, getMemtableCounter(database)
 	return nil
