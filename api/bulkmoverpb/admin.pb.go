@@ -505,11 +505,13 @@ type NodeStatus struct {
 	// Bytes received as staged files since the process started.
 	ReceivedMoveBytes   uint64 `protobuf:"varint,12,opt,name=received_move_bytes,json=receivedMoveBytes,proto3" json:"received_move_bytes,omitempty"`
 	ReceivedRepairBytes uint64 `protobuf:"varint,13,opt,name=received_repair_bytes,json=receivedRepairBytes,proto3" json:"received_repair_bytes,omitempty"`
+	// Bytes of files sent since the process started: exported, forwarded or staged ones.
+	SentFileBytes uint64 `protobuf:"varint,32,opt,name=sent_file_bytes,json=sentFileBytes,proto3" json:"sent_file_bytes,omitempty"`
 	// The size of the cached blocks, and the block cache's lookups since the process started.
 	CacheBytes     uint64 `protobuf:"varint,14,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
 	CacheHitCount  uint64 `protobuf:"varint,15,opt,name=cache_hit_count,json=cacheHitCount,proto3" json:"cache_hit_count,omitempty"`
 	CacheMissCount uint64 `protobuf:"varint,16,opt,name=cache_miss_count,json=cacheMissCount,proto3" json:"cache_miss_count,omitempty"`
-	// Bytes of gRPC messages since the process started, without framing or TLS.
+	// Bytes of gRPC messages and files since the process started, without framing or TLS.
 	NetworkSentBytes     uint64 `protobuf:"varint,17,opt,name=network_sent_bytes,json=networkSentBytes,proto3" json:"network_sent_bytes,omitempty"`
 	NetworkReceivedBytes uint64 `protobuf:"varint,18,opt,name=network_received_bytes,json=networkReceivedBytes,proto3" json:"network_received_bytes,omitempty"`
 	// Equal for the nodes whose data directories share a file system; empty if unknown.
@@ -652,6 +654,13 @@ func (x *NodeStatus) GetReceivedMoveBytes() uint64 {
 func (x *NodeStatus) GetReceivedRepairBytes() uint64 {
 	if x != nil {
 		return x.ReceivedRepairBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSentFileBytes() uint64 {
+	if x != nil {
+		return x.SentFileBytes
 	}
 	return 0
 }
@@ -2593,7 +2602,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12#\n" +
 	"\rrestore_count\x18\t \x01(\x04R\frestoreCount\x12'\n" +
 	"\x0fcommitted_index\x18\n" +
-	" \x01(\x04R\x0ecommittedIndex\"\xf7\a\n" +
+	" \x01(\x04R\x0ecommittedIndex\"\x9f\b\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2609,7 +2618,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	" \x01(\x04R\blogBytes\x12#\n" +
 	"\rstaging_bytes\x18\v \x01(\x04R\fstagingBytes\x12.\n" +
 	"\x13received_move_bytes\x18\f \x01(\x04R\x11receivedMoveBytes\x122\n" +
-	"\x15received_repair_bytes\x18\r \x01(\x04R\x13receivedRepairBytes\x12\x1f\n" +
+	"\x15received_repair_bytes\x18\r \x01(\x04R\x13receivedRepairBytes\x12&\n" +
+	"\x0fsent_file_bytes\x18  \x01(\x04R\rsentFileBytes\x12\x1f\n" +
 	"\vcache_bytes\x18\x0e \x01(\x04R\n" +
 	"cacheBytes\x12&\n" +
 	"\x0fcache_hit_count\x18\x0f \x01(\x04R\rcacheHitCount\x12(\n" +

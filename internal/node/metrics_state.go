@@ -82,6 +82,7 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	const receivedHelp = "The bytes received as staged files."
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedMoveBytes), "purpose", "move")
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedRepairBytes), "purpose", "repair")
+	w.add("sent_bytes_total", "The bytes of files sent to other nodes.", float64(status.Node.SentFileBytes))
 	w.add("delay_seconds", "How much the node's machine would delay a request.", status.Node.DelayMs/1000)
 	w.add("slow", "1 if the node would serve clearly worse than another voter of its group.",
 		convertFlag(status.Node.SlowReason != ""), "reason", cmp.Or(status.Node.SlowReason, "none"))

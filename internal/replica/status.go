@@ -41,6 +41,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	cache := r.config.Engine.GetCacheMetrics()
 	status.Node.CacheBytes, status.Node.CacheHitCount, status.Node.CacheMissCount = uint64(cache.Size), uint64(cache.Hits), uint64(cache.Misses)
 	status.Node.NetworkSentBytes, status.Node.NetworkReceivedBytes = transport.GetMessageBytes()
+	status.Node.SentFileBytes = files.SentBytes
 	status.Node.NetworkSentBytes += files.SentBytes
 	status.Node.NetworkReceivedBytes += files.ReceivedMoveBytes + files.ReceivedRepairBytes
 	// Term fails only if the log changed between the calls; the next exchange corrects that.
