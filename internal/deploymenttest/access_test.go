@@ -41,6 +41,7 @@ var permittedRoles = map[string][]string{
 	"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": {"client", "admin", "node"},
 	"/bulkmover.v1.Admin/GetStatus":                                  {"admin", "node"},
 	"/bulkmover.cluster.v1.Peer/GetGroupStatus":                      {"node"},
+	"/bulkmover.cluster.v1.ControlWitness/GetGroupProgress":          {"node"},
 	"/bulkmover.cluster.v1.RaftTransport/Send":                       {"node"},
 }
 
@@ -137,7 +138,11 @@ func TestEachServiceChecksTheCertificate(t *testing.T) {
 			connection := openConnection(t, node.Address, credentials.NewTLS(config))
 			for method, roles := range permittedRoles {
 				isSent, err := c.callMethod(t, connection, method)
-				if isDenied := status.Code(err) == codes.PermissionDenied; !isSent || status.Code(err) == codes.Unimplemented || isDenied == slices.Contains(roles, role) {
+				// Only the control group serves ControlWitness.
+				isServed := node.Group == 0 || !strings.Contains(method, "ControlWitness")
+				isMissing := isServed && status.Code(err) == codes.Unimplemented
+				isDenied := status.Code(err) == codes.PermissionDenied
+				if !isSent || isMissing || isDenied == slices.Contains(roles, role) {
 					t.Errorf("node %d, role %s, %s: got %v; the permitted roles are %v", node.ID, role, method, err, roles)
 				}
 			}

@@ -147,6 +147,8 @@ func TestBlockDamagedInEveryReplicaIsRestoredFromTheSource(t *testing.T) {
 func TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover(t *testing.T) {
 	const damagedIndex = damageRecordCount / 2
 	c := startCluster(t)
+	// The mover gives the replicas a minute to restore each other, and a new leader's mover would start it again.
+	c.requestLeader(listFounders(sourceGroup)[0])
 	records := c.newDamageRecordSet()
 	moveID := c.startReadyMove(records.partition, destinationGroup)
 	for _, nodeID := range listFounders(destinationGroup) {

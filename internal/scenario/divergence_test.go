@@ -44,15 +44,14 @@ func (c *testCluster) skipCommands(id, index uint64) {
 	c.requireNoError(store.Flush())
 }
 
-// makeDivergent restarts a node with a copy that lacks one write, at the applied index of its peers in group.
-func (c *testCluster) makeDivergent(id, group uint64, records *recordSet, key string) {
+// stopAsDivergent kills a node and leaves it a copy that lacks one write, at the applied index of its peers in group.
+func (c *testCluster) stopAsDivergent(id, group uint64, records *recordSet, key string) {
 	c.t.Helper()
 	c.waitUntilCurrent(group)
 	c.applyToNodes(c.KillNode, id)
 	records.putRecord(key, "new")
 	version := c.getPartition(records.partition).Version
 	c.skipCommands(id, c.waitForVersion(listPeers(id)[0], records.partition, version).AppliedIndex)
-	c.applyToNodes(c.StartNode, id)
 }
 
 func (c *testCluster) waitForLogMessage(id uint64, message string) {
@@ -62,20 +61,33 @@ func (c *testCluster) waitForLogMessage(id uint64, message string) {
 	})
 }
 
+// A running replica may get the write that it lacks before the activation: if it is the first to report an index, the
+// mover takes its checkpoint and sends the changes again. A stopped one always reaches the activation without it.
 func TestReplicaThatDiffersAtTheCutoverIsRepaired(t *testing.T) {
-	c := startCluster(t)
-	records := c.newRecordSet("moving", sourceGroup)
-	records.putRandomRecords(0, smallKeyCount, 1)
-	id := c.startReadyMove(records.partition, destinationGroup)
-	divergent := c.getFollower(destinationGroup)
-	c.makeDivergent(divergent, destinationGroup, records, "missed")
-	c.waitUntilCurrent(destinationGroup)
-	c.finishMove(id)
-	c.waitForLogMessage(divergent, "the copy differs from the partition that the source committed")
-	c.waitForCleanUp(sourceGroup, 0)
-	c.checkReplicas(records.partition, destinationGroup)
-	c.runCommand("leader transfer %d --to %d", destinationGroup, divergent)
-	records.checkRecords(destinationGroup)
+	t.Parallel()
+	for name, isRunning := range map[string]bool{"running": true, "stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			records := c.newRecordSet("moving", sourceGroup)
+			records.putRandomRecords(0, smallKeyCount, 1)
+			id := c.startReadyMove(records.partition, destinationGroup)
+			divergent := c.getFollower(destinationGroup)
+			c.stopAsDivergent(divergent, destinationGroup, records, "missed")
+			if isRunning {
+				c.applyToNodes(c.StartNode, divergent)
+				c.waitUntilCurrent(destinationGroup)
+			}
+			c.finishMove(id)
+			if !isRunning {
+				c.applyToNodes(c.StartNode, divergent)
+				c.waitForLogMessage(divergent, "the copy differs from the partition that the source committed")
+			}
+			c.waitForCleanUp(sourceGroup, 0)
+			c.checkReplicas(records.partition, destinationGroup)
+			c.runCommand("leader transfer %d --to %d", destinationGroup, divergent)
+			records.checkRecords(destinationGroup)
+		})
+	}
 }
 
 func TestDivergentLeaderIsRepairedUnderWrites(t *testing.T) {
@@ -86,7 +98,8 @@ func TestDivergentLeaderIsRepairedUnderWrites(t *testing.T) {
 	// A follower can find its divergence before it leads, which repeats the setup.
 	c.waitUntil(func() error {
 		key := string(records.newRandomValue(8))
-		c.makeDivergent(divergent, sourceGroup, records, key)
+		c.stopAsDivergent(divergent, sourceGroup, records, key)
+		c.applyToNodes(c.StartNode, divergent)
 		c.waitUntilCurrent(sourceGroup)
 		peer := clusterpb.NewPeerClient(c.getConnection(c.getLeader(sourceGroup)))
 		if _, err := peer.TransferLeader(c.newContext(), &bulkmoverpb.TransferLeaderRequest{NodeId: divergent}); err != nil {

@@ -257,8 +257,11 @@ func TestTableTruncatedWhileOpenStartsRepair(t *testing.T) {
 	set.Enqueue(testStoreID, entry)
 	requireNoError(t, set.Flush(t.Context(), entry.Index, map[uint64]uint64{testStoreID: entry.Index}))
 	local := set.Get(testStoreID)
-	_, _, err := local.GetStore().Get([]byte("large0"))
+	// A scan of one record opens the table. The record cache would answer a Get without opening it.
+	view, err := local.OpenView(t.Context(), entry.Index)
 	requireNoError(t, err)
+	requireNoError(t, view.Scan([]byte("large0"), nil, func(_, _ []byte) bool { return false }))
+	view.Close()
 	tables, err := filepath.Glob(filepath.Join(directory, "stores", "*", "*.sst"))
 	requireNoError(t, err)
 	for _, path := range tables {

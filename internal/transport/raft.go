@@ -220,7 +220,12 @@ func (s *RaftSender) sendBatch(lane *raftLane, batch []queuedMessage) error {
 	return errors.Join(sendErr, err)
 }
 
-func sendMessages(stream interface{ Send(*clusterpb.RaftBatch) error }, batch []queuedMessage) error {
+// batchSender is either end of a Raft stream.
+type batchSender interface {
+	Send(*clusterpb.RaftBatch) error
+}
+
+func sendMessages(stream batchSender, batch []queuedMessage) error {
 	batchBytes := 0
 	for _, queued := range batch {
 		batchBytes += queued.sizeBytes
