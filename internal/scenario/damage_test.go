@@ -18,9 +18,13 @@ func formatRecordKey(index int) string { return fmt.Sprintf("key/%06d", index) }
 // damageRecord flips one bit of a record's value in each table of a node that holds it. The values are random, so
 // the tables hold them uncompressed.
 func (s *recordSet) damageRecord(nodeID uint64, index int) {
-	c := s.cluster
+	s.cluster.t.Helper()
+	s.cluster.damagePattern(nodeID, []byte(s.values[formatRecordKey(index)][valueBytes/2:][:32]))
+}
+
+// damagePattern flips one bit of pattern in each table of a node that holds it.
+func (c *testCluster) damagePattern(nodeID uint64, pattern []byte) {
 	c.t.Helper()
-	pattern := []byte(s.values[formatRecordKey(index)][valueBytes/2:][:32])
 	c.waitUntil(func() error {
 		tableCount := 0
 		for _, path := range c.listFiles(nodeID, "stores/*/*.sst") {
@@ -35,7 +39,7 @@ func (s *recordSet) damageRecord(nodeID uint64, index int) {
 			c.requireNoError(errors.Join(err, file.Sync(), file.Close()))
 			tableCount++
 		}
-		return checkCondition(tableCount > 0, "no table of node %d holds record %d", nodeID, index)
+		return checkCondition(tableCount > 0, "no table of node %d holds %x", nodeID, pattern)
 	})
 }
 

@@ -201,3 +201,30 @@ func TestRepeatedPutNeverOverwritesALaterValue(t *testing.T) {
 	requireEvicted()
 	c.checkReplicas(records.partition, destinationGroup)
 }
+
+func TestReplicaWithDamagedWriteResultsFetchesThem(t *testing.T) {
+	c := startCluster(t, "--scrub-interval", "1s")
+	records := c.newDamageRecordSet()
+	service := bulkmoverpb.NewKVClient(c.client)
+	read := &bulkmoverpb.GetWritePositionRequest{Partition: records.partition}
+	position, err := service.GetWritePosition(c.newContext(), read)
+	c.requireNoError(err)
+	id := &bulkmoverpb.WriteID{Position: position.WritePosition, Nonce: records.newRandomValue(bulkmoverpb.NonceBytes)}
+	request := &bulkmoverpb.PutRequest{Partition: records.partition, Key: []byte("key"), WriteId: id}
+	first, err := service.Put(c.newContext(), request)
+	c.requireNoError(err)
+	records.putRecord("key", "new")
+	records.moveAndReleaseSource()
+
+	damaged := c.getFollower(destinationGroup)
+	c.damagePattern(damaged, id.Nonce)
+	c.waitForRestore(damaged)
+	c.waitUntilCurrent(destinationGroup)
+	c.requirePartialRepairs()
+	c.runCommand("leader transfer %d --to %d", destinationGroup, damaged)
+	if repeated, err := service.Put(c.newContext(), request); err != nil || repeated.Version != first.Version {
+		t.Fatalf("the repeated Put returned {%v} with error %v, expected version %d", repeated, err, first.Version)
+	}
+	c.checkReplicas(records.partition, destinationGroup)
+	records.checkRecords(destinationGroup)
+}
