@@ -1,21 +1,30 @@
 package partition
 
-import "context"
+import "github.com/cockroachdb/crlib/fifo"
 
 // WithholdCache lowers the capacity of the block cache by byteCount until release is called.
 func (e *Engine) WithholdCache(byteCount int64) (release func()) {
 	return e.blockCache.Reserve(int(byteCount))
 }
 
-// PauseBlockReads makes every read of an uncached block wait until resume is called. If ctx ends before the reads
-// in progress do, it pauses nothing.
-func (e *Engine) PauseBlockReads(ctx context.Context) (resume func()) {
+// reservedBlockReadUnits are held for good. A semaphore's capacity cannot be 0, so a pause lowers it to these.
+const reservedBlockReadUnits = 1
+
+func newBlockReadSemaphore(readCount int) *fifo.Semaphore {
+	semaphore := fifo.NewSemaphore(int64(readCount) + reservedBlockReadUnits)
+	semaphore.TryAcquire(reservedBlockReadUnits)
+	return semaphore
+}
+
+// PauseBlockReads makes every read of an uncached block wait until resume is called, including those that are queued
+// already. It does not wait for the reads in progress. Pauses must not overlap.
+func (e *Engine) PauseBlockReads() (resume func()) {
 	capacity := e.blockReads.Stats().Capacity
-	if e.blockReads.Acquire(ctx, capacity) != nil {
-		return func() {}
-	}
-	return func() { e.blockReads.Release(capacity) }
+	e.blockReads.UpdateCapacity(reservedBlockReadUnits)
+	return func() { e.blockReads.UpdateCapacity(capacity) }
 }
 
 // CountBlockReads returns the number of uncached blocks that are being read.
-func (e *Engine) CountBlockReads() int { return int(e.blockReads.Stats().Outstanding) }
+func (e *Engine) CountBlockReads() int {
+	return int(e.blockReads.Stats().Outstanding) - reservedBlockReadUnits
+}

@@ -96,7 +96,7 @@ func NewEngine(config EngineConfig) *Engine {
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
 		deferralPolicy:     deferralPolicy{decayTime: defaultDeferralDecayTime},
 		fileCache:          pebble.NewFileCache(min(coreCount, 8), cmp.Or(config.OpenTableCount, defaultOpenTableCount)),
-		blockReads:         fifo.NewSemaphore(int64(cmp.Or(config.ReadCount, defaultReadCount))),
+		blockReads:         newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
 		storeSlots:         &storeSlots{limit: int64(cmp.Or(config.StoreCount, math.MaxInt))},
 		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8, cmp.Or(config.CompactionCount, math.MaxInt)), compactionPacer),
 		stores:             make(map[*Store]struct{}),
