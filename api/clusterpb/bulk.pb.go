@@ -207,8 +207,7 @@ const file_clusterpb_bulk_proto_rawDesc = "" +
 	"\fis_forwarded\x18\n" +
 	" \x01(\bR\visForwarded\",\n" +
 	"\x10ReadFileResponse\x12\x18\n" +
-	"\arefusal\x18\x01 \x01(\tR\arefusal2\x06\n" +
-	"\x04BulkB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\arefusal\x18\x01 \x01(\tR\arefusalB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_bulk_proto_rawDescOnce sync.Once
@@ -254,7 +253,7 @@ func file_clusterpb_bulk_proto_init() {
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_clusterpb_bulk_proto_goTypes,
 		DependencyIndexes: file_clusterpb_bulk_proto_depIdxs,

@@ -33,8 +33,8 @@ type connection struct {
 
 	// Only the goroutine that reads uses these. oneWayDelay includes the offset between the two clocks.
 	oneWayDelay, roundTrip recentMinimum
-	// These pass its results to the goroutine that writes grants.
-	roundTripNanoseconds, queueingNanoseconds atomic.Int64
+	// roundTripNanoseconds passes the lowest round trip to the goroutine that writes grants.
+	roundTripNanoseconds atomic.Int64
 }
 
 // recentMinimum is the lowest sample of the latest one to two minimumWindow. The zero value has none.
@@ -59,7 +59,6 @@ func (c *connection) recordArrival(grantedAt time.Time, senderClock time.Duratio
 	now := time.Now()
 	oneWayDelay := now.Sub(clockOrigin) - senderClock
 	queueingDelay = oneWayDelay - c.oneWayDelay.addSample(now, oneWayDelay)
-	c.queueingNanoseconds.Store(int64(queueingDelay))
 	c.roundTripNanoseconds.Store(int64(c.roundTrip.addSample(now, now.Sub(grantedAt))))
 	return queueingDelay
 }
@@ -91,9 +90,7 @@ func (p *connectionPool) acquireConnection(ctx context.Context, address clusterp
 		p.descriptors.Release(descriptorsPerConnection)
 		return nil, fmt.Errorf("connect: %w", err)
 	}
-	c := &connection{stream: newStream(socket), address: address}
-	c.queueingNanoseconds.Store(unknownDelay)
-	return c, nil
+	return &connection{stream: newStream(socket), address: address}, nil
 }
 
 func (p *connectionPool) acquireDescriptors(ctx context.Context) error {

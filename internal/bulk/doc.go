@@ -7,8 +7,8 @@
 //  2. The receiver sends a grant for each block, when its budget admits that block.
 //  3. The sender answers each grant with the block, when its own budget admits it.
 //
-// Grants follow the receiver's rate, so only about one round trip's worth of bytes is in the network,
-// and foreground packets find no queue there. A receiver can forward a file to another while it
+// Grants follow the receiver's rate, and stop while the blocks of a sender wait in a queue, so
+// foreground packets find no long queue in the network. A receiver can forward a file to another while it
 // arrives. Each receiver checks the exporter's checksum and syncs the file itself, so a faulty
 // forwarder can delay a file but not change it. See journal/bulk-transport.md.
 package bulk

@@ -18,22 +18,20 @@ import (
 )
 
 const (
-	// A block holds about blockDuration of the receiver's rate, which is how long it can delay a foreground packet.
+	// A block holds about blockDuration of the receiver's rate, from minBlockBytes to maxBlockBytes. Smaller ones
+	// delay a foreground packet less, but cost more wake-ups.
+	blockDuration = 4 * time.Millisecond
 	minBlockBytes = 32 << 10
+	// The windows of a node's downloads together hold windowFactor times what its rate delivers in a round trip
+	// plus windowSlack. Some downloads are always waiting for their sender.
+	windowFactor = 3
+	windowSlack  = 4 * time.Millisecond
 	// maxWindowBlocks bounds the blocks of one file between their grant and their write.
 	maxWindowBlocks = 64
 	// blockTimeout fails a download whose sender does not answer a grant.
 	blockTimeout = 5 * time.Second
 	// After waiting forwarderTimeout for a forwarder in all, a download continues from the holder.
 	forwarderTimeout = 3 * time.Second
-)
-
-const (
-	blockDuration = 4000 * time.Microsecond
-	// The windows of a node's downloads together hold windowFactor times what its rate delivers in a round trip
-	// plus windowSlack. Some downloads are always waiting for their sender.
-	windowFactor = 3
-	windowSlack  = 4 * time.Millisecond
 )
 
 // download is the content of one file as it arrives. Read and Close are for one goroutine.
@@ -49,7 +47,7 @@ type download struct {
 	// blocks is closed when the download ends, after err is set; io.EOF if the file is complete.
 	blocks chan *block
 	err    error
-	// arrivedBytes have been sent to blocks, and consumedBytes of them read. A rise of the latter wakes windowOpened.
+	// arrivedBytes have been sent to blocks, and consumedBytes of them read. A rise of either wakes windowOpened.
 	arrivedBytes  *atomic.Uint64
 	consumedBytes atomic.Uint64
 	windowOpened  chan struct{}
@@ -135,12 +133,14 @@ func (d *download) receiveOnConnection(ctx context.Context, c *connection, isFor
 	timeout.timer = time.AfterFunc(timeout.remaining, func() { cancel(errors.New("timed out waiting for the sender")) })
 	defer timeout.timer.Stop()
 
+	link, endDownload := d.service.links.beginDownload(c.address)
+	defer endDownload()
 	pending := make(chan pendingBlock, maxWindowBlocks)
 	var granter errgroup.Group
 	if err = c.writeMessage(request); err == nil {
 		granter.Go(func() error {
 			defer close(pending)
-			return d.grantBlocks(ctx, c, offset, pending)
+			return d.grantBlocks(ctx, c, link, offset, pending)
 		})
 		response := &clusterpb.ReadFileResponse{}
 		err = timeout.runWait(func() error { return c.readMessage(response) })
@@ -149,13 +149,16 @@ func (d *download) receiveOnConnection(ctx context.Context, c *connection, isFor
 		}
 	}
 	if err == nil {
-		err = d.readBlocks(ctx, c, pending, timeout)
+		err = d.readBlocks(ctx, c, link, pending, timeout)
 	}
 	if err != nil {
 		cancel(err)
 	}
 	if err = granter.Wait(); !stopClosing() {
 		err = context.Cause(ctx)
+	}
+	for len(pending) > 0 {
+		link.addPendingBytes(-(<-pending).sizeBytes)
 	}
 	return isAnswered, err
 }
@@ -178,10 +181,10 @@ func (t *waitTimeout) runWait(wait func() error) error {
 }
 
 // grantBlocks requests the file from offset on, as fast as the window, the operator's limit and the budget admit.
-func (d *download) grantBlocks(ctx context.Context, c *connection, offset uint64, pending chan<- pendingBlock) error {
+func (d *download) grantBlocks(ctx context.Context, c *connection, link *link, offset uint64, pending chan<- pendingBlock) error {
 	for offset < d.request.File.Size {
-		blockBytes, windowBytes := d.selectSizes(c)
-		if offset-d.consumedBytes.Load() >= windowBytes {
+		blockBytes, linkBytes, windowBytes := d.selectSizes(c, link)
+		if offset-d.consumedBytes.Load() >= windowBytes || offset-d.arrivedBytes.Load() >= linkBytes {
 			select {
 			case <-d.windowOpened:
 				continue
@@ -198,10 +201,11 @@ func (d *download) grantBlocks(ctx context.Context, c *connection, offset uint64
 		}
 		select {
 		case pending <- pendingBlock{blockBytes, time.Now()}:
+			link.addPendingBytes(blockBytes)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if _, err := c.Write(grant{blockBytes, time.Duration(c.queueingNanoseconds.Swap(unknownDelay))}.encode()); err != nil {
+		if _, err := c.Write(encodeGrant(blockBytes)); err != nil {
 			return err
 		}
 		offset += uint64(blockBytes)
@@ -209,20 +213,23 @@ func (d *download) grantBlocks(ctx context.Context, c *connection, offset uint64
 	return nil
 }
 
-// selectSizes returns the size of the next block, which is a power of two, and the most bytes between grant and write.
-func (d *download) selectSizes(c *connection) (blockBytes int, windowBytes uint64) {
-	rate := d.service.config.Budget.GetReceiveRate(d.request)
-	blockBytes = 1 << (bits.Len(uint(min(max(rate*blockDuration.Seconds(), minBlockBytes), maxBlockBytes))) - 1)
+// selectSizes returns the size of the next block, which is a power of two, the most bytes between grant and
+// arrival, and the most between grant and write.
+func (d *download) selectSizes(c *connection, link *link) (blockBytes int, linkBytes, windowBytes uint64) {
+	rate, linkBytes := d.service.config.Budget.GetReceiveRate(d.request), link.getShareBytes()
+	blockBytes = 1 << (bits.Len(uint(min(max(rate*blockDuration.Seconds(), minBlockBytes), maxBlockBytes, float64(linkBytes)))) - 1)
 	delay := time.Duration(c.roundTripNanoseconds.Load()) + windowSlack
 	totalBytes := min(windowFactor*rate*delay.Seconds(), float64(d.service.receiveMemoryBytes))
 	if d.request.Priority == clusterpb.Priority_PRIORITY_CUTOVER {
-		return blockBytes, uint64(totalBytes)
+		return blockBytes, uint64(totalBytes), uint64(totalBytes)
 	}
-	return blockBytes, max(uint64(totalBytes)/uint64(max(d.service.downloadCount.Load(), 1)), 2*uint64(blockBytes))
+	return blockBytes, linkBytes, max(uint64(totalBytes)/uint64(max(d.service.downloadCount.Load(), 1)), 2*uint64(blockBytes))
 }
 
 // readBlocks receives each pending block and passes it on.
-func (d *download) readBlocks(ctx context.Context, c *connection, pending <-chan pendingBlock, timeout *waitTimeout) error {
+func (d *download) readBlocks(
+	ctx context.Context, c *connection, link *link, pending <-chan pendingBlock, timeout *waitTimeout,
+) error {
 	counter := &d.service.receivedMoveBytes
 	if d.request.Priority == clusterpb.Priority_PRIORITY_REPAIR {
 		counter = &d.service.receivedRepairBytes
@@ -234,11 +241,12 @@ func (d *download) readBlocks(ctx context.Context, c *connection, pending <-chan
 			if _, err := io.ReadFull(c.reader, header); err != nil {
 				return err
 			}
-			d.service.config.Budget.RecordReceiveDelay(c.recordArrival(expected.grantedAt, time.Duration(binary.BigEndian.Uint64(header))))
+			delay := c.recordArrival(expected.grantedAt, time.Duration(binary.BigEndian.Uint64(header)))
+			link.recordDelay(time.Now(), expected.sizeBytes, delay)
 			_, err := io.ReadFull(c.reader, b.data)
 			return err
 		})
-		if err != nil {
+		if link.addPendingBytes(-expected.sizeBytes); err != nil {
 			b.release()
 			return err
 		}
@@ -247,6 +255,7 @@ func (d *download) readBlocks(ctx context.Context, c *connection, pending <-chan
 		// Close drains the channel, so this never blocks for good.
 		d.blocks <- b
 		d.arrivedBytes.Add(uint64(expected.sizeBytes))
+		notify.Wake(d.windowOpened)
 	}
 	return ctx.Err()
 }

@@ -93,26 +93,23 @@ func (s *Service) serveRequest(ctx context.Context, connection stream, onProgres
 	defer sendBuffers.Put(buffer)
 	pacer := s.config.Budget.NewSendPacer(request)
 	for offset := request.Offset; offset < request.File.Size; onProgress() {
-		granted, err := readGrant(connection.reader, request.File.Size-offset)
+		blockBytes, err := readGrant(connection.reader, request.File.Size-offset)
 		if err != nil {
 			return err
 		}
-		if granted.queueingDelay != unknownDelay {
-			s.config.Budget.RecordSendDelay(granted.queueingDelay)
-		}
-		encoded := buffer[:blockHeaderBytes+granted.sizeBytes]
+		encoded := buffer[:blockHeaderBytes+blockBytes]
 		if _, err := io.ReadFull(file, encoded[blockHeaderBytes:]); err != nil {
 			return err
 		}
-		if err := pacer.Wait(ctx, granted.sizeBytes); err != nil {
+		if err := pacer.Wait(ctx, blockBytes); err != nil {
 			return err
 		}
 		binary.BigEndian.PutUint64(encoded, uint64(time.Since(clockOrigin)))
 		if _, err := connection.Write(encoded); err != nil {
 			return err
 		}
-		s.sentBytes.Add(uint64(granted.sizeBytes))
-		offset += uint64(granted.sizeBytes)
+		s.sentBytes.Add(uint64(blockBytes))
+		offset += uint64(blockBytes)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"io"
+	"log/slog"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -43,6 +44,7 @@ type Service struct {
 	connections *connectionPool
 	forwarding  *forwardedFiles
 	rateLimits  rateLimits
+	links       links
 	// receiveMemoryBytes is divided among the downloadCount downloads in progress.
 	receiveMemoryBytes int64
 	downloadCount      atomic.Int64
@@ -71,7 +73,11 @@ func (s *Service) Close() {
 // expected checksum and is durable. It counts the download in arrivedBytes.
 func (s *Service) StageFile(ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64) error {
 	open := func() (io.ReadCloser, error) { return s.startDownload(ctx, request, arrivedBytes), nil }
-	return s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request))
+	err := s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request))
+	if err != nil {
+		slog.Debug("download failed", "priority", request.Priority, "arrived_bytes", arrivedBytes.Load(), "error", err)
+	}
+	return err
 }
 
 // LimitStagingRate changes the operator's limit on a store's downloads in progress.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"math/bits"
 	"net"
 	"sync"
@@ -19,46 +18,31 @@ const (
 	maxBlockBytes = 256 << 10
 	// maxMessageBytes bounds a ReadFileRequest or ReadFileResponse.
 	maxMessageBytes = 16 << 10
-	// A grant is a block's size and a queueing delay in microseconds, as big-endian uint32 values.
-	grantBytes = 8
+	// A grant is a block's size, as a big-endian uint32.
+	grantBytes = 4
 	// A block begins with the sender's clock in nanoseconds, as a big-endian uint64.
 	blockHeaderBytes = 8
-	// unknownDelay is the queueing delay in a grant that has no new measurement.
-	unknownDelay = -1
 )
 
 // clockOrigin is the zero of this process's clock in block headers. That clock is monotonic.
 var clockOrigin = time.Now()
 
-// grant permits the sender to send the next block.
-type grant struct {
-	sizeBytes int
-	// queueingDelay is the receiver's latest measurement on this connection, or unknownDelay.
-	queueingDelay time.Duration
-}
-
-func (g grant) encode() []byte {
-	microseconds := uint32(math.MaxUint32)
-	if g.queueingDelay != unknownDelay {
-		microseconds = uint32(min(g.queueingDelay.Microseconds(), math.MaxUint32-1))
-	}
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(g.sizeBytes)), microseconds)
+// encodeGrant returns the message that permits the sender to send the next block.
+func encodeGrant(blockBytes int) []byte {
+	return binary.BigEndian.AppendUint32(nil, uint32(blockBytes))
 }
 
 // readGrant refuses a block that is empty, or larger than maxBlockBytes or remainingBytes.
-func readGrant(reader io.Reader, remainingBytes uint64) (grant, error) {
+func readGrant(reader io.Reader, remainingBytes uint64) (blockBytes int, err error) {
 	var encoded [grantBytes]byte
 	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
-		return grant{}, err
+		return 0, err
 	}
-	sizeBytes, microseconds := binary.BigEndian.Uint32(encoded[:4]), binary.BigEndian.Uint32(encoded[4:])
+	sizeBytes := binary.BigEndian.Uint32(encoded[:])
 	if limit := min(maxBlockBytes, remainingBytes); sizeBytes == 0 || uint64(sizeBytes) > limit {
-		return grant{}, fmt.Errorf("a grant is for %d bytes; expected 1 to %d", sizeBytes, limit)
+		return 0, fmt.Errorf("a grant is for %d bytes; expected 1 to %d", sizeBytes, limit)
 	}
-	if microseconds == math.MaxUint32 {
-		return grant{int(sizeBytes), unknownDelay}, nil
-	}
-	return grant{int(sizeBytes), time.Duration(microseconds) * time.Microsecond}, nil
+	return int(sizeBytes), nil
 }
 
 // stream is either end of a connection. One goroutine at a time may read, and one may write.

@@ -214,7 +214,9 @@ func (m *Mover) finishIfApplied(item *transfer.Item) {
 	if downloaders := m.session.ListDownloaders(item); len(downloaders) > 0 {
 		if proposedAt := m.copy.proposedAt[item]; m.calls.Now.Sub(proposedAt) > m.copy.stragglers.getTimeout(proposedAt.Sub(item.ExportedAt)) {
 			for _, address := range downloaders {
-				m.copy.excludedUntil[address] = m.calls.Now.Add(stragglerTimeout)
+				if m.copy.stragglers.isStrict || m.session.IsSlowReceiver(address) {
+					m.copy.excludedUntil[address] = m.calls.Now.Add(exclusionTime)
+				}
 			}
 		}
 		return

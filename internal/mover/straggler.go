@@ -3,10 +3,12 @@ package mover
 import "time"
 
 const (
-	// A replica is left behind when its download takes stragglerFactor times as long as the
+	// A slow replica is left behind when its download takes stragglerFactor times as long as the
 	// majority's, and at least stragglerTimeout longer.
 	stragglerFactor  = 3
-	stragglerTimeout = 3 * time.Second
+	stragglerTimeout = 6 * time.Second
+	// exclusionTime is how long it then gets no files.
+	exclusionTime = 3 * time.Second
 	// A replica within those limits can still be slower than the partition's writes. These replace them
 	// once the catch-up has not gained on its backlog for stallTimeout.
 	strictStragglerFactor  = 2

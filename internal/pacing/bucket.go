@@ -12,14 +12,13 @@ import (
 )
 
 const (
+	// burstDuration is the credit that an idle bucket keeps. It covers the delay of a timer or of a busy machine.
+	burstDuration = 10 * time.Millisecond
 	// A waiter this old goes first, so that no stream is silent long enough to time out.
 	starvationTimeout = time.Second
 	// maxSurplusDuration bounds how long a job's bytes above its minimum rate count towards that rate.
 	maxSurplusDuration = 100 * time.Millisecond
 )
-
-// burstDuration is the credit that an idle bucket keeps. It covers the delay of a timer or of a busy machine.
-const burstDuration = 10 * time.Millisecond
 
 // bucket admits bytes at a rate: repair first, then the jobs in turn, and within a job the oldest
 // stream first. Files therefore finish one after another, not all at once, and the window refills

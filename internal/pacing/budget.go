@@ -20,10 +20,9 @@ const (
 	// compactionBytesPerSecond spreads out the compactions of stores that are not behind. One can rewrite
 	// hundreds of megabytes, which at the full rate raises latency as much as a move does.
 	compactionBytesPerSecond = 12 << 20
+	// deletionBytesPerSecond paces the removal of files, which moves no data.
+	deletionBytesPerSecond = 512 << 20
 )
-
-// deletionBytesPerSecond paces the removal of files, which moves no data.
-const deletionBytesPerSecond = 512 * (1 << 20)
 
 // Signal is a kind of foreground request.
 type Signal int
@@ -43,8 +42,8 @@ type Config struct {
 	// wrong whenever the hardware or the traffic differs from what it was chosen for. Use it to
 	// measure the controller, or where latency does not matter. See journal/pacing.md.
 	FixedBytesPerSecond uint64
-	// WithoutCapacity leaves only the comparison with pauses, and WithoutPauses only the limits of each node's
-	// devices. The first needs no measurement of queues but misses a disk's cap, and the second saves the time of
+	// WithoutCapacity leaves only the comparison with pauses, and WithoutPauses only the limit of each node's
+	// disk. The first needs no measurement of queues but misses a disk's cap, and the second saves the time of
 	// the pauses but misses any harm to the CPU. Use them only to measure either half. See journal/pacing.md.
 	WithoutCapacity, WithoutPauses bool
 	Logger                         *slog.Logger
@@ -55,7 +54,6 @@ type Budget struct {
 	config                         Config
 	writes, reads, sends, receives *resource
 	disk                           *diskQueue
-	egress, ingress                linkQueue
 	// These have constant rates.
 	deletion, compaction *bucket
 
@@ -88,15 +86,18 @@ func NewBudget(config Config) *Budget {
 		rate = float64(config.FixedBytesPerSecond)
 	}
 	b := &Budget{
-		config: config, disk: newDiskQueue(), controller: newGroupController(config.Logger),
+		config: config, disk: newDiskQueue(), controller: groupController{logger: config.Logger},
 		deletion: newBucket(deletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
 		report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{}, tickStartedAt: time.Now(),
 	}
+	b.controller.restart(0)
 	b.writes = &resource{name: "disk", bucket: newBucket(rate), queue: b.disk}
 	b.reads = &resource{bucket: newBucket(rate)}
-	b.sends = &resource{name: "outgoing link", bucket: newBucket(rate), queue: &b.egress}
-	b.receives = &resource{name: "incoming link", bucket: newBucket(rate), queue: &b.ingress}
-	b.writes.bucket.sharesAmongStreams, b.sends.bucket.sharesAmongStreams, b.receives.bucket.sharesAmongStreams = true, true, true
+	b.sends = &resource{bucket: newBucket(rate)}
+	b.receives = &resource{bucket: newBucket(rate)}
+	for _, r := range []*resource{b.writes, b.sends, b.receives} {
+		r.bucket.sharesAmongStreams = true
+	}
 	return b
 }
 
@@ -107,22 +108,12 @@ func (b *Budget) listResources() []*resource {
 // RecordRequest counts a foreground request of any size that began at startedAt and has just ended. isFailed is
 // true if it timed out or was refused because of the load.
 func (b *Budget) RecordRequest(signal Signal, startedAt time.Time, isFailed bool) {
-	latency := failedLatency
-	if !isFailed {
-		latency = time.Since(startedAt)
-	}
 	b.latencyMutex.Lock()
 	defer b.latencyMutex.Unlock()
 	if tick, elapsed := b.clock.getTick(startedAt); settleTime <= elapsed && elapsed < tickDuration-resumeTime {
-		b.latencies.recordRequest(tick, signal, latency)
+		b.latencies.recordRequest(tick, signal, time.Since(startedAt), isFailed)
 	}
 }
-
-// RecordSendDelay and RecordReceiveDelay take how much longer than the fastest a block of a file has travelled.
-func (b *Budget) RecordSendDelay(delay time.Duration) { b.egress.recordDelay(delay) }
-
-// RecordReceiveDelay is described at RecordSendDelay.
-func (b *Budget) RecordReceiveDelay(delay time.Duration) { b.ingress.recordDelay(delay) }
 
 // RunWrite runs one bulk write once few others are in progress.
 func (b *Budget) RunWrite(ctx context.Context, write func() error) error {
@@ -215,7 +206,7 @@ func (b *Budget) decideForGroup(now time.Time, tick int64, report *clusterpb.Pac
 			report.GroupBytesPerSecond, report.GroupSignal = peer.GetGroupBytesPerSecond(), peer.GetGroupSignal()
 			report.PauseStartTick, report.PauseTickCount = peer.GetPauseStartTick(), peer.GetPauseTickCount()
 			// If this node leads next, it continues from the same limit.
-			b.controller.adoptLimit(report.GroupBytesPerSecond)
+			b.controller.restart(report.GroupBytesPerSecond)
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -10,19 +11,18 @@ const (
 	// cause is shorter, or does not repeat.
 	saturatedTickCount = 4
 	// It must also deliver minPeakShare of the most that it has delivered in the latest peakTickCount.
-	minPeakShare, peakTickCount = 0.93, 30
+	minPeakShare, peakTickCount = 0.9, 30
 	// The rate stays below a measured capacity for minHoldTime. Each measurement within sameCapacityFactor of
-	// the previous one quadruples that time, up to maxHoldTime.
-	minHoldTime, maxHoldTime = time.Second, 16 * time.Second
-	sameCapacityFactor       = 1.15
+	// the previous one multiplies that time by holdFactor, up to maxHoldTime.
+	minHoldTime, maxHoldTime       = time.Second, 32 * time.Second
+	sameCapacityFactor, holdFactor = 1.15, 8
 	// After the hold time the limit rises, slowly at first, and has doubled after doublingTime.
 	doublingTime = 4 * time.Second
+	// capacityShare is the part of a device's measured capacity that bulk work uses.
+	capacityShare = 0.93
 )
 
-// capacityShare is the part of a device's measured capacity that bulk work uses.
-const capacityShare = 0.95
-
-// capacity keeps bulk work just below what one disk or link can carry, so that its queue stays short. A device
+// capacity keeps bulk work just below what a disk can write, so that its queue stays short. A device
 // that is saturated delivers exactly its capacity. This also finds a token bucket, such as a cloud disk's cap,
 // which adds no latency until it is exceeded. It reads no clock.
 type capacity struct {
@@ -58,10 +58,8 @@ func (c *capacity) addTick(permitted, delivered float64, hasQueue bool) {
 	}
 	var latest, peak float64
 	for end := saturatedTickCount; end <= len(c.delivered); end++ {
-		latest = 0
-		for _, rate := range c.delivered[end-saturatedTickCount : end] {
-			latest += rate / saturatedTickCount
-		}
+		// The lower median ignores the burst with which a token bucket starts.
+		latest = slices.Sorted(slices.Values(c.delivered[end-saturatedTickCount : end]))[(saturatedTickCount-1)/2]
 		peak = max(peak, latest)
 	}
 	// A device that delivers all that is permitted, or much less than a moment ago, has a queue for another reason.
@@ -73,7 +71,7 @@ func (c *capacity) addTick(permitted, delivered float64, hasQueue bool) {
 
 func (c *capacity) recordCapacity(bytesPerSecond float64) {
 	if bytesPerSecond < sameCapacityFactor*c.bytesPerSecond && c.bytesPerSecond < sameCapacityFactor*bytesPerSecond {
-		c.holdTime = min(4*c.holdTime, maxHoldTime)
+		c.holdTime = min(holdFactor*c.holdTime, maxHoldTime)
 	} else {
 		c.holdTime = minHoldTime
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A window is at least latenciesPerWindow times the typical p99, so that queues drain within a pause, and
+	// A window is at least latenciesPerWindow times the median latency, so that queues drain within a pause, and
 	// has minWindowRequests. It is 1 to maxWindowTicks long.
 	latenciesPerWindow = 4
 	minWindowRequests  = 8
@@ -17,20 +17,10 @@ const (
 	historyTicks = 256
 	// A pause is compared with this many windows before it, and one after it.
 	windowsBeforePause = 6
-	// failedLatency stands for the latency of a request that failed.
-	failedLatency = 10 * time.Second
-	// One comparison counts with at most maxError, the natural logarithm of its ratio over the target.
-	maxError = 0.7
-	// The limit stays within limitHeadroom of the usage, so that it acts at once when it falls.
-	limitHeadroom = 1.5
-)
-
-const (
-	// targetRatio is the p99 with bulk work over that without.
-	targetRatio = 1.7
-	// harmGain is the relative change of the limit for each unit of error.
-	harmGain = 0.4
-	// clientDelayMs stands for the part of a client's latency that the node cannot see, and bulk work hardly changes.
+	// Once 1% of the requests fail, the p99 counts as failedLatencyMs for each percent. Two overloaded windows
+	// then still differ.
+	failedLatencyMs = 10_000
+	// clientDelayMs stands for the part of a client's latency that the node cannot see and bulk work does not change.
 	clientDelayMs = 1
 )
 
@@ -43,12 +33,16 @@ type tickLatencies struct {
 // latencyHistory holds the requests of the latest historyTicks.
 type latencyHistory [historyTicks]tickLatencies
 
-func (h *latencyHistory) recordRequest(tick int64, signal Signal, latency time.Duration) {
+func (h *latencyHistory) recordRequest(tick int64, signal Signal, latency time.Duration, isFailed bool) {
 	slot := &h[tick%historyTicks]
 	if slot.tick < tick {
 		*slot = tickLatencies{tick: tick}
 	}
-	if slot.tick == tick {
+	switch {
+	case slot.tick != tick:
+	case isFailed:
+		slot.bySignal[signal].FailureCount++
+	default:
 		slot.bySignal[signal].Record(latency)
 	}
 }
@@ -67,7 +61,12 @@ func (h *latencyHistory) sumTicks(signal Signal, start, end int64) *histogram.Hi
 // getLogLatency returns the natural logarithm of the p99 of the second half of a window, or NaN if that is empty.
 // The first half of a long pause still has the queues that bulk work has caused.
 func (h *latencyHistory) getLogLatency(signal Signal, start, windowTicks int64) float64 {
-	return math.Log(h.sumTicks(signal, start+windowTicks/2, start+windowTicks).GetQuantile(0.99) + clientDelayMs)
+	requests := h.sumTicks(signal, start+windowTicks/2, start+windowTicks)
+	p99 := requests.GetQuantile(0.99)
+	if math.IsInf(p99, 1) {
+		p99 = failedLatencyMs * 100 * float64(requests.FailureCount) / float64(requests.GetCount())
+	}
+	return math.Log(p99 + clientDelayMs)
 }
 
 // measureHarm returns the natural logarithm of the typical p99 around a pause over the p99 within it, or NaN if
@@ -94,25 +93,12 @@ func (h *latencyHistory) selectWindowTicks(tick int64) (windowTicks int64) {
 		if ticksForRequests > maxWindowTicks {
 			continue
 		}
+		requests.FailureCount = 0 // A refusal leaves no queue to drain.
 		ticksForLatency := latenciesPerWindow * requests.GetQuantile(0.5) / float64(tickDuration.Milliseconds())
-		for windowTicks = max(windowTicks, 1); windowTicks < maxWindowTicks && float64(windowTicks) < max(ticksForRequests, ticksForLatency); {
+		windowTicks = max(windowTicks, 1)
+		for windowTicks < maxWindowTicks && (float64(windowTicks) < ticksForRequests || float64(windowTicks) < ticksForLatency) {
 			windowTicks *= 2
 		}
 	}
 	return windowTicks
-}
-
-// harmLimit is an integral controller: at a steady limit, the measured ratio equals targetRatio on average.
-type harmLimit struct {
-	// bytesPerSecond is +Inf until the first comparison.
-	bytesPerSecond float64
-}
-
-// addComparison takes the result of measureHarm, and the group's usage in bytes per second at that time.
-func (l *harmLimit) addComparison(harm, usage float64) {
-	if math.IsNaN(harm) {
-		harm = 0
-	}
-	excess := min(max(harm-math.Log(targetRatio), -maxError), maxError)
-	l.bytesPerSecond = max(min(l.bytesPerSecond, limitHeadroom*max(usage, startBytesPerSecond))*math.Exp(-harmGain*excess), minBytesPerSecond)
 }

@@ -6,19 +6,51 @@ import (
 )
 
 const (
+	// targetRatio is the typical p99 of a window with bulk work over that of a pause. Clients see a higher
+	// ratio, about 1.8, because their p99 over a whole move is set by its worst windows.
+	targetRatio = 1.55
+	// An error is the natural logarithm of a ratio over targetRatio. One comparison counts with at most maxError.
+	maxError = 0.7
+	// The limit changes by this share of each error. The controller searches at first, and while the mean
+	// error is beyond searchError. It then has a pause in every period, and otherwise in one of steadyPeriodCount.
+	searchGain, steadyGain = 0.4, 0.25
+	searchError            = 0.25
+	steadyPeriodCount      = 4
+	// The latest comparison has this weight in the mean error.
+	errorWeight = 0.4
+	// The limit stays within limitHeadroom of the usage, so that no rate is far above the one last compared.
+	limitHeadroom = 1.25
 	// noticeTicks lets the other members learn of a pause before it begins.
 	noticeTicks = 4
 	// Bulk work below busyBytesPerSecond is not measured, unless the limit is what holds it there.
 	busyBytesPerSecond = 3 * minBytesPerSecond
-	// Pauses are frequent until this many consecutive comparisons were near or below the target.
-	calmComparisonCount = 3
-	calmError           = 0.25
 	// The limits are forgotten after this many ticks without bulk work.
 	forgetTicks = 100
 )
 
-// calmPeriodCount is the number of periods for each pause while the comparisons are calm.
-const calmPeriodCount = 4
+// harmLimit is an integral controller for one signal: at a steady limit, the ratio equals targetRatio on average.
+type harmLimit struct {
+	// bytesPerSecond is +Inf until the first comparison.
+	bytesPerSecond, meanError float64
+	// isSearching is true while the limit is far from the target: too high, or too low and in effect.
+	isSearching bool
+}
+
+// addComparison takes the result of measureHarm, and the group's usage in bytes per second at that time.
+func (l *harmLimit) addComparison(harm, usage float64) {
+	if math.IsNaN(harm) {
+		harm = 0
+	}
+	latestError, gain := min(max(harm-math.Log(targetRatio), -maxError), maxError), steadyGain
+	if l.isSearching {
+		gain = searchGain
+	}
+	l.meanError += errorWeight * (latestError - l.meanError)
+	l.isSearching = l.meanError > searchError || latestError > 2*searchError ||
+		l.meanError < -searchError && usage > bindingShare*l.bytesPerSecond
+	ceiling := limitHeadroom * max(usage, startBytesPerSecond)
+	l.bytesPerSecond = max(min(l.bytesPerSecond, ceiling)*math.Exp(-gain*latestError), minBytesPerSecond)
+}
 
 // groupController runs on a group's leader. It schedules pauses, and limits every member's bulk work by how much
 // faster the requests are within them. It reads no clock.
@@ -26,16 +58,19 @@ type groupController struct {
 	logger *slog.Logger
 	limits [signalCount]harmLimit
 	// scheduled is the pause that is measured next.
-	scheduled            pause
-	calmCount, idleTicks int
+	scheduled                  pause
+	comparisonCount, idleTicks int
 }
 
-func newGroupController(logger *slog.Logger) groupController {
-	controller := groupController{logger: logger}
-	for signal := range controller.limits {
-		controller.limits[signal].bytesPerSecond = math.Inf(1)
+// restart forgets all measurements, and continues from bytesPerSecond, which is 0 for no limit.
+func (c *groupController) restart(bytesPerSecond float64) {
+	*c = groupController{logger: c.logger}
+	if bytesPerSecond == 0 {
+		bytesPerSecond = math.Inf(1)
 	}
-	return controller
+	for signal := range c.limits {
+		c.limits[signal].bytesPerSecond = bytesPerSecond
+	}
 }
 
 // getLimit returns the lowest limit in bytes per second, or +Inf, and the signal that sets it.
@@ -54,11 +89,11 @@ func (c *groupController) step(tick int64, usage float64, history *latencyHistor
 	if c.idleTicks++; usage > min(busyBytesPerSecond, limit/2) {
 		c.idleTicks = 0
 	} else if c.idleTicks > forgetTicks {
-		*c = newGroupController(c.logger)
+		c.restart(0)
 		return
 	}
 	// The window after the pause must have ended, and its requests too.
-	if measuredTick := c.scheduled.getEndTick() + 2*c.scheduled.tickCount; c.scheduled != (pause{}) && tick >= measuredTick {
+	if c.scheduled != (pause{}) && tick >= c.scheduled.getEndTick()+2*c.scheduled.tickCount {
 		c.comparePause(usage, history)
 		c.scheduled = pause{}
 	}
@@ -68,34 +103,23 @@ func (c *groupController) step(tick int64, usage float64, history *latencyHistor
 	windowTicks := history.selectWindowTicks(tick)
 	switch {
 	case windowTicks == 0:
-		*c = newGroupController(c.logger)
-	case c.calmCount < calmComparisonCount:
+		c.restart(0)
+	case c.comparisonCount < steadyPeriodCount || c.limits[ReadLatency].isSearching || c.limits[WriteLatency].isSearching:
 		c.scheduled = findNextPause(tick+noticeTicks, windowTicks, 1)
 	default:
-		c.scheduled = findNextPause(tick+noticeTicks, windowTicks, calmPeriodCount)
+		c.scheduled = findNextPause(tick+noticeTicks, windowTicks, steadyPeriodCount)
 	}
 }
 
 func (c *groupController) comparePause(usage float64, history *latencyHistory) {
-	c.calmCount++
+	c.comparisonCount++
 	var ratios [signalCount]float64
 	for signal := range signalCount {
 		harm := history.measureHarm(signal, c.scheduled)
 		c.limits[signal].addComparison(harm, usage)
-		if ratios[signal] = math.Exp(harm); harm > math.Log(targetRatio)+calmError {
-			c.calmCount = 0
-		}
+		ratios[signal] = math.Exp(harm)
 	}
 	limit, _ := c.getLimit()
 	c.logger.Debug("pacing comparison", "read_ratio", float32(ratios[ReadLatency]), "write_ratio", float32(ratios[WriteLatency]),
 		"window_ticks", c.scheduled.tickCount, "used_mb", int(usage/1e6), "limit_mb", int(limit/1e6))
-}
-
-// adoptLimit restarts the controller from another leader's limit, which is 0 if there is none.
-func (c *groupController) adoptLimit(bytesPerSecond float64) {
-	if *c = newGroupController(c.logger); bytesPerSecond > 0 {
-		for signal := range c.limits {
-			c.limits[signal].bytesPerSecond = bytesPerSecond
-		}
-	}
 }

@@ -1,6 +1,6 @@
 // Package pacing limits a node's bulk work so that it harms foreground requests little.
 //
-// Each node keeps its own disk and link just below their capacity, which it measures whenever a queue
+// Each node keeps its own disk just below its capacity, which it measures whenever a queue
 // persists there. In addition, a group pauses all bulk work for a moment every few seconds. Its leader
 // compares the latency in each pause with the latency around it, and lowers every member's rate while
 // that ratio is above the target. Latency that has another cause is the same on both sides of the

@@ -6,17 +6,14 @@ import (
 
 const (
 	minBytesPerSecond = 2 << 20
-	// A rate stays within headroom of its recent usage, so that bursts are spread out whatever else limits the
-	// work. That never takes it below startBytesPerSecond.
-	peakTimeConstant  = 10 * time.Second
-	usageTimeConstant = 500 * time.Millisecond
+	// A rate stays within headroom of its recent peak usage, so that bursts are spread out whatever else limits
+	// the work. That never takes it below startBytesPerSecond.
+	headroom            = 1.3
+	startBytesPerSecond = 128 << 20
+	usageTimeConstant   = 500 * time.Millisecond
+	peakTimeConstant    = 10 * time.Second
 	// A limit counts as what sets the rate from bindingShare of it.
 	bindingShare = 0.85
-)
-
-const (
-	headroom            = 1.3
-	startBytesPerSecond = 128 * (1 << 20)
 )
 
 // resource paces one kind of bulk work on this node: disk writes, disk reads, sends or receives. Budget.mutex
@@ -24,8 +21,8 @@ const (
 type resource struct {
 	name   string
 	bucket *bucket
-	// queue is nil if the device's queue is not observed.
-	queue    queueSensor
+	// queue is nil except for disk writes. Only they have a name and a capacity.
+	queue    *diskQueue
 	capacity capacity
 	// usage is a moving average of the bytes per second outside pauses.
 	usage float64

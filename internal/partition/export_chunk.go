@@ -18,6 +18,10 @@ import (
 // recordOverheadBytes is an upper estimate of what a table adds to the key and value of a record.
 const recordOverheadBytes = 16
 
+// maxCompressionFactor bounds a chunk's keys and values relative to the limit on its file, and so the time for
+// which its export holds a snapshot.
+const maxCompressionFactor = 8
+
 // ExportChunk builds the chunk that starts at keyRange.Start. It ends before keyRange.End if the
 // file would exceed about maxBytes, but holds at least one record if the range has any. The buffer
 // is nil if the range has no record; otherwise the caller must release it.
@@ -63,16 +67,16 @@ func (v *View) ExportChunk(
 // maxBytes, and before a damaged block, so that another replica can export from there on.
 func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, maxBytes int, meter *pacingMeter) (recordCount int, err error) {
 	// sizeBound is an upper bound on the table's size, refreshed only when it reaches maxBytes.
-	sizeBound := 0
+	sizeBound, logicalBytes := 0, 0
 	var lastKey []byte
 	err = v.scanUncached(newDataBounds(keyRange.Start, keyRange.End), meter, func(dataKey, value []byte) (bool, error) {
 		recordBytes := len(dataKey) + len(value)
-		if sizeBound += recordBytes + recordOverheadBytes; sizeBound > maxBytes && recordCount > 0 {
+		if sizeBound += recordBytes + recordOverheadBytes; sizeBound > maxBytes {
 			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + recordOverheadBytes
-			if sizeBound > maxBytes {
-				keyRange.End = bytes.Clone(decodeDataKey(dataKey))
-				return false, nil
-			}
+		}
+		if logicalBytes += recordBytes; recordCount > 0 && (sizeBound > maxBytes || logicalBytes/maxCompressionFactor > maxBytes) {
+			keyRange.End = bytes.Clone(decodeDataKey(dataKey))
+			return false, nil
 		}
 		if err := meter.addBytes(len(value)); err != nil {
 			return false, err

@@ -26,8 +26,8 @@ const (
 	maxRepairRatio = 1.1
 	// A node refuses writes at 4 log retentions; the writes in flight come on top of that.
 	maxLogRetentionCount, maxInFlightLogBytes = 4, 10 << 20
-	// Staging holds 512 MiB of applied files, and a window for each of two concurrent repairs.
-	maxStagingBytes = 512<<20 + 2*transfer.WindowChunks*transfer.ChunkBytes
+	// Staging holds 2 GiB of applied files, and a window for each of two concurrent repairs.
+	maxStagingBytes = 2<<30 + 2*transfer.WindowChunks*transfer.ChunkBytes
 	// The block cache and the memtables share 768 MiB, and exports have 320 MiB.
 	maxRSSBytes = 1536 << 20
 )

@@ -9,7 +9,7 @@ import (
 )
 
 // windowChunks is the promised window. It is not transfer.WindowChunks, so that a change to that fails.
-const windowChunks = 8
+const windowChunks = 16
 
 // callAudit checks the window and the staging rule from the calls of one machine alone.
 type callAudit struct {

@@ -68,7 +68,7 @@ func (s *simulation) moveOutAndBackWithLeaderKills() {
 
 func checkCountersThroughMoves(s *simulation) {
 	model, isStopped := s.models[0], false
-	s.network.lossProbability = 0.01
+	s.network.lossProbability, s.network.duplicationProbability = 0.01, 0.05
 	counters := []*counter{{key: 1}, {key: 5}, {key: 9}, {key: 13}}
 	for _, c := range counters {
 		s.runCounter(model, c, &isStopped)

@@ -13,9 +13,9 @@ import (
 
 // The limits are those of packages staging and storecopy.
 const (
-	maxUnappliedBytes   = 1 << 30
-	maxAppliedBytes     = 512 << 20
-	appliedRetention    = 10 * time.Second
+	maxUnappliedBytes   = 2 << 30
+	maxAppliedBytes     = 2 << 30
+	appliedRetention    = 20 * time.Second
 	unappliedRetention  = 60 * time.Second
 	downloadIdleTimeout = 5 * time.Second
 	// downloadStepDuration is how often a download notices faults and its share of the rate.

@@ -11,9 +11,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-const windowTestChunks = 24
+const windowTestChunks = 3 * windowChunks
 
-// commitWindowPrefix starts a move, and stops it with its first eight chunks staged and prefixLength of
+// commitWindowPrefix starts a move, and stops it with a full window of chunks staged and prefixLength of
 // them committed. It returns the withheld calls: the proposal of the rest, and later exports.
 func (s *simulation) commitWindowPrefix(prefixLength int) (*moveRecord, *[]heldCall) {
 	stages := s.holdCalls(isRequestOf[*clusterpb.StageFileRequest])
@@ -68,7 +68,10 @@ func TestLeaderChangeWithFullWindow(t *testing.T) {
 		for prefixLength := range windowChunks + 1 {
 			t.Run(fmt.Sprintf("%s/prefix=%d", side, prefixLength), func(t *testing.T) {
 				for seed := range uint64(3) {
-					s := runScenario(t, newConfig(seed, windowTestChunks), 20*time.Millisecond, func(s *simulation) {
+					// The steps of commitWindowPrefix need a full window to arrive within a second.
+					config := newConfig(seed, windowTestChunks)
+					config.bytesPerSecond *= 2
+					s := runScenario(t, config, 20*time.Millisecond, func(s *simulation) {
 						move, held := s.commitWindowPrefix(prefixLength)
 						s.interceptCall = nil
 						leaderChanges[side](s, move, *held, prefixLength)

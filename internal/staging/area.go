@@ -25,10 +25,12 @@ import (
 )
 
 const (
-	defaultMaxUnappliedBytes = 1 << 30   // per store
-	defaultMaxAppliedBytes   = 512 << 20 // per node
-	appliedRetention         = 10 * time.Second
+	defaultMaxUnappliedBytes = 2 << 30 // per store
 	unappliedRetention       = 60 * time.Second
+	// A node keeps applied files for a peer whose download failed. That peer can be a whole window behind, and
+	// falls further behind while it fetches. Most such files are links to a store's tables, and take no space.
+	defaultMaxAppliedBytes = 2 << 30
+	appliedRetention       = 20 * time.Second
 
 	// fileNameFormat has the checksum, the size and the version of the naming scheme.
 	fileNameFormat = "%016x%016x-%d.v1.sst"

@@ -345,7 +345,7 @@ func TestRemoveStoreFailsDownloads(t *testing.T) {
 
 func TestUnappliedBytesAreLimitedPerStore(t *testing.T) {
 	a := openTestArea(t, vfs.NewMem())
-	requireError(t, (&testFile{File: &clusterpb.File{Size: 1<<30 + 1}}).stageIn(a, testStoreID), ErrFull)
+	requireError(t, (&testFile{File: &clusterpb.File{Size: defaultMaxUnappliedBytes + 1}}).stageIn(a, testStoreID), ErrFull)
 	a.maxUnappliedBytes = 2000
 	files := []*testFile{newTestFile(1, 1000), newTestFile(2, 1000), newTestFile(3, 1)}
 	requireError(t, errors.Join(files[0].stageIn(a, testStoreID), files[1].stageIn(a, testStoreID)), nil)
@@ -379,7 +379,7 @@ func TestCollectAppliesRetentionRules(t *testing.T) {
 		requireEntryCount(t, a.fs, a.getStoreDirectory(testStoreID), len(expected))
 	}
 	requireHeldAfter(0, true, 1, 2, 3, 4)
-	requireHeldAfter(8*time.Second, false, 2, 3, 4)
+	requireHeldAfter(appliedRetention-2*time.Second, false, 2, 3, 4)
 	requireError(t, files[3].stageIn(a, testStoreID), nil) // unapplied again
 	requireHeldAfter(59*time.Second, false, 3, 4)
 	requireHeldAfter(0, true, 3)

@@ -48,7 +48,7 @@ func (a *Area) removeFile(f *stagedFile) error {
 	return err
 }
 
-// Collect removes the applied files that are 10 s old or, oldest first, exceed 512 MiB, and the
+// Collect removes the applied files that are 20 s old or, oldest first, exceed 2 GiB, and the
 // unapplied files that Stage last touched 60 s ago if their store isIdle. It also finishes
 // interrupted calls to RemoveStore. isIdle is called without any lock held.
 func (a *Area) Collect(ctx context.Context, now time.Time, isIdle func(storeID uint64) bool, pacer pacing.Pacer) error {

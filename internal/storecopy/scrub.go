@@ -25,8 +25,11 @@ const (
 	maxFirstScrubDelay = time.Hour
 	// periodicScrubBytesPerSecond limits a periodic pass further than pacing does, because nothing waits for it.
 	periodicScrubBytesPerSecond = 8 << 20
-	scrubPollInterval           = 200 * time.Millisecond
-	scrubErrorBackoff           = 5 * time.Second
+	// readBackBytesPerSecond keeps a read-back well below a disk's limit, because clients read from that disk too.
+	// Only the source's disk space waits for it.
+	readBackBytesPerSecond = 96 << 20
+	scrubPollInterval      = 200 * time.Millisecond
+	scrubErrorBackoff      = 5 * time.Second
 )
 
 // PartitionFinder returns the catalog's record of the partition that store id holds or receives. It returns nil for
@@ -38,10 +41,10 @@ type PartitionFinder func(id uint64) *clusterpb.PartitionRecord
 // It reads a store once after the move that brought it, which is the read-back that the source waits for before it
 // deletes its copy. It reads the store back again after any damage, and otherwise at intervals.
 type Scrubber struct {
-	set           *Set
-	findPartition PartitionFinder
-	interval      time.Duration
-	periodicLimit *rate.Limiter
+	set                          *Set
+	findPartition                PartitionFinder
+	interval                     time.Duration
+	periodicLimit, readBackLimit *rate.Limiter
 	// A pass and the restore of the damage that it finds alternate, and each wakes the other.
 	wakeScrub, wakeRestores chan struct{}
 
@@ -56,6 +59,7 @@ func NewScrubber(set *Set, findPartition PartitionFinder, interval time.Duration
 	return &Scrubber{
 		set: set, findPartition: findPartition, interval: cmp.Or(interval, DefaultScrubInterval),
 		periodicLimit: rate.NewLimiter(periodicScrubBytesPerSecond, periodicScrubBytesPerSecond/16),
+		readBackLimit: rate.NewLimiter(readBackBytesPerSecond, periodicScrubBytesPerSecond/16),
 		wakeScrub:     make(chan struct{}, 1), wakeRestores: make(chan struct{}, 1),
 	}
 }
@@ -189,10 +193,12 @@ type scrubPacer struct {
 }
 
 func (p scrubPacer) Wait(ctx context.Context, byteCount int) error {
+	limit := p.scrubber.readBackLimit
 	if p.isPeriodic {
-		if err := p.scrubber.periodicLimit.WaitN(ctx, byteCount); err != nil {
-			return err
-		}
+		limit = p.scrubber.periodicLimit
+	}
+	if err := limit.WaitN(ctx, byteCount); err != nil {
+		return err
 	}
 	err := p.budget.Wait(ctx, byteCount)
 	if err == nil {

@@ -11,10 +11,18 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/storemachine"
 )
 
-// WindowChunks is the most chunks that a session has between export and apply.
-const WindowChunks = 8
+// WindowChunks is the most chunks that a session has between export and apply. Each file travels on one link to
+// each receiver, and the window must keep the other links busy while one of them is slow.
+const WindowChunks = 16
 
 const (
+	// A repair has one receiver, and so fewer links. A smaller window exports each range later, which saves changes.
+	repairWindowChunks = WindowChunks / 2
+
+	// While one download is slow, its receiver can apply none of the later chunks. A session therefore starts at most
+	// maxChunksAfterOldest chunks after the oldest one in its window.
+	maxChunksAfterOldest = 3 * WindowChunks / 2
+
 	inlineChunkBytes = 1 << 20
 	exporterBackoff  = 250 * time.Millisecond
 	shortTimeout     = 5 * time.Second
@@ -53,6 +61,8 @@ type Item struct {
 
 	// keyRange is nil for a change batch.
 	keyRange *clusterpb.KeyRange
+	// chunkNumber counts the session's chunks before this item.
+	chunkNumber int
 	// minIndex is a lower bound on the item's snapshot index.
 	minIndex uint64
 	// changes is the request for a change batch.
@@ -115,10 +125,11 @@ type Session struct {
 
 	position Position
 	// exporters and receivers are the addresses that the owner considers usable now.
-	exporters, receivers []clusterpb.PeerAddress
-	exporterRetryAt      map[clusterpb.PeerAddress]time.Time
-	speeds               map[clusterpb.PeerAddress]exportSpeed
-	rateUpdates          map[clusterpb.PeerAddress]rateUpdate
+	exporters, receivers         []clusterpb.PeerAddress
+	exporterRetryAt              map[clusterpb.PeerAddress]time.Time
+	exportSpeeds, downloadSpeeds speeds
+	rateUpdates                  map[clusterpb.PeerAddress]rateUpdate
+	startedChunkCount            int
 	// steppedAt is the time of the latest Step.
 	steppedAt time.Time
 	// demotions holds the exporters whose latest change batch was slow.
@@ -137,7 +148,7 @@ type Session struct {
 func NewSession(calls *Calls, config SessionConfig) *Session {
 	return &Session{
 		calls: calls, config: config, steppedAt: calls.Now,
-		speeds: map[clusterpb.PeerAddress]exportSpeed{}, rateUpdates: map[clusterpb.PeerAddress]rateUpdate{},
+		exportSpeeds: speeds{}, downloadSpeeds: speeds{}, rateUpdates: map[clusterpb.PeerAddress]rateUpdate{},
 		exporterRetryAt: map[clusterpb.PeerAddress]time.Time{}, demotions: map[clusterpb.PeerAddress]demotion{}, belowFloor: map[clusterpb.PeerAddress]bool{},
 	}
 }
@@ -149,6 +160,7 @@ func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerA
 	s.latestIndex = max(s.latestIndex, position.MinIndex, position.ChangesThrough)
 	s.abandonUnreachableChanges()
 	s.measureExporters(s.calls.Now.Sub(s.steppedAt))
+	s.measureReceivers(s.calls.Now.Sub(s.steppedAt))
 	s.steppedAt = s.calls.Now
 	for _, item := range s.Items {
 		s.recordExportedBytes(item, s.calls.GetProgress(item.exportCallID))
@@ -161,6 +173,7 @@ func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerA
 			if !hasExporter || !slices.Contains(receivers, stage.address) {
 				s.calls.Cancel(stage.callID)
 			}
+			s.downloadSpeeds.recordProgress(stage.address, &stage.countedBytes, s.calls.GetProgress(stage.callID))
 			s.calls.FailIfStalled(stage.callID, stalledCallTimeout)
 		}
 		s.updateStagingRate(item)
@@ -210,7 +223,7 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 		}
 	}
 	exporter := s.selectChunkExporter()
-	if len(gaps) == 0 || s.CountChunks() >= cmp.Or(s.config.InlineChunkCount, WindowChunks) || exporter.IsZero() {
+	if len(gaps) == 0 || s.isWindowFull() || exporter.IsZero() {
 		return nil
 	}
 	keyRange := s.getPlannedRange(gaps[0], exporter)
@@ -221,7 +234,9 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 	if request.InlineChunk = s.config.InlineChunkCount > 0; request.InlineChunk {
 		request.MaxChunkBytes = min(cmp.Or(maxBytes, inlineChunkBytes), inlineChunkBytes)
 	}
-	return s.startExport(&Item{keyRange: keyRange, exporter: exporter, Priority: s.config.Priority}, request)
+	item := &Item{keyRange: keyRange, chunkNumber: s.startedChunkCount, exporter: exporter, Priority: s.config.Priority}
+	s.startedChunkCount++
+	return s.startExport(item, request)
 }
 
 func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Item {
@@ -266,6 +281,16 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 	if s.OnExport != nil {
 		s.OnExport(item)
 	}
+}
+
+func (s *Session) isWindowFull() bool {
+	maxChunkCount := cmp.Or(s.config.InlineChunkCount, WindowChunks)
+	if s.config.Priority == clusterpb.Priority_PRIORITY_REPAIR {
+		maxChunkCount = repairWindowChunks
+	}
+	oldest := slices.IndexFunc(s.Items, (*Item).IsChunk)
+	return s.CountChunks() >= maxChunkCount ||
+		oldest >= 0 && s.startedChunkCount-s.Items[oldest].chunkNumber > maxChunksAfterOldest
 }
 
 // CountChunks returns the number of chunks in the window.

@@ -102,7 +102,7 @@ func TestCallsThatAdvanceAtAnyRateHaveNoTimeout(t *testing.T) {
 	f.stepAfter(0, 3)
 	running := append([]Call{f.exports[1], f.exports[2]}, f.finishExport(f.exports[0])...)
 	// The finished export made its node look fast, which would move the slow ones there.
-	f.speeds = map[clusterpb.PeerAddress]exportSpeed{}
+	clear(f.exportSpeeds)
 	for byteCount := range uint64(100) {
 		for _, call := range running {
 			f.calls.DeliverProgress(call.ID, byteCount+1)
@@ -173,5 +173,39 @@ func TestFollowerThatIsBehindForwardsNothing(t *testing.T) {
 	// Node 4 finishes no download. It is as far as the others only at the first file.
 	if counts := f.countFilesByLink(t, 1, 2); counts[[2]uint64{4, 5}]+counts[[2]uint64{4, 6}] > 1 {
 		t.Errorf("the files by link are %v; expected at most one from node 4", counts)
+	}
+}
+
+func TestReceiverIsSlowOnlyAtUnderHalfOfTheMajoritysSpeed(t *testing.T) {
+	for lastBytesPerSecond, expected := range map[uint64]bool{40: true, 60: false} {
+		f := newChunkFixture()
+		f.stepAfter(0, 1)
+		stages := f.finishExport(f.exports[0])
+		for second := range uint64(5) {
+			for index, bytesPerSecond := range []uint64{190, 100, lastBytesPerSecond} {
+				f.calls.DeliverProgress(stages[index].ID, (second+1)*bytesPerSecond)
+			}
+			f.stepAfter(time.Second, 0)
+		}
+		if f.IsSlowReceiver(f.receivers[2]) != expected || f.IsSlowReceiver(f.receivers[1]) {
+			t.Errorf("at %d bytes/s beside 100 and 190, IsSlowReceiver is not %t for only that receiver", lastBytesPerSecond, expected)
+		}
+	}
+}
+
+func TestWindowDoesNotMoveFarPastOneSlowChunk(t *testing.T) {
+	f := newChunkFixture()
+	for range 3 * WindowChunks {
+		f.stepAfter(0, WindowChunks)
+		for _, item := range f.Items[1:] {
+			f.Abandon(item)
+		}
+	}
+	if len(f.exports) != 1+maxChunksAfterOldest {
+		t.Errorf("%d chunks started; expected the slow one and %d more", len(f.exports), maxChunksAfterOldest)
+	}
+	f.Abandon(f.Items[0])
+	if f.stepAfter(0, WindowChunks); f.CountChunks() != WindowChunks {
+		t.Errorf("the window has %d chunks after the slow one; expected %d", f.CountChunks(), WindowChunks)
 	}
 }

@@ -7,65 +7,28 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-const (
-	// An exporter is slow once another is slowExporterFactor times as fast, measured over at least minMeasuredTime.
-	slowExporterFactor = 4
-	minMeasuredTime    = 3 * time.Second
-	// A speed describes about the latest speedWindow of exporting, and is forgotten after speedLifetime
-	// without an export. A slow exporter is then tried again.
-	speedWindow   = 2 * minMeasuredTime
-	speedLifetime = 30 * time.Second
-)
-
-// exportSpeed measures one exporter during the time in which it has a chunk to build.
-type exportSpeed struct {
-	logicalBytes float64
-	busyTime     time.Duration
-	measuredAt   time.Time
-}
-
-func (e exportSpeed) getBytesPerSecond() float64 {
-	if e.busyTime == 0 {
-		return 0
-	}
-	return e.logicalBytes / e.busyTime.Seconds()
-}
+// An exporter is slow once another builds chunks slowExporterFactor times as fast.
+const slowExporterFactor = 4
 
 // recordExportedBytes adds the progress of a chunk's export, which has now read totalBytes, to its exporter's speed.
 func (s *Session) recordExportedBytes(item *Item, totalBytes uint64) {
-	if item.IsChunk() && totalBytes > item.exportedBytes {
-		speed := s.speeds[item.exporter]
-		speed.logicalBytes += float64(totalBytes - item.exportedBytes)
-		s.speeds[item.exporter], item.exportedBytes = speed, totalBytes
+	if item.IsChunk() {
+		s.exportSpeeds.recordProgress(item.exporter, &item.exportedBytes, totalBytes)
 	}
 }
 
-// measureExporters adds the time since the previous step to the speed of each exporter that is building a chunk.
+// measureExporters takes the time since the previous step.
 func (s *Session) measureExporters(elapsed time.Duration) {
 	for _, address := range s.exporters {
-		speed := s.speeds[address]
-		isBusy := slices.ContainsFunc(s.Items, func(item *Item) bool {
+		s.exportSpeeds.recordTime(address, s.calls.Now, elapsed, slices.ContainsFunc(s.Items, func(item *Item) bool {
 			return item.exporter == address && item.IsChunk() && item.Phase == Exporting
-		})
-		switch {
-		case isBusy:
-			speed.busyTime, speed.measuredAt = speed.busyTime+elapsed, s.calls.Now
-			if speed.busyTime > speedWindow {
-				speed.logicalBytes, speed.busyTime = speed.logicalBytes/2, speed.busyTime/2
-			}
-			s.speeds[address] = speed
-		case s.calls.Now.Sub(speed.measuredAt) > speedLifetime:
-			delete(s.speeds, address)
-		}
+		}))
 	}
 }
 
 // isSlowExporter reports whether the chunks of address are better exported elsewhere. The fastest is never slow.
 func (s *Session) isSlowExporter(address clusterpb.PeerAddress) bool {
-	own := s.speeds[address]
-	return own.busyTime >= minMeasuredTime && slices.ContainsFunc(s.exporters, func(other clusterpb.PeerAddress) bool {
-		return s.speeds[other].getBytesPerSecond() > slowExporterFactor*own.getBytesPerSecond()
-	})
+	return s.exportSpeeds.countFaster(address, s.exporters, slowExporterFactor) > 0
 }
 
 // selectChunkExporter returns the zero address if no exporter is usable.

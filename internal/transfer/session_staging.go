@@ -12,14 +12,19 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/keyrange"
 )
 
-// rateUpdateInterval is how often the receivers of a limited transfer are told its current limit.
-const rateUpdateInterval = 100 * time.Millisecond
+const (
+	// rateUpdateInterval is how often the receivers of a limited transfer are told its current limit.
+	rateUpdateInterval = 100 * time.Millisecond
+	slowReceiverFactor = 2
+)
 
 // stage is one receiver's download of an item's file.
 type stage struct {
 	address, sender clusterpb.PeerAddress
 	callID          uint64
 	isStaged        bool
+	// countedBytes is the progress that the receiver's speed includes.
+	countedBytes uint64
 }
 
 // rateUpdate is the latest LimitStagingRate call to one receiver.
@@ -53,6 +58,21 @@ func (s *Session) ListDownloaders(item *Item) []clusterpb.PeerAddress {
 	return addresses
 }
 
+// measureReceivers takes the time since the previous step.
+func (s *Session) measureReceivers(elapsed time.Duration) {
+	for _, address := range s.receivers {
+		s.downloadSpeeds.recordTime(address, s.calls.Now, elapsed, slices.ContainsFunc(s.Items, func(item *Item) bool {
+			return slices.Contains(s.ListDownloaders(item), address)
+		}))
+	}
+}
+
+// IsSlowReceiver reports whether a majority of the receivers downloads slowReceiverFactor times as fast as address.
+// A receiver that is only a little slower than the others is a whole window behind them too, since it sets the rate.
+func (s *Session) IsSlowReceiver(address clusterpb.PeerAddress) bool {
+	return 2*s.downloadSpeeds.countFaster(address, s.receivers, slowReceiverFactor) > len(s.receivers)
+}
+
 // startStaging makes every receiver download file, which the exporter holds for item.
 func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 	item.heldFile = file
@@ -69,7 +89,9 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 		stage := &stage{address: address, sender: senders[address]}
 		item.stages = append(item.stages, stage)
 		stage.callID = StartCall(s.calls, address, request, 0, func(_ *bulkmoverpb.Empty, err error) {
-			stage.isStaged = err == nil
+			if stage.isStaged = err == nil; stage.isStaged {
+				s.downloadSpeeds.recordProgress(address, &stage.countedBytes, file.Size)
+			}
 			if !item.IsChunk() && item.exporter == s.SparedExporter {
 				s.updateDemotion(item) // A saturated link shows only in the download.
 			}

@@ -39,8 +39,3 @@ func newTLSConfig(t testing.TB) Config {
 	}
 	return config
 }
-
-func readFile(ctx context.Context, pool *Pool, address clusterpb.PeerAddress) (any, error) {
-	connection, _ := pool.Get(address, classRaftAppend)
-	return clusterpb.NewPeerClient(connection).ReleaseExport(ctx, &clusterpb.ReleaseExportRequest{})
-}

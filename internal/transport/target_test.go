@@ -26,7 +26,6 @@ func expectWrongNode(t *testing.T, err error, expectedText string) {
 func TestEveryKindOfPeerCallIsRefusedByAnotherNode(t *testing.T) {
 	hostPort := startServer(t, func(server *grpc.Server) {
 		clusterpb.RegisterPeerServer(server, clusterpb.UnimplementedPeerServer{})
-		clusterpb.RegisterBulkServer(server, clusterpb.UnimplementedBulkServer{})
 		NewRaftSender(nil, func(_ context.Context, message *raftpb.Message) error {
 			t.Errorf("the node received %v, which was meant for another", message)
 			return nil
@@ -41,8 +40,6 @@ func TestEveryKindOfPeerCallIsRefusedByAnotherNode(t *testing.T) {
 		expectedText := "the call is for " + target.String() + `; this is node 7 of group 2 in cluster "tëst"`
 		connection, _ := pool.Get(address, ClassControl)
 		_, err := clusterpb.NewPeerClient(connection).Join(t.Context(), &clusterpb.JoinRequest{})
-		expectWrongNode(t, err, expectedText)
-		_, err = readFile(t.Context(), pool, address)
 		expectWrongNode(t, err, expectedText)
 
 		failures := make(chan *raftpb.Message, 1)

@@ -9,19 +9,9 @@ import (
 const (
 	// The disk has a queue once all of its slots have been in use for minFullTime without a break.
 	minFullTime = 8 * time.Millisecond
-	// A link has a queue in a tick if at least minLinkSamples blocks crossed it, none with less than minLinkDelay of queueing.
-	minLinkDelay   = 3 * time.Millisecond
-	minLinkSamples = 10
+	// diskSlotCount bounds the bulk writes at the disk, and so what a log sync can wait behind.
+	diskSlotCount = 2
 )
-
-// diskSlotCount bounds the bulk writes at the disk, and so what a log sync can wait behind.
-const diskSlotCount = 2
-
-// queueSensor observes the queue of one device.
-type queueSensor interface {
-	// takeHasQueue reports whether the device has had a queue since the previous call.
-	takeHasQueue() bool
-}
 
 // diskQueue bounds the bulk writes in progress, and notices when they stay at that bound.
 type diskQueue struct {
@@ -68,29 +58,5 @@ func (q *diskQueue) takeHasQueue() bool {
 	defer q.mutex.Unlock()
 	hasQueue := q.hasQueue || q.writerCount >= diskSlotCount && time.Since(q.fullSince) >= minFullTime
 	q.hasQueue = false
-	return hasQueue
-}
-
-// linkQueue observes one direction of the node's link. It takes the lowest delay over all peers, because
-// a queue that only some of them see is at their end.
-type linkQueue struct {
-	mutex       sync.Mutex
-	lowestDelay time.Duration
-	sampleCount int
-}
-
-func (q *linkQueue) recordDelay(delay time.Duration) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.sampleCount++; q.sampleCount == 1 || delay < q.lowestDelay {
-		q.lowestDelay = delay
-	}
-}
-
-func (q *linkQueue) takeHasQueue() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	hasQueue := q.sampleCount >= minLinkSamples && q.lowestDelay >= minLinkDelay
-	q.sampleCount = 0
 	return hasQueue
 }

@@ -1,0 +1,68 @@
+package transfer
+
+import (
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+const (
+	// A node counts as slow only once it has been measured for minMeasuredTime.
+	minMeasuredTime = 3 * time.Second
+	// A speed describes about the latest speedWindow of work, and is forgotten after speedLifetime without
+	// any. A slow node is then tried again.
+	speedWindow   = 2 * minMeasuredTime
+	speedLifetime = 30 * time.Second
+)
+
+// speed measures one node during the time in which it has work.
+type speed struct {
+	byteCount  float64
+	busyTime   time.Duration
+	measuredAt time.Time
+}
+
+func (s speed) getBytesPerSecond() float64 {
+	if s.busyTime == 0 {
+		return 0
+	}
+	return s.byteCount / s.busyTime.Seconds()
+}
+
+// speeds compares the nodes that do one kind of work.
+type speeds map[clusterpb.PeerAddress]speed
+
+// recordProgress counts the bytes of a call up to totalBytes. countedBytes holds those that are counted already.
+func (s speeds) recordProgress(address clusterpb.PeerAddress, countedBytes *uint64, totalBytes uint64) {
+	if totalBytes > *countedBytes {
+		measured := s[address]
+		measured.byteCount += float64(totalBytes - *countedBytes)
+		s[address], *countedBytes = measured, totalBytes
+	}
+}
+
+// recordTime takes the elapsed time up to now, in which address either had work or had none.
+func (s speeds) recordTime(address clusterpb.PeerAddress, now time.Time, elapsed time.Duration, isBusy bool) {
+	measured := s[address]
+	switch {
+	case isBusy:
+		measured.busyTime, measured.measuredAt = measured.busyTime+elapsed, now
+		if measured.busyTime > speedWindow {
+			measured.byteCount, measured.busyTime = measured.byteCount/2, measured.busyTime/2
+		}
+		s[address] = measured
+	case now.Sub(measured.measuredAt) > speedLifetime:
+		delete(s, address)
+	}
+}
+
+// countFaster returns how many of others are over factor times as fast as address.
+func (s speeds) countFaster(address clusterpb.PeerAddress, others []clusterpb.PeerAddress, factor float64) (count int) {
+	own := s[address]
+	for _, other := range others {
+		if own.busyTime >= minMeasuredTime && s[other].getBytesPerSecond() > factor*own.getBytesPerSecond() {
+			count++
+		}
+	}
+	return count
+}
