@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/notify"
@@ -72,6 +73,7 @@ type call struct {
 	unreachableTimeout time.Duration
 
 	startedAt      time.Time
+	requestBytes   int             // encoded
 	entry          *partitionEntry // of partition, as of the current attempt
 	route          *partitionRoute // likewise
 	next           *node           // where the last refusal pointed; nil selects the group's preferred node
@@ -91,6 +93,8 @@ func (c *call) run(ctx context.Context) error {
 			return err
 		}
 	}
+	request, _ := c.request.(proto.Message)
+	c.requestBytes = proto.Size(request)
 	for {
 		if c.client.ctx.Err() != nil {
 			if !c.mayHaveApplied {
@@ -248,7 +252,7 @@ func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome 
 		client: c.client, entry: c.entry, group: owner, node: target, connection: connection, mode: mode,
 		startedAt: time.Now(), answerCount: target.answerCount.Load(),
 		stallTimeout: min(target.getStallTimeout(), maxStallTimeout),
-		request:      c.request, pathChangeCount: c.pathChangeCount,
+		requestBytes: c.requestBytes, pathChangeCount: c.pathChangeCount,
 	}
 	if c.kind == kindWrite {
 		watcher.minAge = minAbandonedWriteAge

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/notify"
@@ -50,7 +49,8 @@ type stallWatcher struct {
 	node       *node
 	connection *connection
 	mode       forwarding
-	request    any
+	// requestBytes replaces the request itself, which the call may change or return to its caller at any time.
+	requestBytes int
 	// pathChangeCount is that of the call.
 	pathChangeCount int
 	stallTimeout    time.Duration
@@ -101,9 +101,8 @@ func (w *stallWatcher) start() {
 		w.node.markSuspect()
 	}
 	// A large response can delay the health check too. The doubling lets such a call complete in the end.
-	request, _ := w.request.(proto.Message)
 	w.minPathAge = w.stallTimeout<<min(w.pathChangeCount, maxPathChangeDoublings) +
-		time.Duration(proto.Size(request))*time.Second/minPathBytesPerSecond
+		time.Duration(w.requestBytes)*time.Second/minPathBytesPerSecond
 	w.probeIfDue(time.Now())
 	w.client.stalls.addWatcher(w)
 }

@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/porchester-graph/bulkmover/internal/multiplex"
 )
 
@@ -20,12 +18,11 @@ const (
 // attemptWithinLimit is attempt, after a write to a partition has waited for target's write limit. It sends
 // nothing, and sets isRerouted, if the partition's route or preferred node changed during that wait.
 func (c *call) attemptWithinLimit(ctx context.Context, owner *group, target *node) (result outcome, isRerouted bool) {
-	request, isMessage := c.request.(proto.Message)
-	if !c.isWrite() || c.partition == "" || !isMessage {
+	if !c.isWrite() || c.partition == "" {
 		return c.attempt(ctx, owner, target), false
 	}
 	answerCount := target.answerCount.Load()
-	reservation := target.writeLimiter.Reserve(ctx, c.partition, proto.Size(request), c.getWriteLimitTimeout())
+	reservation := target.writeLimiter.Reserve(ctx, c.partition, c.requestBytes, c.getWriteLimitTimeout())
 	if reservation == nil {
 		// A node that answered other calls meanwhile is not unreachable.
 		c.isAnswered = c.isAnswered || target.answerCount.Load() != answerCount
