@@ -24,7 +24,9 @@ func TestExcessWritesStayInTheClientAndDelayNoOtherCall(t *testing.T) {
 		route := cluster.source.getRoute(0, 1)
 		route.Addresses = route.Addresses[:1]
 		cluster.control.setLeader(0, respondWith(route))
-		c, value, resumed := cluster.newWarmClient(t, WithoutRetries()), make([]byte, valueBytes), make(chan struct{})
+		// With a second connection, a health check that the burst delays would move the sent writes to that one.
+		c := cluster.newWarmClient(t, WithoutRetries(), WithConnections(1))
+		value, resumed := make([]byte, valueBytes), make(chan struct{})
 		ctx := newTestContext(t)
 		cluster.source.setLeader(0, func(ctx context.Context, request any) (proto.Message, error) {
 			if put, _ := request.(*bulkmoverpb.PutRequest); put.GetPartition() == testPartition && len(put.Value) > 0 {
