@@ -71,6 +71,19 @@ Under overload, thousands of runnable reads shared the Go scheduler's queues wit
 Only the last was built. The Go client retries refused reads, so an open-loop overload still ends in long latencies, as the 3,015 ms above shows. In that run
 no request failed and the write p99 was 344 ms. Without these changes, 58,000 of its 93,000 writes failed.
 
+A move of one of two 100 MB `graph` partitions off a four-core leader that was offered 57,500 requests/s, about 1.5 times what it could serve.
+Three alternating runs of 24 s, with all changes of this entry or none. The move began after 4 s, and its destination was not pinned.
+
+| | Before | After |
+| --- | --- | --- |
+| The move, s | 2.0, 3.2, 2.9 | 1.9, 1.5, 1.9 |
+| Its cutover, ms | 14, 86, 87 | 6, 16, 64 |
+| "leader changed" lines of the source's nodes after the first election | 6, 6, 6 | 0, 0, 0 |
+| Failed reads, thousands | 63, 182, 109 | 0, 14, 0 |
+| Failed writes, thousands | 61, 148, 104 | 9, 61, 28 |
+
+So the mover has no priority of its own, only a short scheduler queue. More writes than reads still fail; the cause was not examined.
+
 What remains: under overload each read gets a goroutine after 3 ms, and growing their stacks was 15% of one leader's profile.
 
 ## Loading in random order
