@@ -21,14 +21,17 @@ func TestLeaderKillResendsAtMostOneWindow(t *testing.T) {
 			c := startCluster(t)
 			// The move into the source group measures the bytes of a move without a fault.
 			// Small records keep the change batches in the log, so that only chunks count as received.
-			model := c.loadShapedPartition("moving", destinationGroup, workload.ShapeEdges, partitionBytes)
+			model := c.loadShapedPartition("moving", destinationGroup, workload.ShapeEdges, 2*partitionBytes)
 			c.runMove(model.Partition, sourceGroup)
 			c.waitForCleanUp(destinationGroup, 0)
 			baselineBytes := c.getReceivedBytes(c.getLeader(sourceGroup))
 
 			stopTraffic := c.startTraffic(model)
 			id := c.startSlowMove(model.Partition, destinationGroup)
-			c.waitForCopiedBytes(id, partitionBytes/4)
+			c.waitForCopiedBytes(id, partitionBytes/2)
+			if copiedBytes := baselineBytes / 4; copiedBytes < windowBytes*3/2 {
+				t.Fatalf("resending all %d copied bytes would hardly exceed the window of %d", copiedBytes, windowBytes)
+			}
 			leader, observer := c.getLeader(group), c.getFollower(destinationGroup)
 			// Slow destination disks fill the window once the rate limit is lifted.
 			c.setFaults(faultinject.Faults{DiskBytesPerSecond: 1 << 20}, listFounders(destinationGroup)...)
