@@ -36,7 +36,8 @@ func (c *testCluster) waitForForwarder(leader uint64) (forwarder uint64) {
 // other replicas are then needed for a majority, and must get the rest of those files from their exporters.
 func TestMoveCompletesWhenAForwarderFails(t *testing.T) {
 	t.Parallel()
-	for name, fault := range map[string]struct{ inject, remove func(*testCluster, uint64) error }{
+	type nodeAction func(*testCluster, uint64) error
+	for name, fault := range map[string]struct{ inject, remove nodeAction }{
 		"killed": {(*testCluster).KillNode, (*testCluster).StartNode},
 		"paused": {(*testCluster).PauseNode, (*testCluster).ResumeNode},
 	} {
