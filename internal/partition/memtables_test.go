@@ -68,7 +68,6 @@ func TestIdleMemtablesAreFreedAboveTheLimit(t *testing.T) {
 
 // The reclaimer is stopped, so the writers alone enforce the bound.
 func TestWritesCannotOutrunTheMemtableLimit(t *testing.T) {
-	t.Parallel()
 	const limitBytes, storeCount = 8 << 20, 64
 	stores := openStores(openSourceWithConfig(t, EngineConfig{FS: vfs.NewMem(), MemtableBytes: limitBytes}), storeCount)
 	engine := stores[0].engine
@@ -104,7 +103,6 @@ func TestReclaimerKeepsTheMemtablesOfTheLastWrittenStore(t *testing.T) {
 }
 
 func TestShrinkBesideWritesAndOpenViewLosesNothing(t *testing.T) {
-	t.Parallel()
 	store, random := newSource(t), newRandom(1)
 	store.write(newPut("large", generateBytes(random, 1<<20)))
 	view, expected := store.openView(), store.model.computeSummary()

@@ -284,7 +284,6 @@ func (s *testStore) requireIntactRecords() {
 }
 
 func TestPowerLossDuringMove(t *testing.T) {
-	t.Parallel()
 	run := newPowerLossRun(t)
 	run.runMove()
 	phases := []string{"open", "append", "staging", "ingest", "change-batch", "collection", "flush", "truncation", "compaction"}
@@ -307,7 +306,6 @@ func (r *powerLossRun) applyRepair(part exported) {
 }
 
 func TestPowerLossDuringRepair(t *testing.T) {
-	t.Parallel()
 	for _, phase := range []string{"incremental", "full"} {
 		t.Run(phase, func(t *testing.T) {
 			run, random := newPowerLossRun(t), newRandom(3)
@@ -350,7 +348,6 @@ func TestPowerLossDuringRepair(t *testing.T) {
 }
 
 func TestPowerLossDuringCleanUp(t *testing.T) {
-	t.Parallel()
 	run := newPowerLossRun(t)
 	run.runMove()
 	run.node.stageTransfer(run.peer.exportChunk(newRange("", ""), 1<<20))

@@ -7,7 +7,6 @@ import (
 )
 
 func TestInsertsBetweenCompactedRecordsUseFilters(t *testing.T) {
-	t.Parallel()
 	const keyCount, existingStride = 4000, 100
 	store, random := newSource(t), newRandom(1)
 	// Two overlapping tables make the compaction rewrite the records. They are too far apart for one scan.

@@ -143,7 +143,6 @@ func (s *testStore) receiveChanges(source *testStore) *clusterpb.ChangeBatch {
 }
 
 func TestWritesApplyOnceThroughMovesRepairsAndRestarts(t *testing.T) {
-	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			owner := newSource(t)

@@ -17,7 +17,6 @@ import (
 )
 
 func TestManyStoresLeaveBlockCacheItsSize(t *testing.T) {
-	t.Parallel()
 	const cacheBytes, memtableBytes = 16 << 20, 8 << 20
 	store := openSourceWithConfig(t, EngineConfig{FS: vfs.NewMem(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes})
 	for storeIndex := range 100 {
