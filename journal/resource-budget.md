@@ -62,7 +62,7 @@ All together on 200 partitions killed nodes:
 | malloc unmaps from 1 MiB; 2 compactions; a Go limit 53 MiB lower, updated every 100 ms | 946 MiB, 3 rounds | Killed in 1 of 3 |
 | Memtables 96 to 64 MiB; partitions 256 to 128 (126 written) | 983 MiB, 6 rounds | Killed in 1 of 6 |
 | Pause and collect above 869 MiB; a Go limit 46 MiB lower | 922 MiB, 6 rounds | 812 MiB, 6 rounds |
-| A repeated pause takes at most half of the time (the current code) | 893 MiB, 4 rounds | **Killed in 1 of 4** |
+| A repeated pause takes at most half of the time | 893 MiB, 4 rounds | **Killed in 1 of 4** |
 
 I did not measure the changes of one row separately, except the malloc threshold. In one pair of runs it lowered the peak of large reads
 from 840 to 768 MiB and their rate by 18 to 47%, so only nodes under 3 GiB use it.
@@ -71,9 +71,40 @@ A heap profile showed 350 to 380 MB of memtables against a share of 96 MiB, appa
 The last kills took less time than one sample of the heap. My explanation is that the runtime stops enforcing its limit once collections take
 half of the CPU time, while each refused read still allocates a block. The pause is a backstop that reacts in 10 ms, not a proof of the bound.
 
-**Still open:** without cgo, all overloads at once killed one node in the last run; no single kind has. I did not find the cause. The
-candidates are the limit on repeated pauses, `PauseBlockReads` timing out under CPU overload, and the watching goroutine waiting for a
-processor after its read of `/proc`. Refusing a large read before its block is loaded would remove most of the garbage.
+## Two defects of the pause
+
+A second measurement did not reproduce that kill: 30 rounds of combined overloads without cgo, on 126 partitions at a
+load average of 90 to 220, peaked at 916 MiB. The runtime's own limit almost always sufficed. `GOMEMLIMIT=8GiB` leaves
+the pause as the only defense, and showed that it had two defects:
+
+- `PauseBlockReads` acquired the whole of a FIFO semaphore, so every queued read of 16 MiB ran first. After 50 ms it
+  gave up and paused nothing, in 10 of 51 pauses.
+- After a repeated pause, the node took no sample for as long as that pause had lasted.
+
+A pause now lowers the semaphore's capacity, which needs no wait. The next pause is due after 16 MiB of growth, which
+guarantees clients some progress without a time in which nothing is watched. I did not measure the two separately.
+
+| Without cgo, with `GOMEMLIMIT=8GiB` | Rounds with a kill | Peak |
+| --- | --- | --- |
+| Before | 2 of 4 | The limit |
+| After (the current code) | 0 of 6 | 1,008 MiB |
+| After, and each large or refused read also takes a sample (not kept) | 0 of 6 | 980 MiB |
+
+These defects are the probable cause of the earlier kill, not a proven one. With the default settings, the current code
+peaked at 821 MiB in 6 rounds. The pause remains a backstop: a node that gets no processor for its check can still pass
+its limit.
+
+With a window of 16 chunks, each data node in a cgroup of 1 GiB and `reference` traffic, no node was killed:
+
+| Peak, one run each | With cgo | Without cgo |
+| --- | --- | --- |
+| A move of 800 MB | 537 MiB | 536 MiB |
+| The repair of an emptied follower | 564 MiB | 644 MiB |
+| Bursts of 2,000 reads of 16 MiB, then a client that receives nothing | 778 MiB | 767 MiB |
+
+In the run without cgo, some ordinary requests timed out after the move, on a refusal that named the limit.
+
+## An earlier move under the limit
 
 With the `reference` profile and its traffic, a move of 400 MB and the repair of an emptied follower peaked at 564 MiB with cgo and 552 MiB without.
 No request failed. Their p99 ratios were 1.5 to 4.3 at a load average of 55, which says nothing about the limit's effect on pacing.
