@@ -102,7 +102,8 @@ With a window of 16 chunks, each data node in a cgroup of 1 GiB and `reference` 
 | The repair of an emptied follower | 564 MiB | 644 MiB |
 | Bursts of 2,000 reads of 16 MiB, then a client that receives nothing | 778 MiB | 767 MiB |
 
-In the run without cgo, some ordinary requests timed out after the move, on a refusal that named the limit.
+In both runs some ordinary requests timed out on refusals for overload. The load average was above 100, so that says
+little about the limit.
 
 ## An earlier move under the limit
 
