@@ -11,7 +11,8 @@ const (
 	// cause is shorter, or does not repeat.
 	saturatedTickCount = 4
 	// It must also deliver minPeakShare of the most that it has delivered in the latest peakTickCount.
-	minPeakShare, peakTickCount = 0.9, 30
+	// That delays the reaction to a fall of the capacity, which must come within 2 s.
+	minPeakShare, peakTickCount = 0.9, 15
 	// The rate stays below a measured capacity for minHoldTime. Each measurement within sameCapacityFactor of
 	// the previous one multiplies that time by holdFactor, up to maxHoldTime.
 	minHoldTime, maxHoldTime       = time.Second, 32 * time.Second

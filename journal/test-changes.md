@@ -1,0 +1,62 @@
+# Review of changed tests
+
+This is a model-labelled review, by a model that wrote none of the changes. It covers every existing test and simulator
+audit that was changed or removed since commit 4000748, and asks whether each promise is checked as strictly as before.
+Renames and changed signatures are not listed.
+
+## Weaker, and restored
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `TestLeaderKillResendsAtMostOneWindow` | Its limit doubled with the window, to 16.8 chunks. Only 16 were copied before the kill, so a restart from nothing could pass. | It copies 32, and fails if that is under 1.5 windows. |
+| The transport's file and window tests | The bound on a sender, its end after `Close`, its failure in mid-file, and a cutover without a dial | `bulk/download_test.go` |
+| The transport's refusal tests | The refusal of a stream, and of a file request with another protocol version | `target_stream_test.go`, `bulk/download_test.go` |
+| `TestOperatorControlsAndReversesMove` | An allowance of 0 is now right, but no test required a nonzero one. | `simulation/pause_allowance_test.go` |
+| The pacing tests | Four of five seeds, the disk of 2,000 MB/s, and the jump of traffic | `pacing/latency_limit_test.go`, with one seed at 2,000 MB/s. All five passed there once. |
+
+The restored jump failed: after a fall to a third of the capacity, the limit followed in 3 s, not 2. A device that
+delivers much less counted as stalled for 30 ticks. That is now 15, so a stall of over 1.5 s also lowers the limit.
+
+## Weaker, and open
+
+The pacing tests also dropped the disk of 30 MB/s, on which the model fails the limit of 2 on the p99 ratio:
+
+| Disk, five seeds | Writes of 256 KiB (the current code) | Writes of 4 ms of the rate (tried only in the model) |
+| --- | --- | --- |
+| Queue, 30 MB/s | 3.1 to 3.3, at 32 to 40% of the capacity | 1.5, at 82% |
+| Cap, 30 MB/s | 5.6 to 8.4, at 80% | 1.2 to 2.2, at 84% |
+| Queue, 60 MB/s | 2.1, at 86% | 1.5, at 87% |
+| Cap, 60 MB/s | 1.4 to 6.1, at 85% | 1.1 to 1.5, at 89% |
+
+A sync waits behind a staging write, which takes 9 ms at 30 MB/s. The old model had no write size, so the released code
+may have had the same fault. Smaller writes are not built: with two in progress, they could hold down the rate of a disk
+whose writes take over 4 ms, and that needs a measurement.
+
+## Looser numbers that follow the design
+
+- The window is 16 chunks, not 8. The simulator still pins it with a constant of its own, and interrupts a full window.
+  A crash can resend twice as much.
+- Applied files stay for 20 s and 2 GiB, not 10 s and 512 MiB. The bound on staging rose from 1.25 to 4.5 GiB in the
+  simulator, and from 1 to 3 GiB in the scenario. It still does not depend on the bytes moved. The scenario's default size
+  cannot reach either bound, so the simulator's 500 GB and 2 TB are the real check.
+- A store may hold 2 GiB of unapplied files, not 1. The test of that refusal now reads the limit from the code.
+
+## As strict or stricter
+
+| Test | Why |
+| --- | --- |
+| `TestStartMoveIsValidated`, `TestStartMoveAccountsForPendingReservations` | The estimate doubled, and the refusal is still checked at one byte. |
+| `TestReadPlan`, `TestDecodeNamesTheCause`, `TestAddGroupChecksNodes` | The same refusals, for the next unknown version or with a new text |
+| `TestRandomCommandsKeepTheInvariants` | More commands, and one more kind must be accepted. |
+| `TestReverseMoveTakesOverTheKeptStore` | It checks the released command, and `kept_copy_test.go` the new one. |
+| `TestFollowerMisses500Gigabytes` | It also waits for the repair. Its timeout and limits are the same. |
+| `TestChangeBatchesDoNotPassAChunkInFlight` | The assertion holds on six seeds, not one. Only the proof that the case occurred is summed. |
+| `checkStagedChangeBatch`, `TestIdleMemtablesAreFreedAboveTheLimit` | The same conditions. The second also forbids a reopen. |
+| `TestDamagedStoreGivesErrorOrEarlierState`, `TestDamagedFileGivesExactCopyOrRepair` | A damaged range counts only if it is reported. Wrong content still fails, and scenarios check the restore. |
+| `checkReplicas` | It waits for restores, then requires the same equality once. |
+| `TestServerRefusesStreamsOverItsLimit` | `TestStreamsAndTheirMessagesAreBounded` has all of its steps. |
+| `TestSparedExporterHasOneItemWhileTwoOthersAreUsable` | Its successor permits the leader no chunk. |
+| The `Bulk/ReadFile` row of `access_test.go` | `TestSenderServesOnlyTheNodeRoleOfItsAuthority` checks every role, plaintext and another authority. |
+| The client's two tests that a write is not resent | The write is now resent, and every attempt must have one ID. |
+| The replica's tests of a successor | They moved to `succession_test.go` and package `leadership`. |
+| The simulator's oracle | It also compares write results and versions. Only tests that inject a divergence exempt a store. |
