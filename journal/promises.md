@@ -6,7 +6,10 @@ The fault tests were written with the system, so they can share its wrong assump
 README, `docs/` and the two public `.proto` files, by a model that had not written the system. It is not in this repository, and
 imports only `api/bulkmoverpb` and `client`.
 
-**The last round, on `61b3dcd`, found no violation.** It repeated most of a full round on `045a6f8`, which differs only in the choice of a change batch's exporter and snapshot.
+The [latest round](#the-round-after-the-first-release), up to `94d3269`, found no wrong answer, and one promise that the code no longer
+matched. The sections before it describe the rounds for the first release.
+
+**The last of those, on `61b3dcd`, found no violation.** It repeated most of a full round on `045a6f8`, which differs only in the choice of a change batch's exporter and snapshot.
 Findings 10 and 11 did not recur. Two new findings were fixed before `61b3dcd`:
 
 - A rolling upgrade during a move **lost acknowledged writes on one replica, which then served wrong answers** (finding 12). No other run has found a wrong answer.
@@ -328,3 +331,80 @@ simulation, computed as in the product. Between `8dd7360` and `9ce3852`, one did
 which would fire `BulkmoverCutoverSlow`. It now ends when any destination replica reports the activation.
 
 Two reports on `ef305bc` were the checker's own errors, and it was corrected: it counted an earlier run's moves as unexpected, and its short deadline expired during one replica's rescan.
+
+## The round after the first release
+
+Since `4000748`, followers forward files, writes have IDs, values are cached, and pacing, repair and leadership have changed.
+A new checker was written for that, by a model that wrote none of the product, so its verdicts are model-labelled. It is not
+in this repository. It controls processes with `localcluster` and `faultinject`, and uses none of the product's checkers.
+
+### Method
+
+Two partitions move without a break between two or three groups. Some moves are reversed, and a tenth get a cancellation.
+The nodes shared 10 cores and one disk with other work; the machine's load average was 60 to 110 on 32 cores when sampled.
+
+Clients send all seven data calls through the Go client. They also send writes through forwarding nodes, and reads directly to every
+data node, including paused ones and former owners. 600 keys are read often and written seldom, so that a stale cache would show.
+Some writes carry their own ID, start with a deadline of 0.5 to 8.5 ms, and are sent to random nodes until one answers.
+Each of those is sent once more up to 15 s later.
+
+| Promise | Check |
+| --- | --- |
+| Linearizable calls, atomic batches and moves | Acknowledged versions order a partition's writes. Each read, scan and swap must match one version that agrees with real time, across all keys. |
+| No lost write, and no refused write applies | The same, including a final scan with each replica as the leader |
+| A write with an ID applies at most once | Every repeat returns the first result. The final version equals the number of applied writes. |
+| Writes resume within 2 s | The time between acknowledged writes of any client, except with several failed nodes, damage or a power cut |
+| Moves end and resume | Each ends within 240 s, aborts only if cancelled, and leaves the expected owner. Its reported progress falls by at most 8 chunks. |
+| Replicas are equal | A digest computed from the final scan equals each replica's rescan. |
+
+| Time of a fault | Faults |
+| --- | --- |
+| While a file is staged | Kill or pause a forwarding follower, a source follower, the destination's leader, or the mover while a paused replica is 8 or 16 chunks behind. Kill both destination followers, or all nodes. Empty a follower's disk. Cut the link between the followers. |
+| Within 8 ms of a `REASON_CUTOVER` | Kill or pause either leader or both. Isolate the source's leader. Kill either group. Cut a group's power. |
+| Any | Pause, terminate or isolate a leader, block its inbound bytes, or stall its disk. Hand over four times. Pause a leader for 10 s and then let it lead again. Damage tables. Kill the control group. |
+
+In 10 faults, the follower had sent over 2 MB in the preceding 260 ms and was staging a file, which was taken to mean that it was
+forwarding. Whether a source follower was exporting at that moment was not checked.
+
+### Runs
+
+The log retention was 4 MiB except in the run on `0eca114`, which had the default sizes. The second partition had 10 MB.
+
+| Commit | Partition, chunk | Emphasis | Faults | Completed moves | Acknowledged writes | Reads | Longest gap |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `036ddf8` | 300 MB, 8 MiB | A first trial | 14 | 36 | 29,762 | 76,659 | 649 ms |
+| `90a79ae` | 300 MB, 8 MiB | No power cuts | 45 | 147 | 113,845 | 268,366 | 845 ms |
+| `7b74986` | 30 MB, 2 MiB | Every fault, many writes | 37 | 124 | 429,391 | 113,832 | 1,165 ms |
+| `0eca114` | 500 MB, 32 MiB | The copy | 29 | 108 | 109,197 | 257,780 | 468 ms |
+| `186d092` | 30 MB, 2 MiB | Damage, repair, power cuts | 38 | 172 | 641,016 | 202,299 | 486 ms |
+| `5412dc8` | 300 MB, 8 MiB | Every fault | 42 | 136 | 103,517 | 325,527 | 848 ms |
+| `63aa8d4` | 20 MB, 2 MiB | Cutovers and leaders | 35 | 86 | 185,329 | 177,005 | 1,128 ms |
+| `94d3269` | 300 MB, 8 MiB | A replica 16 chunks behind | 12 | 61 | 93,425 | 212,595 | 69 ms |
+| Total | | | 252 | 870 | 1,705,482 | 1,634,063 | |
+
+No answer was wrong, and all replicas were equal. Each of 58,222 late repeats returned its first result, 28,938 of them from another
+group. The runs on `7b74986` and `186d092` had enough writes to evict old write results.
+
+### Finding
+
+14. **The window was 16 chunks, while docs/guarantees.md promised at most 8.** `7b74986` doubled `transfer.WindowChunks`, and the
+    docs still said 8 on `94d3269`. The checker's report was a fall of 69.3 MB in one move's progress on `5412dc8`, where 8 chunks are
+    67.1 MB. That margin alone proves little, and 12 directed faults on `94d3269` lost at most 33 MB; the source code shows the
+    mismatch. This round did not fix it.
+
+### Errors of the checker, and planted errors
+
+- A run on `3cf5b45` ended without a verdict after 57 faults, with one group down. The injected power cut rewrites a node's directory,
+  and the checker had killed all three nodes after 10 s, before that ended. One then had a log without a manifest. The checker now waits.
+- Each run alters its own record in five ways: a stale `Get`, a stale `MultiGet`, a lost write, a write applied twice, and a refused
+  write that applied. The checker reported all five each time.
+- A build that ignores stored write results was reported within 4 s, for repeats with another version.
+- A build that does not discard cached values after a large batch or an ingest **was missed twice**. The first run was too short to send
+  the large batch, and in the second its 4,200 writes had only 600 distinct keys. With distinct keys the checker reports stale reads.
+  The runs on `036ddf8` and `90a79ae` still had the weaker batch.
+
+### Not checked
+
+Foreground latency (promise 4), disk amplification (6), the bytes and memory of a repair (8), and bytes that are sent again, as opposed to
+reported progress. Also leftover files, old or full disks, failed syncs, overload, small memory limits, membership changes, fenced writers,
+TLS, upgrades, clock steps and separate machines. A fault's timing is random, and no run is seeded.
