@@ -180,9 +180,12 @@ func TestMissingAndCorruptStagedFilesAreFetchedAgain(t *testing.T) {
 			if isRestarted {
 				c.applyToNodes(c.KillNode, follower)
 			}
-			c.requireNoError(os.Remove(unapplied[0]))
-			c.requireNoError(os.Truncate(unapplied[1], chunkBytes/2))
-			c.corruptFile(unapplied[2])
+			// Each kind of damage has two files, because the mover may discard a staged chunk and export its range again.
+			for _, index := range []int{0, 3} {
+				c.requireNoError(os.Remove(unapplied[index]))
+				c.requireNoError(os.Truncate(unapplied[index+1], chunkBytes/2))
+				c.corruptFile(unapplied[index+2])
+			}
 			c.setFaults(faultinject.Faults{}, follower)
 			if isRestarted {
 				c.applyToNodes(c.StartNode, follower)
@@ -192,8 +195,9 @@ func TestMissingAndCorruptStagedFilesAreFetchedAgain(t *testing.T) {
 			stopResidentTraffic()
 			c.checkPartition(model, destinationGroup)
 			c.checkPartition(resident, destinationGroup)
-			if repairBytes := c.getReplicaStatus(follower).Node.ReceivedRepairBytes; repairBytes < 2*chunkBytes {
-				t.Errorf("node %d fetched %d bytes for the 3 damaged files in %s", follower, repairBytes, filepath.Dir(unapplied[0]))
+			// A file is a little smaller than chunkBytes, so this takes five files.
+			if repairBytes := c.getReplicaStatus(follower).Node.ReceivedRepairBytes; repairBytes < 4*chunkBytes {
+				t.Errorf("node %d fetched %d bytes for the 6 damaged files in %s", follower, repairBytes, filepath.Dir(unapplied[0]))
 			}
 		})
 	}
