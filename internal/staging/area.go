@@ -186,7 +186,16 @@ func (a *Area) loadStores() error {
 		}
 	}
 	// The previous process may have exited before its directory syncs, here and in loadStore.
-	return durablefs.SyncDirectory(a.fs, a.directory)
+	return a.syncLoadedDirectory(a.directory)
+}
+
+// syncLoadedDirectory repeats a failed sync once, so that a transient error does not keep the node from starting.
+// That trusts no more than an exit would, because the next process would find the same names and sync them again.
+func (a *Area) syncLoadedDirectory(directory string) error {
+	if durablefs.SyncDirectory(a.fs, directory) == nil {
+		return nil
+	}
+	return durablefs.SyncDirectory(a.fs, directory)
 }
 
 func (a *Area) loadStore(s *store) error {
@@ -207,7 +216,7 @@ func (a *Area) loadStore(s *store) error {
 		}
 	}
 	s.hasDirectory = true
-	return durablefs.SyncDirectory(a.fs, s.directory)
+	return a.syncLoadedDirectory(s.directory)
 }
 
 // getOrAddStore needs mutex.

@@ -105,6 +105,27 @@ func requireEntryCount(t *testing.T, fs vfs.FS, directory string, expected int) 
 	}
 }
 
+func TestOpenRepeatsAFailedDirectorySyncOnce(t *testing.T) {
+	fs, file := vfs.NewMem(), newTestFile(1, 1000)
+	requireError(t, file.stageIn(openTestArea(t, fs), testStoreID), nil)
+	for _, directory := range []string{testDirectory, fs.PathJoin(testDirectory, fmt.Sprint(testStoreID))} {
+		for remainingFailures, expected := range map[int]error{1: nil, 2: syscall.EIO} {
+			a, err := Open(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind != errorfs.OpFileSync || operation.Path != directory || remainingFailures == 0 {
+					return nil
+				}
+				remainingFailures--
+				return syscall.EIO
+			})), testDirectory)
+			requireError(t, err, expected)
+			requireEqual(t, "remainingFailures", remainingFailures, 0)
+			if err == nil {
+				requireContent(t, a, file)
+			}
+		}
+	}
+}
+
 func TestStageOnDisk(t *testing.T) {
 	for _, options := range [][]Option{nil, {WithBufferedWrites()}} {
 		a, err := Open(vfs.Default, t.TempDir(), options...)
