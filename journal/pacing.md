@@ -1,5 +1,7 @@
 # Pacing bulk work
 
+[The third controller](#the-third-controller-pauses-and-capacity) is the present one. The sections before it describe the two that it replaced.
+
 ## Problem
 
 A move must keep foreground p99 within 2x on both groups, with no bandwidth to configure. Unpaced it does not: at a fixed
@@ -217,3 +219,32 @@ Equal shares for a move's eight files would make them all finish together, with 
 The bucket therefore serves jobs in turn and, within a job, the oldest file first. This was not measured by itself.
 
 `--fixed-bulk-rate` replaces the controller, for measurements like those above.
+
+## The third controller: pauses and capacity
+
+The second controller compared with a baseline from up to a minute before. On separate machines a group's p99 drifts fivefold in that time, so it yielded
+to noise and overshot in quiet. It had 68 constants. I built two replacements, and kept both, because each is blind to what the other sees.
+`--pace-only-by` runs either alone. **I did not measure them alone in a real move.**
+
+**Capacity** keeps each node's own queue short. The machines' disk cap works in slices of 100 ms. Writes had no stall up to 255 MB/s, one of 10-14 ms in each slice at
+266-275, 22 ms at 300 and 80 ms unpaced. No latency warns of that edge, but a saturated disk delivers exactly its capacity. The same estimate for links
+failed; see [bulk-transport.md](bulk-transport.md).
+
+**Pauses** measure the move's own harm. The starting design varied the rate slightly. One comparison with a full pause already has a standard deviation of about 0.3 in
+its logarithm, so a slight change would need minutes for each step. A pause of 0.1 s in 4 s costs 2.5%.
+
+What went wrong, on separate machines with 8 GB of `blobs`:
+
+| Attempt | Result | Change |
+| --- | --- | --- |
+| Any queue measures the capacity | 60-80 MB/s: stalls of the host counted as saturation | Four ticks in a row, near the recent peak |
+| The rate stays within 1.3 times the average usage | 132-138 MB/s: each stall lowered the average, and so the rate | The peak usage, which decays in 10 s |
+| A target of 2.2 | 205 and 223 MB/s, at ratios of 2.97 and 2.9 | 1.55; clients see 1.0-1.35 times the leader's ratio |
+| No limit until a comparison shows harm | Eight moves started at 290-320 MB/s per node | The limit stays within 1.25 times the usage |
+| Any window with 1% failures counts as 10 s | An overloaded leader had a ratio of exactly 1, and the limit rose | The share of failures counts |
+| The read-back at the pacing rate | Ratios of 3-5: it exhausted the disk's cap on reads | At most 96 MiB/s |
+| Pauses of 0.2 s | 145 and 138 MB/s at 1.89 and 1.77; no gain | Not kept |
+| The arithmetic mean of the windows, to weigh the tail | 117 and 119 MB/s at 1.63 and 1.55; no clear gain | Not kept |
+
+In the model of `budget_test.go`, disks of 100, 262 and 1,000 MB/s are used to 86-91%, at ratios of 1.02-1.46. Disks of 60 MB/s or less miss the limit, because one write of 256 KiB
+takes too long; see [test-changes.md](test-changes.md).

@@ -92,7 +92,7 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.StringVar(&config.PacingMode, "pace-only-by", "", "for benchmarks: use one half of the pacing controller, capacity or pauses")
 	flags.BoolVar(&config.IsDirect, "direct-moves", false, "for benchmarks: every source replica exports, and no destination replica forwards")
 	flags.IntVar(&config.LogChunkCount, "log-chunks", 0, "for benchmarks: move data through the Raft log, with this many 1 MiB chunks in flight (1 to 16)")
-	flags.StringVar(&config.Profile, "profile", "", "for benchmarks: emulate the disk, network and cores of native, reference or slow")
+	flags.StringVar(&config.Profile, "profile", "", "for benchmarks: emulate the disk, network and cores of native, reference, cold or slow")
 	flags.StringVar(&config.FaultFile, "fault-file", "", "for tests: apply the faults that this file lists")
 	cmd.AddCommand(append(newNodeSubcommands(), newNodeExportCommand())...)
 	return cmd
