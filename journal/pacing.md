@@ -243,6 +243,7 @@ What went wrong, on separate machines with 8 GB of `blobs`:
 | No limit until a comparison shows harm | Eight moves started at 290-320 MB/s per node | The limit stays within 1.25 times the usage |
 | Any window with 1% failures counts as 10 s | An overloaded leader had a ratio of exactly 1, and the limit rose | The share of failures counts |
 | The read-back at the pacing rate | Ratios of 3-5: it exhausted the disk's cap on reads | At most 96 MiB/s |
+| The read-back at 96 MiB/s | On 125 MiB/s disks, ratios of 4.8, 1.5 and 5.3 after the move | At most 40 MiB/s; the source keeps 2 TB for 13 hours |
 | Pauses of 0.2 s | 145 and 138 MB/s at 1.89 and 1.77; no gain | Not kept |
 | The arithmetic mean of the windows, to weigh the tail | 117 and 119 MB/s at 1.63 and 1.55; no clear gain | Not kept |
 

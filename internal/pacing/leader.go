@@ -37,12 +37,13 @@ type harmLimit struct {
 }
 
 // addComparison takes the result of measureHarm, and the group's usage in bytes per second at that time.
-func (l *harmLimit) addComparison(harm, usage float64) {
+func (l *harmLimit) addComparison(harm, usage float64, windowTicks int64) {
 	if math.IsNaN(harm) {
 		harm = 0
 	}
 	latestError, gain := min(max(harm-math.Log(targetRatio), -maxError), maxError), steadyGain
-	if l.isSearching {
+	// Longer windows make comparisons rare, so each must do more.
+	if l.isSearching || windowTicks > 1 {
 		gain = searchGain
 	}
 	l.meanError += errorWeight * (latestError - l.meanError)
@@ -116,7 +117,7 @@ func (c *groupController) comparePause(usage float64, history *latencyHistory) {
 	var ratios [signalCount]float64
 	for signal := range signalCount {
 		harm := history.measureHarm(signal, c.scheduled)
-		c.limits[signal].addComparison(harm, usage)
+		c.limits[signal].addComparison(harm, usage, c.scheduled.tickCount)
 		ratios[signal] = math.Exp(harm)
 	}
 	limit, _ := c.getLimit()

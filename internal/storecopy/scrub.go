@@ -27,7 +27,7 @@ const (
 	periodicScrubBytesPerSecond = 8 << 20
 	// readBackBytesPerSecond keeps a read-back well below a disk's limit, because clients read from that disk too.
 	// Only the source's disk space waits for it.
-	readBackBytesPerSecond = 96 << 20
+	readBackBytesPerSecond = 40 << 20
 	scrubPollInterval      = 200 * time.Millisecond
 	scrubErrorBackoff      = 5 * time.Second
 )
