@@ -134,7 +134,9 @@ func (w *loadWorker) run(ctx context.Context, pacer pacing.Pacer) error {
 
 // isNextKeySelected reports whether the first remaining key is to be read.
 func (w *loadWorker) isNextKeySelected() bool {
-	return len(w.remaining) > 0 && (w.skipCount == 0 || w.remaining[0].count >= hotReadCount) && w.creditBytes >= 0
+	// A worker may owe half a step, because its first read can also load the table's index and filter.
+	hasCredit := w.creditBytes >= -maxStepBytes/2
+	return len(w.remaining) > 0 && (w.skipCount == 0 || w.remaining[0].count >= hotReadCount) && hasCredit
 }
 
 func (w *loadWorker) takeNextKey() keyReads {
