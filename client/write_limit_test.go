@@ -69,6 +69,28 @@ func fillWriteLimit(t *testing.T, target *node) *writelimit.Reservation {
 	return target.writeLimiter.Reserve(t.Context(), testPartition, bulkmoverpb.MaxBatchBytes, 0)
 }
 
+// Reservations replace a burst of writes, which could delay a health check and so change the connection.
+func TestWriteLimitAppliesToAllConnectionsOfANode(t *testing.T) {
+	t.Parallel()
+	// The largest value needs a unary call, which prefers another connection than the multiplexed calls.
+	for _, valueBytes := range []int{500, 16 << 10, 2 * multiplex.MaxPayloadBytes} {
+		cluster, value := startMockCluster(t), make([]byte, valueBytes)
+		c, ctx := cluster.newWarmClient(t, WithoutRetries()), newTestContext(t)
+		limiter := &c.getNode(cluster.source.nodes[0].address).writeLimiter
+		for count := 1; limiter.Reserve(ctx, testPartition, valueBytes, 0) != nil; count++ {
+			if count > maxSentWrites {
+				t.Fatalf("%d writes of %d bytes were admitted; the limit is %d", count, valueBytes, maxSentWrites)
+			}
+		}
+		requireErrorClass(t, c.Put(ctx, testPartition, testKey, value), ErrRetryable)
+		requireCallCount(t, cluster.source, "Put", 0)
+		_, _, err := c.Get(ctx, testPartition, testKey)
+		requireSuccess(t, err)
+		requireSuccess(t, c.Put(ctx, testPartition, testKey, nil))
+		requireSuccess(t, c.Put(ctx, "other", testKey, value))
+	}
+}
+
 func TestWaitingWriteIsNotSentToFormerLeader(t *testing.T) {
 	cluster := startMockCluster(t)
 	c := cluster.newWarmClient(t)

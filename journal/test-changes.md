@@ -60,3 +60,22 @@ whose writes take over 4 ms, and that needs a measurement.
 | The client's two tests that a write is not resent | The write is now resent, and every attempt must have one ID. |
 | The replica's tests of a successor | They moved to `succession_test.go` and package `leadership`. |
 | The simulator's oracle | It also compares write results and versions. Only tests that inject a divergence exempt a store. |
+
+## Second review, on `0b8014d`
+
+This review is also model-labelled, by another model that wrote none of the changes. It covers the tests that changed
+after the first review, and repeats some of its verdicts. "Mutant" means a build with the named check removed.
+
+| Test | Verdict |
+| --- | --- |
+| `TestRepeatedWritesApplyOnce` | **Weaker, restored.** Without the added `duplicationProbability`, seed 0 repeats no write, so the network's duplicates had replaced the client's resends as proof of the case. `TestResentWritesApplyOnce` runs 20 seeds without duplicates. 19 resend an applied write, and each of those fails without deduplication. |
+| `succession_test.go` | **Weaker, restored.** The replica's unit tests had lost the stalled log append and the choice of a current successor. Each has a test again, which fails on its mutant. |
+| `TestExcessWritesStayInTheClientAndDelayNoOtherCall` | **Weaker, partly restored.** It now has one connection, while the default is four. `TestWriteLimitAppliesToAllConnectionsOfANode` checks the default with reservations, and fails on its mutant. No test sends the burst on four connections, where a delayed health check can give the writes of a `WithoutRetries` client an unknown outcome. |
+| `TestLeaderKillResendsAtMostOneWindow` | **Looser by design, not restored.** Its limit is `transfer.WindowChunks`, now 16 instead of 8. It does detect a restart from nothing. One run resent 0 and 4.9 chunks. |
+| `TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover` | The same assertions, but the source's leader is now pinned. A new leader restarts the minute before the abort, and this test no longer meets that case. |
+| `TestReplicaThatDiffersAtTheCutoverIsRepaired` | As strict. The stopped replica must log the rejection, and that fails on its mutant. Both cases must end with equal replicas. |
+| `TestMissingAndCorruptStagedFilesAreFetchedAgain` | As strict for each kind of damage: files have 65,400 bytes, so the limit needs five of the six. One subtest fetched 6 files. The other fetched 20, so there only the comparison of the replicas proves the repair. |
+| `TestUnreceivedResultsOfAllStreamsAreBounded` | As strict. The new setting lets the streams reach the node's limit, and its mutant holds 403 MB against a limit of 268 MB. |
+| `TestTableTruncatedWhileOpenStartsRepair` | As strict. Only the call that opens the table changed. |
+| `TestEachServiceChecksTheCertificate` | As strict. Only `ControlWitness` on a data node may be unimplemented, and it must still deny the other roles. |
+| The client's former `...IsNotResent` tests | As strict for the new promise: success, one ID, and exactly two attempts after a lost answer. `TestNoRefusalAfterAnUnknownAttemptIsDefinite` has the old assertions on the error. |

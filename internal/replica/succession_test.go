@@ -72,6 +72,23 @@ func TestLeaderWithFullDiskFindsSuccessorWithoutThatFault(t *testing.T) {
 	f.requireSuccessor(1, 0, "")
 }
 
+func TestLeaderWithUnfinishedLogSyncFindsSuccessor(t *testing.T) {
+	f := newRuleFixture(t)
+	// A sync within its allowance is no delay. A negative allowance makes the next sync an hour old.
+	f.syncTimer.Start(time.Minute)
+	f.requireSuccessor(leadership.ShortWindow, 0, "")
+	f.syncTimer.Stop()
+	f.syncTimer.Start(-time.Hour)
+	f.requireSuccessor(leadership.ShortWindow, 3, "log_sync")
+}
+
+func TestSuccessorHasACurrentCatalog(t *testing.T) {
+	f := newRuleFixture(t)
+	f.disk.Store(&diskSpace{})
+	f.peers.peers[3].isCatalogCurrent = false
+	f.requireSuccessor(1, 2, "full_disk")
+}
+
 func TestLeaderThatCannotFlushFindsSuccessor(t *testing.T) {
 	f := newRuleFixture(t)
 	f.setPeerFault(2, leadership.LateFlush)

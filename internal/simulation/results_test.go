@@ -68,7 +68,7 @@ func (s *simulation) moveOutAndBackWithLeaderKills() {
 
 func checkCountersThroughMoves(s *simulation) {
 	model, isStopped := s.models[0], false
-	s.network.lossProbability, s.network.duplicationProbability = 0.01, 0.05
+	s.network.lossProbability = 0.01
 	counters := []*counter{{key: 1}, {key: 5}, {key: 9}, {key: 13}}
 	for _, c := range counters {
 		s.runCounter(model, c, &isStopped)
@@ -83,7 +83,13 @@ func checkCountersThroughMoves(s *simulation) {
 			s.failf("the counter is %d, and its client is %+v", count, *c)
 		}
 	}
-	s.requireEvents("write repeated", "reverse move committed")
+	s.requireEvents("reverse move committed")
+}
+
+func checkDuplicatedCountersThroughMoves(s *simulation) {
+	s.network.duplicationProbability = 0.05
+	checkCountersThroughMoves(s)
+	s.requireEvents("write repeated")
 }
 
 // Each write arrives again at the present owner, up to 10 s late. The oracle compares every store with a model that
@@ -117,7 +123,7 @@ func checkDelayedPutsThroughMoves(s *simulation) {
 
 func TestRepeatedWritesApplyOnce(t *testing.T) {
 	for name, scenario := range map[string]func(*simulation){
-		"counters": checkCountersThroughMoves, "puts": checkDelayedPutsThroughMoves,
+		"counters": checkDuplicatedCountersThroughMoves, "puts": checkDelayedPutsThroughMoves,
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(5) {
@@ -140,6 +146,33 @@ func TestRepeatedWritesApplyOnce(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The network duplicates nothing, so each repeat is a client's resend after an unknown outcome. Not every seed has one.
+func TestResentWritesApplyOnce(t *testing.T) {
+	const seedCount, minResendingSeedCount = 20, 5
+	resendingSeedCount := 0
+	for seed := range uint64(seedCount) {
+		config := newConfig(seed, 10)
+		config.generationSize = 2000
+		s, err := runSimulation(config, checkCountersThroughMoves)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.counts["write repeated"] == 0 {
+			continue
+		}
+		resendingSeedCount++
+		config.forgetsResults = true
+		_, err = runSimulation(config, checkCountersThroughMoves)
+		if err == nil || !strings.Contains(err.Error(), "the write {") {
+			t.Fatalf("without deduplication, seed %d gave %v; expected a violation that names a write", seed, err)
+		}
+	}
+	t.Logf("%d of %d seeds resent an applied write", resendingSeedCount, seedCount)
+	if resendingSeedCount < minResendingSeedCount {
+		t.Errorf("expected a resend in at least %d seeds", minResendingSeedCount)
 	}
 }
 
