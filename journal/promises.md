@@ -7,7 +7,8 @@ README, `docs/` and the two public `.proto` files, by a model that had not writt
 imports only `api/bulkmoverpb` and `client`.
 
 The [latest round](#the-round-after-the-first-release), up to `94d3269`, found no wrong answer, and one promise that the code no longer
-matched. The sections before it describe the rounds for the first release.
+matched. Its [repeat](#the-repeat-after-the-last-fixes), up to `fb33f3d`, found no violation. The sections before them describe
+the rounds for the first release.
 
 **The last of those, on `61b3dcd`, found no violation.** It repeated most of a full round on `045a6f8`, which differs only in the choice of a change batch's exporter and snapshot.
 Findings 10 and 11 did not recur. Two new findings were fixed before `61b3dcd`:
@@ -408,3 +409,24 @@ group. The runs on `7b74986` and `186d092` had enough writes to evict old write 
 Foreground latency (promise 4), disk amplification (6), the bytes and memory of a repair (8), and bytes that are sent again, as opposed to
 reported progress. Also leftover files, old or full disks, failed syncs, overload, small memory limits, membership changes, fenced writers,
 TLS, upgrades, clock steps and separate machines. A fault's timing is random, and no run is seeded.
+
+## The repeat after the last fixes
+
+Another model, which wrote neither the product nor the checker, ran the same checker three times, with the window of 16 chunks
+that docs/guarantees.md now states. Its verdicts are model-labelled. Each run built the latest commit: `512d106` changed cache
+warming, and `fb33f3d` only tests and the journal. No run was repeated.
+
+| Commit | Partition, chunk | Emphasis | Faults | Completed moves | Acknowledged writes | Reads | Longest gap |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `0b8014d` | 300 MB, 8 MiB | Every fault | 51 | 177 | 160,653 | 336,716 | 1,204 ms |
+| `512d106` | 600 MB, 32 MiB | The copy, default log sizes | 32 | 152 | 165,353 | 403,420 | 443 ms |
+| `fb33f3d` | 30 MB, 8 MiB | Every fault, 100 more writers | 64 | 235 | 1,156,354 | 248,062 | 1,893 ms |
+| Total | | | 147 | 564 | 1,482,360 | 988,198 | |
+
+**No run found a violation,** and each reported its five planted errors. Each of 44,256 late repeats returned its first result, 22,789
+of them from another group. A completed move lost at most 57 MB of progress, under two of its chunks.
+
+- The gap of 1,893 ms is close to the limit of 2 s, and above the 1,165 ms of the previous round. Its cause is unknown, because the
+  checker names the fault only for a violation. The 12 nodes and the clients had 10 cores of a machine that also ran other tests.
+- Finding 14 was closed by changing the documented window from 8 chunks to 16, not by changing the code.
+- What the previous round did not check is still not checked.
