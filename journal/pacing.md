@@ -249,3 +249,30 @@ What went wrong, on separate machines with 8 GB of `blobs`:
 
 In the model of `budget_test.go`, disks of 100, 262 and 1,000 MB/s are used to 86-91%, at ratios of 1.02-1.46. Disks of 60 MB/s or less miss the limit, because one write of 256 KiB
 takes too long; see [test-changes.md](test-changes.md).
+
+## The third controller against the first release
+
+[docs/performance.md](../docs/performance.md) has the final runs. Alternately on the same seven machines, with 7 GB of `blobs`:
+
+| Order | Commit | MB/s | Destination ratio | Highest steal time |
+| --- | --- | --- | --- | --- |
+| 1 | 94d3269 | 153 | 1.58 | 24% |
+| 2 | 4000748 | 67 | 1.43 | 49% |
+| 3 | 94d3269 | 165 | 1.82 | 8% |
+| 4 | 4000748 | 97 | 2.61 | 37% |
+| 5 | 94d3269 | 81 | 2.04 | 37% |
+
+Steal time moves the rate as much as the commit does, so this shows no firm gain. An earlier attempt gave 95 and 123 MB/s for the release and 103 for 94d3269. My script
+then swapped the data directories under a running client, so I stopped it. Commit 43bd387 was not run.
+
+On one machine with one real disk, alternately, the release ran at 200, 127 and 191 MB/s with ratios of 1.85, 1.78 and 1.69. Commit 94d3269 ran at 171, 156 and 169 with
+3.05, 3.05 and 3.46. **That is a regression.** On `native` the release ran at 49, 129 and 91 MB/s, against 136, 159 and 147.
+
+Eight moves ran at 42-57 MB/s against the release's 18, but mostly above the limit. With a warm page cache and a read-back of 16 MiB/s, the worst ratios were 1.92 and 2.29 at 53 and 51 MB/s,
+and 1.84 at 45 MB/s with a target of 1.25. With a cold page cache they were 5 to 467. A trace showed a leader at 3.75 of 4 cores that refused reads for seconds. The next comparison
+was up to 4 s away, and cut the rate by a sixth. The controller needs a fast reaction to refusals, and a limit on bulk CPU time.
+
+A ring of four moves ran at 85, 66 and 83 MB/s for its slowest, within 1.76. I had reused the seed of eight moves, so its other partitions held two data sets and failed the final scan.
+The moved partitions passed.
+
+On `cold`, three leaders handed over with the cause `disk_read` while their own reads saturated their disks. That delay belongs to the role and should not count.
