@@ -102,10 +102,11 @@ func (m *Mover) getCopiedBytes() uint64 {
 // GetProgress reports the state of the copy. DescribeMove adds what the catalog has decided.
 func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 	source, state := m.sources.GetNewestReport().GetState().GetSummary(), m.destination.state
+	copiedBytes := m.getCopiedBytes()
 	progress := &bulkmoverpb.MoveProgress{
 		State:       bulkmoverpb.MoveState_MOVE_STATE_COPYING,
-		CopiedBytes: m.getCopiedBytes(),
-		TotalBytes:  max(source.GetLogicalBytes(), m.getCopiedBytes()),
+		CopiedBytes: copiedBytes,
+		TotalBytes:  max(source.GetLogicalBytes(), copiedBytes),
 		LimitedBy:   m.findLimit(),
 	}
 	if state.GetSummary().GetVersion() > 0 {
