@@ -65,6 +65,8 @@ type Budget struct {
 	mutex sync.Mutex
 	// controller is in use while no other member leads.
 	controller groupController
+	// diskCapacity limits writes. It stays unmeasured if config.WithoutCapacity is set.
+	diskCapacity capacity
 	// report is replaced, never modified.
 	report *clusterpb.PacingReport
 	peers  map[uint64]peerReport
@@ -91,7 +93,7 @@ func NewBudget(config Config) *Budget {
 		report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{}, tickStartedAt: time.Now(),
 	}
 	b.controller.restart(0)
-	b.writes = &resource{name: "disk", bucket: newBucket(rate), queue: b.disk}
+	b.writes = &resource{bucket: newBucket(rate)}
 	b.reads = &resource{bucket: newBucket(rate)}
 	b.sends = &resource{bucket: newBucket(rate)}
 	b.receives = &resource{bucket: newBucket(rate)}
@@ -170,6 +172,9 @@ func (b *Budget) step(now time.Time) (remaining time.Duration) {
 		r.addTick(max(now.Sub(b.tickStartedAt), tickDuration/4), b.isPaused)
 		report.UsedBytesPerSecond = max(report.UsedBytesPerSecond, r.usage)
 	}
+	if hasQueue := b.disk.takeHasQueue(); !b.isPaused && !b.config.WithoutCapacity {
+		b.diskCapacity.addTick(b.writes.bucket.getRate(), b.writes.delivered, hasQueue)
+	}
 	b.decideForGroup(now, tick, report)
 	b.tickStartedAt, b.report = now, report
 	b.isPaused = pause{report.PauseStartTick, report.PauseTickCount}.containsTick(tick)
@@ -178,19 +183,21 @@ func (b *Budget) step(now time.Time) (remaining time.Duration) {
 	if groupLimit == 0 {
 		groupLimit = math.Inf(1)
 	}
+	diskLimit := b.diskCapacity.getLimit()
+	if b.writes.isBoundBy(diskLimit) {
+		report.Limit = "disk"
+	}
 	for _, r := range b.listResources() {
-		if b.config.WithoutCapacity {
-			r.capacity = capacity{}
+		limit := groupLimit
+		if r == b.writes {
+			limit = min(limit, diskLimit)
 		}
-		r.bucket.setRate(r.selectRate(groupLimit))
+		r.bucket.setRate(r.selectRate(limit))
 		if b.isPaused {
 			r.bucket.pauseUntil(now.Add(remaining + time.Millisecond))
 		}
-		switch {
-		case r.isBoundBy(groupLimit):
+		if r.isBoundBy(groupLimit) {
 			report.Limit = report.GroupSignal
-		case r.isBoundBy(r.capacity.getLimit()) && report.Limit == "":
-			report.Limit = r.name
 		}
 	}
 	return remaining
