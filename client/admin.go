@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
 const movePollInterval = 100 * time.Millisecond

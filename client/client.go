@@ -21,7 +21,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/porchester-graph/bulkmover/internal/security"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 )
 
 // DirectHeader is the metadata key that marks this client's direct calls. A node redirects a call that

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/multiplex"
-	"github.com/porchester-graph/bulkmover/internal/transport"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
 
 // startClusterNode starts a group of one mock node, behind the checks that a real node of clusterID applies.

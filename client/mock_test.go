@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/multiplex"
-	"github.com/porchester-graph/bulkmover/internal/resources"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/server/resources"
 )
 
 // mockHandler answers a unary call. A nil response stands for an empty message.

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 )
 
 const notMultiplexed = bulkmoverpb.CallBatch_Call_METHOD_UNSPECIFIED

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 )
 
 func TestOnlyCallsThatAreLikelySmallAreMultiplexed(t *testing.T) {

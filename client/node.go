@@ -21,8 +21,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/multiplex"
-	"github.com/porchester-graph/bulkmover/internal/writelimit"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/writelimit"
 )
 
 // suspicionDuration is how long calls avoid a node that has stalled, unless it answers sooner.

@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/porchester-graph/bulkmover/internal/multiplex"
-	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 )
 
 // filteredConnection passes each write through beforeWrite, which may block or return false to drop it.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/notify"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
 // A paused or disconnected leader gives no error, and a timeout cannot tell it from a slow call.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/internal/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 )
 
 const (

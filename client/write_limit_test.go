@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/multiplex"
-	"github.com/porchester-graph/bulkmover/internal/writelimit"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/writelimit"
 )
 
 func TestExcessWritesStayInTheClientAndDelayNoOtherCall(t *testing.T) {

@@ -6,13 +6,13 @@ Random fault tests find what their generator happens to reach. Other stores that
 published the faults that reached their users, so each of 30 such reports became a directed test, or an argument that it
 cannot arise here. The reports were read as excerpts, except case 13, and none was reproduced on the original system.
 
-The tests in `internal/scenario` run nine real processes each. They were written from the promises, by an author who had
+The tests in `internal/testing/scenario` run nine real processes each. They were written from the promises, by an author who had
 not written the product. Clients read and write throughout, every answer is compared with a model, contended keys are checked
 with Porcupine, and at the end every record is scanned and every replica is rescanned. A test fails if its fault did not fire.
 Processes can only be killed, so power loss is left to the tests on Pebble's crashable file system, and orders of
 messages that a process cannot be steered into are left to the [simulation](simulation.md).
 
-Below, a test name without a package is in `internal/scenario`.
+Below, a test name without a package is in `internal/testing/scenario`.
 
 ## Cutover and catch-up
 
@@ -167,7 +167,7 @@ With all nine nodes and the test on two cores that other work also used, gaps re
 The tests assert recovery and log the gaps. On an idle machine, this also asserts the bound:
 
 ```sh
-go test ./internal/scenario -count=1 -v -max-write-gap=2s
+go test ./internal/testing/scenario -count=1 -v -max-write-gap=2s
 ```
 
 The correction of `TestNoReplicaServesHalfMovedPartition` had a second review, also by a model: it waits for the same condition with the

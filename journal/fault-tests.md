@@ -3,7 +3,7 @@
 ## The problem
 
 The simulation runs the real state machines over a modelled Raft, store and network. It cannot find a fault in the
-Raft loop, admission, Pebble, gRPC or the process itself. `bulkmover fault-test` (`internal/faulttest`) covers those. Its
+Raft loop, admission, Pebble, gRPC or the process itself. `bulkmover fault-test` (`internal/testing/faulttest`) covers those. Its
 author had written none of the product, and it uses only the client, the command line, `/readyz`, logs and files.
 
 ## Design
@@ -43,7 +43,7 @@ of fault, trigger and action has fired.
 - **Progress.** A wait of 15 s suspends new faults, and one of 120 s is a violation. At the end every replica is a current voter,
   and no staged file or orphaned store remains.
 
-It does not check the 2 s write gap or latency, since faults overlap; `internal/scenario` and `bench` do. `kill -9` keeps the page
+It does not check the 2 s write gap or latency, since faults overlap; `internal/testing/scenario` and `bench` do. `kill -9` keeps the page
 cache, so power loss is left to the tests on a crashable file system. The control group's store files are not damaged, because nothing
 rescans them. A seed fixes the draws, but not the interleaving of processes.
 

@@ -32,7 +32,7 @@ takes 100 writes a second throughout. Then the follower restarts. The interrupte
 and the leader after half of the repair, and caps the follower's disk so that the repair takes at least 3 s.
 
 ```sh
-GOMAXPROCS=$(nproc) go test ./internal/scenario -count=1 -v -parallel=1 -timeout=2h \
+GOMAXPROCS=$(nproc) go test ./internal/testing/scenario -count=1 -v -parallel=1 -timeout=2h \
   -run TestFollowerReceivesOnlyWhatItMissed -repair-megabytes=1000 -step-timeout=30m
 ```
 

@@ -155,5 +155,5 @@ those tests passed, since they had other evidence; unit tests in `replica` and `
 
 One run of `bulkmover fault-test` with 50 moves (seed 21) had no violation, and fenced no replica as divergent.
 
-`replica_test.go` and `control_witness_test.go` cover each check by itself. `internal/scenario` has directed tests with processes. `bulkmover fault-test`
+`replica_test.go` and `control_witness_test.go` cover each check by itself. `internal/testing/scenario` has directed tests with processes. `bulkmover fault-test`
 wipes, rolls back and damages disks at random, and kills nodes during their recovery; see [fault-tests.md](fault-tests.md).

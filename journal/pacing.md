@@ -204,7 +204,7 @@ On `reference` with 3 GB, the leader's lower rate also lost: 184, 135 and 149 MB
 
 ## The controller in a model
 
-`internal/pacing/budget_test.go` closes the loop around two device models, at capacities of 30, 262 and 2,000 MB/s. Before the last change to the headroom, seed 0 gave:
+`move/pacing/budget_test.go` closes the loop around two device models, at capacities of 30, 262 and 2,000 MB/s. Before the last change to the headroom, seed 0 gave:
 
 | Device | Share of capacity | p99 ratio |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # One Pebble store per partition
 
-All figures come from `internal/partition`'s benchmarks with `GOMAXPROCS=4`, on a 32-core AMD EPYC
+All figures come from `internal/storage/partition`'s benchmarks with `GOMAXPROCS=4`, on a 32-core AMD EPYC
 virtual machine that other jobs kept at a load average of 10 to 150. Variants ran alternately. Compare
 figures within a table, not across tables: the same benchmark varied by a factor of two over an hour.
 Stores hold 1 GB unless stated, and were loaded through `ApplyWrites` with 10% of the keys overwritten

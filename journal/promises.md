@@ -104,7 +104,7 @@ for 420 and 450 s, against about 600 s before, and each had every kind of fault.
 The full rounds on `045a6f8` and `61b3dcd` ran for 600 s each, and each had every kind of fault. One further upgrade run on `0a8c06b` was stopped without a result:
 its fixed bulk rate equalled its write rate, so it could not converge.
 
-On `177d113` and `045a6f8`, `go test ./internal/simulation -run RandomFaults -seeds 1500` passed. So did `bulkmover fault-test --moves 40` with a new seed (8270906, then 8271105), and with
+On `177d113` and `045a6f8`, `go test ./internal/testing/simulation -run RandomFaults -seeds 1500` passed. So did `bulkmover fault-test --moves 40` with a new seed (8270906, then 8271105), and with
 seed 8270807, which had failed on `9ce3852` (finding 8). A seed does not fix the timing, so that pass alone does not prove the fix.
 On `61b3dcd`, the simulation and seed 8270807 passed again. The simulation does not model the omission of rewritten keys, so only the runs with processes cover it.
 

@@ -14,7 +14,7 @@ were acknowledged, and must go on truncating on a full disk.
 | One growing file | Measured below. Each fdatasync also commits the new size through the file system's journal. |
 | **Segments that are written with zeros ahead of the writer, and recycled** | Chosen. A commit overwrites allocated blocks, so it changes no metadata. |
 
-`BenchmarkLogSync` in `internal/staging` commits 1 KiB entries one at a time, with no disk limit. Three
+`BenchmarkLogSync` in `move/staging` commits 1 KiB entries one at a time, with no disk limit. Three
 alternating runs on a shared machine, in µs:
 
 | | p50 | p99 | p99.9 |
@@ -47,5 +47,5 @@ Memory is a cache of the last 8 MiB and one index element per 32 KiB of entries.
 
 `TestLogMatchesMemoryStorage` compares random appends, overwrites and truncations with raft's own storage.
 `TestPowerLossAtEveryFileOperation` restarts the log from a disk image at each operation, and
-`TestPowerLossDuringMove` in `internal/partition` does so with a staging area and a store on the same disk.
+`TestPowerLossDuringMove` in `internal/storage/partition` does so with a staging area and a store on the same disk.
 `FuzzDecodeRecord` and `FuzzOpen` cover the decoders.

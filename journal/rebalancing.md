@@ -37,7 +37,7 @@ destination at least as loaded as the source had been.
 - Sizes were first compared as bytes on disk. An end-to-end test then moved the larger of two partitions: both were still in memtables, at 0 bytes.
   The choice now uses logical bytes, and only the space check uses bytes on disk.
 
-`go test ./internal/rebalance -bench .` measures the chosen version. With 80 groups and 2,000 partitions at s = 0.5 it takes the peak
+`go test ./internal/server/rebalance -bench .` measures the chosen version. With 80 groups and 2,000 partitions at s = 0.5 it takes the peak
 from 2.00 to 1.10 in 63 moves; with 333 groups and 100,000 partitions, building and planning take 0.2 s.
 
 On a real cluster of 3 groups with 3,700 requests/s on group 1, three moves under checked traffic gave 1,070, 1,316 and 1,293 requests/s.

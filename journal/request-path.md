@@ -23,12 +23,12 @@ and few; each figure is one run, and a range covers three.
 
 Steps 1 and 2 both ended in an overload that sustained itself, so their rates measure that state, not the steps.
 
-1. **The stream** (`internal/multiplex`). Callers encode their own requests, and one goroutine sends whatever waits. Until the node has accepted the stream,
+1. **The stream** (`internal/rpc/multiplex`). Callers encode their own requests, and one goroutine sends whatever waits. Until the node has accepted the stream,
    calls are unary. That leaves connection failures, roles and older nodes to the existing code, and no call is ever sent on a stream that may be rejected.
    A call is marked as sent under the mutex that also cancels it, so "unsent" is exact. A value over 64 KiB is read again by a unary call, so it delays nothing.
 2. **Channel locks.** The leader used only 3.5 cores while calls took seconds. Every call selected on the replica's one `stopped` channel, and a select
    takes the runtime lock of each of its channels. That lock blocks the thread, not the goroutine: 15% of the profile was `lock2`, nearly all in futex calls.
-   Now each read has its own channel, `stopped` is 64 channels, and idle workers are a stack (`internal/workerpool`). Consecutive writes also apply under one
+   Now each read has its own channel, `stopped` is 64 channels, and idle workers are a stack (`internal/rpc/workerpool`). Consecutive writes also apply under one
    catalog lock. In the generator, 30% was stalled calls, each polling on its own goroutine every 25 ms; one goroutine now watches them all.
 3. **Retry storms.** Wrong guess: a full client queue returned `REASON_UNAVAILABLE`, so that a paused leader would be left. Every such call then visited
    a follower, which spent 3 cores on redirects. A full queue is now `REASON_OVERLOADED` with a doubling backoff, it starts a probe, and it holds 64 MiB

@@ -7,7 +7,7 @@ faults in one order, or terabytes, and real processes reach neither often or rep
 
 ## Design
 
-`internal/simulation` runs on one goroutine with a virtual clock and one seeded generator.
+`internal/testing/simulation` runs on one goroutine with a virtual clock and one seeded generator.
 
 | Real code | Modelled |
 | --- | --- |
@@ -40,9 +40,9 @@ A random seed draws the cluster, the sizes, the limits and a subset of the fault
 never occurs.
 
 ```
-go test ./internal/simulation                                                   # 150 seeds and the directed tests
-go test ./internal/simulation -run RandomFaults -seeds 10000 -timeout 1h -v     # the full run
-go test ./internal/simulation -run RandomFaults -first-seed 973 -seeds 1 -print-trace
+go test ./internal/testing/simulation                                                   # 150 seeds and the directed tests
+go test ./internal/testing/simulation -run RandomFaults -seeds 10000 -timeout 1h -v     # the full run
+go test ./internal/testing/simulation -run RandomFaults -first-seed 973 -seeds 1 -print-trace
 ```
 
 Limits of the model:

@@ -8,7 +8,7 @@ does not pace the disk: buffered data reaches it all at once, at the fsync.
 
 ## Options
 
-`BenchmarkLogSyncsDuringBulkWrites` in `internal/partition` stages 32 MiB files, one at a time, on the
+`BenchmarkLogSyncsDuringBulkWrites` in `internal/storage/partition` stages 32 MiB files, one at a time, on the
 `reference` disk (250 MiB/s, 1 ms added per sync), and commits a log entry every 10 ms. Four runs on a shared
 machine, on which the idle log's p50 was 1.9, 4.1, 2.7 and 9.9 ms and its p99 12, 60, 37 and 637 ms. The
 direct rows' p99 is therefore the machine's noise; the medians and the buffered rows are not.

@@ -25,7 +25,7 @@ CPU times are therefore high, and end-to-end differences under about 15% are noi
 
 ### One file stream
 
-`go test -bench OpenFile ./internal/transport`, `GOMAXPROCS=4`, four runs each. CPU is both ends together.
+`go test -bench OpenFile ./internal/rpc/transport`, `GOMAXPROCS=4`, four runs each. CPU is both ends together.
 
 | Variant | MB/s | CPU s/GB | Kept |
 | --- | --- | --- | --- |
@@ -51,7 +51,7 @@ The rate shows no cost. The CPU time rises by about 2.5 s/GB (11%); three copies
 
 ### Small requests
 
-`go test -bench SmallCall ./internal/transport`, `GOMAXPROCS=1`, one call at a time, CPU µs for both ends:
+`go test -bench SmallCall ./internal/rpc/transport`, `GOMAXPROCS=1`, one call at a time, CPU µs for both ends:
 
 | | Runs | Mean |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 
 Usage: scripts/make_upgrade_fixture.py BULKMOVER_BINARY OUTPUT.zip
 
-Run it with the binary of a release, and put the output in internal/scenario/testdata/upgrade. There,
+Run it with the binary of a release, and put the output in internal/testing/scenario/testdata/upgrade. There,
 TestDataOfEarlierReleaseOpensAndCompletes starts the current code on it. The archive has the directory of
 `bulkmover dev`, and expected.json with the acknowledged records and the IDs that the test needs.
 """

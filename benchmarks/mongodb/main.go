@@ -20,8 +20,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/porchester-graph/bulkmover/internal/benchmark"
-	"github.com/porchester-graph/bulkmover/internal/workload"
+	"github.com/porchester-graph/bulkmover/internal/bench/benchmark"
+	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 )
 
 const (

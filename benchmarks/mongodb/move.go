@@ -13,8 +13,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/porchester-graph/bulkmover/internal/notify"
-	"github.com/porchester-graph/bulkmover/internal/workload"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 )
 
 const probeName = "probe"

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
 func requireNoError(t *testing.T, err error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/benchmark"
+	"github.com/porchester-graph/bulkmover/internal/bench/benchmark"
 )
 
 func init() { registerCommand(newBenchCommand) }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/porchester-graph/bulkmover/internal/benchmark"
-	"github.com/porchester-graph/bulkmover/internal/strictjson"
+	"github.com/porchester-graph/bulkmover/internal/base/strictjson"
+	"github.com/porchester-graph/bulkmover/internal/bench/benchmark"
 )
 
 func newBenchTrafficCommand() *cobra.Command {

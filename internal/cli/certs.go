@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/porchester-graph/bulkmover/internal/security"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 )
 
 const day = 24 * time.Hour

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/porchester-graph/bulkmover/internal/security"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 )
 
 // deployment is the input of "cluster init".

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/porchester-graph/bulkmover/internal/security"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 )
 
 const (

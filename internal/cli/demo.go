@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/benchmark"
-	"github.com/porchester-graph/bulkmover/internal/textformat"
-	"github.com/porchester-graph/bulkmover/internal/workload"
+	"github.com/porchester-graph/bulkmover/internal/base/textformat"
+	"github.com/porchester-graph/bulkmover/internal/bench/benchmark"
+	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 )
 
 // demoMaxRate keeps the move on the screen for long enough to watch it.

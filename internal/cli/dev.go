@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/porchester-graph/bulkmover/internal/localcluster"
-	"github.com/porchester-graph/bulkmover/internal/security"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
 // defaultBasePort puts the control group at defaultEndpoints.

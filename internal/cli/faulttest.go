@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/porchester-graph/bulkmover/internal/faulttest"
+	"github.com/porchester-graph/bulkmover/internal/testing/faulttest"
 )
 
 // maxConcurrentFaults is the number of nodes, each of which takes one fault at a time.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/textformat"
+	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
 func init() { registerCommand(newImportCommand) }

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/textformat"
+	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
 // assumedMoveRate estimates a move's duration in a cluster that has measured no move.

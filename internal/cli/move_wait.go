@@ -10,7 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
-	"github.com/porchester-graph/bulkmover/internal/textformat"
+	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
 // maxMoveReportAge is how long a wait outlasts an outage of the control group, which does not stop a move.

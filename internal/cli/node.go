@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/porchester-graph/bulkmover/internal/logbuffer"
-	"github.com/porchester-graph/bulkmover/internal/node"
-	"github.com/porchester-graph/bulkmover/internal/storecopy"
+	"github.com/porchester-graph/bulkmover/internal/base/logbuffer"
+	"github.com/porchester-graph/bulkmover/internal/server/node"
+	"github.com/porchester-graph/bulkmover/internal/server/storecopy"
 )
 
 func init() { registerCommand(newNodeCommand) }

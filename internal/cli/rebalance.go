@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/rebalance"
+	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
 
 func init() { registerCommand(newRebalanceCommand) }

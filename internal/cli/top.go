@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/notify"
-	"github.com/porchester-graph/bulkmover/internal/rebalance"
-	"github.com/porchester-graph/bulkmover/internal/textformat"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/base/textformat"
+	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
 
 func init() { registerCommand(newTopCommand) }

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/internal/keyrange"
-	"github.com/porchester-graph/bulkmover/internal/textformat"
+	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 const (

@@ -2,7 +2,7 @@ package storemachine
 
 import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 // hasCommittedSummary reports whether a store in state holds exactly what the source of its move committed.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 // NewSnapshotBoundLimit returns the limit that this binary puts in the chunks that it exports. It can be tuned,

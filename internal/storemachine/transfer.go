@@ -2,7 +2,7 @@ package storemachine
 
 import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 // acceptsChunk reports whether a receiver applies chunk: its range is not empty and is disjoint

@@ -11,7 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/transport"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
 
 // StepInterval is the longest time between two steps of a state machine.

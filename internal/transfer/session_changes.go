@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 // WindowChangeBatches is the most change batches that a session has between export and apply. Each

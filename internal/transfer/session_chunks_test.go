@@ -7,7 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/keyrange"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 // chunkFixture drives a session from source nodes 1 to 3 to destination nodes 4 to 6. Nodes 3 and 6 lead.

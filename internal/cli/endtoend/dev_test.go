@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/porchester-graph/bulkmover/internal/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
 // requireNodeFailure runs node's command with flags that override its own.

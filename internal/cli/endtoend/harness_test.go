@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/internal/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
 const waitTimeout = 2 * time.Minute

@@ -1,0 +1,288 @@
+package multiplex
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+const (
+	// reopenInterval spaces the attempts to open a stream at a node that rejects it.
+	reopenInterval = time.Second
+	// MaxSentCalls unanswered calls stop further messages. It is below the limit of the smallest node, so that
+	// a burst waits in the client, where it costs nothing, instead of being refused and repeated.
+	MaxSentCalls = 4096
+	// With busySentCalls unanswered, messages are busyInterval apart. Each message wakes threads
+	// in three nodes, so this saves a sixth of the CPU time of a busy stream (journal/request-path.md).
+	busySentCalls = 32
+	busyInterval  = 250 * time.Microsecond
+	// A slow stream sends messagesPerLatency messages in the time that a call takes, if that puts them
+	// at least minSlowInterval apart. The cost per message then falls as a node nears saturation.
+	messagesPerLatency               = 8
+	minSlowInterval, maxSlowInterval = 500 * time.Microsecond, 3 * time.Millisecond
+	latencyAverageMessages           = 16
+)
+
+// ErrQueueFull means that a call was not sent, because the node does not receive calls as fast as they are made.
+var ErrQueueFull = errors.New("the queue of unsent calls is full")
+
+// Client multiplexes calls over one connection. It is safe for concurrent use.
+type Client struct {
+	ctx        context.Context
+	connection grpc.ClientConnInterface
+	// isRunning is true while a goroutine opens or receives from a stream.
+	isRunning atomic.Bool
+	// stream is nil unless the node has accepted it.
+	stream atomic.Pointer[clientStream]
+}
+
+// NewClient returns a client whose streams end with ctx. It opens one on first use.
+func NewClient(ctx context.Context, connection grpc.ClientConnInterface) *Client {
+	return &Client{ctx: ctx, connection: connection}
+}
+
+// IsOpen reports whether the node has accepted a stream that has not ended.
+func (c *Client) IsOpen() bool { return c.stream.Load() != nil }
+
+// Start queues one call, and does not retain request. The caller must then call Wait. The errors are
+// ErrRequiresUnary and ErrQueueFull.
+//
+// Start does not wait for a stream to open. So the unary call reports every failure to connect or
+// to authorize, and serves a node without KV.Multiplex.
+func (c *Client) Start(ctx context.Context, method Method, request proto.Message) (*Call, error) {
+	stream := c.stream.Load()
+	if stream == nil && c.isRunning.CompareAndSwap(false, true) {
+		go c.runStream()
+	}
+	size := proto.Size(request)
+	if stream == nil || size > MaxPayloadBytes || ctx.Err() != nil {
+		return nil, ErrRequiresUnary
+	}
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(make([]byte, 0, size), request)
+	if err != nil {
+		return nil, ErrRequiresUnary
+	}
+	call := &Call{stream: stream, message: bulkmoverpb.CallBatch_Call{Method: method, Request: encoded}, done: make(chan struct{})}
+	call.deadline, _ = ctx.Deadline()
+	if err := stream.enqueueCall(call); err != nil {
+		return nil, err
+	}
+	return call, nil
+}
+
+func (c *Client) runStream() {
+	defer c.isRunning.Store(false)
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	opened, err := bulkmoverpb.NewKVClient(c.connection).Multiplex(ctx)
+	if err != nil {
+		return
+	}
+	// A stream that ends without headers gives nil and no error.
+	if header, _ := opened.Header(); header == nil {
+		_ = notify.Sleep(ctx, reopenInterval)
+		return
+	}
+	stream := &clientStream{stream: opened, wake: make(chan struct{}, 1), pending: map[uint64]*Call{}}
+	go stream.sendCalls(ctx)
+	c.stream.Store(stream)
+	err = stream.receiveResults()
+	c.stream.Store(nil)
+	stream.close(status.Errorf(codes.Unavailable, "the stream ended before the call was answered: %s", status.Convert(err).Message()))
+}
+
+type clientStream struct {
+	stream bulkmoverpb.KV_MultiplexClient
+	wake   chan struct{}
+	// incoming is a stack of the calls that are not yet pending, or closedMarker. Callers take no mutex:
+	// after a pause, thousands would hand it over one thread wake-up at a time, slower than calls arrive.
+	incoming atomic.Pointer[Call]
+	// queuedBytes counts incoming and unsent.
+	queuedBytes atomic.Int64
+
+	mutex  sync.Mutex
+	lastID uint64
+	// pending holds the calls that have not ended, by ID. It is nil after close.
+	pending map[uint64]*Call
+	// sentCount is the number of pending calls that have been sent.
+	sentCount int
+	// latency is a moving average over the first call of each message received.
+	latency time.Duration
+	// unsent can include calls that have ended, which are never sent.
+	unsent queue[*Call]
+}
+
+var closedMarker = &Call{}
+
+func (s *clientStream) enqueueCall(call *Call) error {
+	if s.queuedBytes.Load() >= maxQueuedCallBytes {
+		return ErrQueueFull
+	}
+	s.queuedBytes.Add(int64(len(call.message.Request) + itemOverheadBytes))
+	for {
+		previous := s.incoming.Load()
+		if previous == closedMarker {
+			return ErrRequiresUnary
+		}
+		if call.next = previous; s.incoming.CompareAndSwap(previous, call) {
+			notify.Wake(s.wake)
+			return nil
+		}
+	}
+}
+
+// admitCallsLocked makes the incoming calls pending, oldest first, and replaces them with nil or closedMarker.
+func (s *clientStream) admitCallsLocked(replacement *Call) {
+	if s.pending == nil {
+		return
+	}
+	var oldest *Call
+	for call := s.incoming.Swap(replacement); call != nil; {
+		call.next, oldest, call = oldest, call, call.next
+	}
+	for call := oldest; call != nil; call.next, call = nil, call.next {
+		s.lastID++
+		call.message.Id, s.pending[s.lastID] = s.lastID, call
+		s.unsent.push(call, len(call.message.Request))
+	}
+}
+
+// failCall ends call, unless it has ended: with errIfSent if it may have reached the node.
+func (s *clientStream) failCall(call *Call, errIfSent error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.admitCallsLocked(nil)
+	s.failCallLocked(call, errIfSent)
+}
+
+func (s *clientStream) failCallLocked(call *Call, errIfSent error) {
+	if s.pending[call.message.Id] == nil {
+		return
+	}
+	delete(s.pending, call.message.Id)
+	if call.err = ErrRequiresUnary; call.isSent {
+		call.err = errIfSent
+		s.sentCount--
+		notify.Wake(s.wake)
+	}
+	close(call.done)
+}
+
+func (s *clientStream) close(errIfSent error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.admitCallsLocked(closedMarker)
+	for _, call := range s.pending {
+		s.failCallLocked(call, errIfSent)
+	}
+	s.pending = nil
+}
+
+// sendCalls returns when the stream ends, which receiveResults reports.
+func (s *clientStream) sendCalls(ctx context.Context) {
+	var calls []*Call
+	for {
+		s.mutex.Lock()
+		s.admitCallsLocked(nil)
+		if calls = calls[:0]; s.canSendLocked() {
+			previousBytes := s.unsent.byteCount
+			calls = s.unsent.popBatch(calls)
+			s.queuedBytes.Add(int64(s.unsent.byteCount - previousBytes))
+		}
+		batch := s.markSentLocked(calls)
+		hasMore, interval := s.canSendLocked(), s.getSendIntervalLocked()
+		s.mutex.Unlock()
+		clear(calls)
+		if len(batch.Calls) > 0 && s.stream.Send(batch) != nil {
+			return
+		}
+		if !hasMore {
+			time.Sleep(interval)
+			select {
+			case <-s.wake:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (s *clientStream) getSendIntervalLocked() time.Duration {
+	// A message with more than one group of calls saves little more.
+	interval := s.latency / time.Duration(max(messagesPerLatency, s.sentCount/maxGroupCalls))
+	switch {
+	case s.sentCount >= messagesPerLatency && interval >= minSlowInterval:
+		return min(interval, maxSlowInterval)
+	case s.sentCount >= busySentCalls:
+		return busyInterval
+	}
+	return 0
+}
+
+func (s *clientStream) canSendLocked() bool {
+	return len(s.unsent.items) > 0 && s.sentCount < MaxSentCalls
+}
+
+// markSentLocked returns the message for those of calls that have not ended. Its timeout is their longest.
+func (s *clientStream) markSentLocked(calls []*Call) *bulkmoverpb.CallBatch {
+	batch := &bulkmoverpb.CallBatch{Calls: make([]*bulkmoverpb.CallBatch_Call, 0, len(calls))}
+	var latestDeadline time.Time
+	isUnlimited, now := false, time.Now()
+	for _, call := range calls {
+		if call.err != nil {
+			continue
+		}
+		call.isSent, call.sentAt, batch.Calls = true, now, append(batch.Calls, &call.message)
+		isUnlimited = isUnlimited || call.deadline.IsZero()
+		if call.deadline.After(latestDeadline) {
+			latestDeadline = call.deadline
+		}
+	}
+	s.sentCount += len(batch.Calls)
+	if !isUnlimited {
+		batch.TimeoutMs = uint32(min(max(time.Until(latestDeadline).Milliseconds(), 0)+1, math.MaxUint32))
+	}
+	return batch
+}
+
+func (s *clientStream) receiveResults() error {
+	var answered []*Call
+	for {
+		batch, err := s.stream.Recv()
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		for _, result := range batch.Results {
+			if call := s.pending[result.Id]; call != nil && call.isSent {
+				delete(s.pending, result.Id)
+				call.result, answered = result, append(answered, call)
+			}
+		}
+		if s.sentCount -= len(answered); len(answered) > 0 {
+			s.latency += (time.Since(answered[0].sentAt) - s.latency) / latencyAverageMessages
+		}
+		canSend := s.canSendLocked()
+		s.mutex.Unlock()
+		if canSend {
+			notify.Wake(s.wake)
+		}
+		// Waking a goroutine can take a system call, so the mutex is released first.
+		for _, call := range answered {
+			close(call.done)
+		}
+		clear(answered)
+		answered = answered[:0]
+	}
+}

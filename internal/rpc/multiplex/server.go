@@ -1,0 +1,197 @@
+package multiplex
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/workerpool"
+	"github.com/porchester-graph/bulkmover/internal/server/resources"
+)
+
+// workerBytes is charged to each call in progress for its stack.
+const workerBytes = 8 << 10
+
+// Handler serves the calls.
+type Handler struct {
+	// Serve returns ErrRequiresUnary for a method that it does not know, and in place of records over MaxPayloadBytes.
+	Serve func(ctx context.Context, method Method, request []byte) (proto.Message, error)
+	// PrepareReads, if set, does the waiting that several reads can share, and returns the context to serve them with.
+	PrepareReads func(ctx context.Context) context.Context
+}
+
+// Server runs the calls of its streams concurrently: none waits for another for more than sharedWorkerTimeout.
+type Server struct {
+	handler Handler
+	workers *workerpool.Pool[task]
+	// runningBytes counts the calls in progress on all streams, up to maxRunningBytes.
+	runningBytes atomic.Int64
+	// backlogBytes is the sum of the streams' backlogBytes. Reads are refused from maxBacklogBytes.
+	backlogBytes atomic.Int64
+
+	maxRunningBytes, maxBacklogBytes int64
+	largeQueueLimitBytes             int
+	// The statuses of an overloaded node are encoded once, so that a refusal costs less than a call.
+	tooManyCallsStatus, tooManyResultsStatus []byte
+}
+
+// NewServer returns a server that passes each call to handler, within the CallBytes and ResultBytes of budget.
+// The caller bounds the number of streams.
+func NewServer(handler Handler, budget *resources.Budget) *Server {
+	s := &Server{handler: handler, maxRunningBytes: budget.CallBytes, maxBacklogBytes: budget.ResultBytes}
+	s.largeQueueLimitBytes = maxLargeQueueBytes
+	s.tooManyCallsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+		"the node is at its limit of %d bytes of calls in progress (%v)", budget.CallBytes, budget))
+	s.tooManyResultsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+		"results that clients have not received are at the limit of %d bytes per stream or %d per node (%v)",
+		maxQueuedResultBytes, budget.ResultBytes, budget))
+	s.workers = workerpool.New(s.runTask)
+	return s
+}
+
+type streamKey struct{}
+
+// IsMultiplexed reports whether ctx is that of a call that a Server has passed to its handler.
+func IsMultiplexed(ctx context.Context) bool { return ctx.Value(streamKey{}) != nil }
+
+// Close ends the idle workers. Every call of Serve must have returned.
+func (s *Server) Close() { s.workers.Close() }
+
+// Serve implements KV.Multiplex. It returns after the handlers of the stream's calls have.
+func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
+	accepted := &serverStream{server: s, stream: stream, ctx: context.WithValue(stream.Context(), streamKey{}, true)}
+	accepted.hasResults.L, accepted.hasSpace.L = &accepted.mutex, &accepted.mutex
+	var sender sync.WaitGroup
+	sender.Go(accepted.sendResults)
+	defer sender.Wait()
+	defer accepted.close()
+	for {
+		accepted.waitForSpace()
+		batch, err := stream.Recv()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case len(batch.Calls) > bulkmoverpb.MaxMultiplexedCalls:
+			return bulkmoverpb.NewInvalid("the message has more calls than the limit of %d", bulkmoverpb.MaxMultiplexedCalls)
+		}
+		for calls := range slices.Chunk(batch.Calls, maxGroupCalls) {
+			s.startGroup(accepted, calls, time.Duration(batch.TimeoutMs)*time.Millisecond)
+		}
+	}
+}
+
+func encodeResult(response proto.Message, err error) *bulkmoverpb.ResultBatch_Result {
+	result := &bulkmoverpb.ResultBatch_Result{}
+	if err == nil {
+		result.Response, err = proto.Marshal(response)
+	}
+	if result.RequiresUnary = errors.Is(err, ErrRequiresUnary); err != nil && !result.RequiresUnary {
+		result.Status = encodeStatus(err)
+	}
+	return result
+}
+
+// encodeStatus converts err as gRPC does the error of a unary handler.
+func encodeStatus(err error) []byte {
+	converted, isStatus := status.FromError(err)
+	if !isStatus {
+		converted = status.FromContextError(err)
+	}
+	message := converted.Proto()
+	message.Message = strings.ToValidUTF8(message.Message, "\uFFFD")
+	encoded, _ := proto.Marshal(message) // Only invalid UTF-8 can fail.
+	return encoded
+}
+
+type serverStream struct {
+	server *Server
+	stream bulkmoverpb.KV_MultiplexServer
+	ctx    context.Context
+	// groups counts the call groups that have a call in progress.
+	groups sync.WaitGroup
+
+	mutex                sync.Mutex
+	hasResults, hasSpace sync.Cond
+	// unsent exceeds its limit only by results without a value, of calls that began before it was full.
+	unsent queue[*bulkmoverpb.ResultBatch_Result]
+	// backlogBytes is what unsent holds beyond one message.
+	backlogBytes int
+	isClosed     bool
+}
+
+// isFullLocked is false for a stream without a backlog, so stalled clients do not stop the others.
+func (s *serverStream) isFullLocked() bool {
+	return s.unsent.byteCount >= maxQueuedResultBytes || s.backlogBytes > 0 && s.server.backlogBytes.Load() >= s.server.maxBacklogBytes
+}
+
+func (s *serverStream) updateBacklogLocked() {
+	if addedBytes := max(s.unsent.byteCount-targetBatchBytes, 0) - s.backlogBytes; addedBytes != 0 {
+		s.backlogBytes += addedBytes
+		s.server.backlogBytes.Add(int64(addedBytes))
+	}
+}
+
+// waitForSpace stops the calls of a client that does not receive its results.
+func (s *serverStream) waitForSpace() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.isFullLocked() {
+		s.hasSpace.Wait()
+	}
+}
+
+func (s *serverStream) enqueueResult(result *bulkmoverpb.ResultBatch_Result, isRead bool) {
+	s.mutex.Lock()
+	isLarge := len(result.Response) > maxSmallResponseBytes
+	switch {
+	case isRead && isLarge && (s.unsent.byteCount >= s.server.largeQueueLimitBytes || s.isFullLocked()):
+		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, RequiresUnary: true}
+	case isRead && s.isFullLocked():
+		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, Status: s.server.tooManyResultsStatus}
+	}
+	s.unsent.push(result, len(result.Response)+len(result.Status))
+	s.updateBacklogLocked()
+	s.mutex.Unlock()
+	s.hasResults.Signal()
+}
+
+// close waits for the calls in progress, and makes sendResults return after their results.
+func (s *serverStream) close() {
+	s.groups.Wait()
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.hasResults.Signal()
+}
+
+func (s *serverStream) sendResults() {
+	for {
+		s.mutex.Lock()
+		for len(s.unsent.items) == 0 && !s.isClosed {
+			s.hasResults.Wait()
+		}
+		results := s.unsent.popBatch(make([]*bulkmoverpb.ResultBatch_Result, 0, min(len(s.unsent.items), bulkmoverpb.MaxMultiplexedCalls)))
+		s.updateBacklogLocked()
+		s.mutex.Unlock()
+		if len(results) == 0 {
+			return
+		}
+		s.hasSpace.Signal()
+		// A failure ends the stream, which Serve reports. The queue must still be drained.
+		_ = s.stream.Send(&bulkmoverpb.ResultBatch{Results: results})
+	}
+}

@@ -1,0 +1,254 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+)
+
+// listConcurrency bounds the groups that ListPartitions reads at once.
+const listConcurrency = 32
+
+// GetPartition returns a linearizable summary from the partition's owner.
+func (s *Service) GetPartition(ctx context.Context, request *bulkmoverpb.PartitionRequest) (*bulkmoverpb.Partition, error) {
+	current, err := s.getConfirmedSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return current.describePartition(ctx, request.Name)
+}
+
+func (s *session) describePartition(ctx context.Context, name string) (partition *bulkmoverpb.Partition, err error) {
+	creationID := s.getCreationID(name)
+	err = s.callOwner(ctx, name, func(ctx context.Context, owner *group) error {
+		partition, err = owner.describePartition(ctx, name)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	partition.CreationId = creationID
+	return partition, nil
+}
+
+// getCreationID returns 0 if the partition does not exist. Call it before asking the owner, so that the
+// figures of a dropped partition never get the ID of the one that replaced it.
+func (s *session) getCreationID(name string) uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.entries[name].GetOperationId()
+}
+
+func (g *group) describePartition(ctx context.Context, name string) (*bulkmoverpb.Partition, error) {
+	response, err := g.leader.DescribePartitions(ctx, &clusterpb.DescribePartitionsRequest{Partition: name})
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Partitions) != 1 {
+		return nil, bulkmoverpb.NewUnavailable("%d summaries were returned for partition %q; expected 1", len(response.Partitions), name)
+	}
+	response.Partitions[0].Group = g.id
+	return response.Partitions[0], nil
+}
+
+// callOwner repeats call, which must be idempotent, until the partition's owner answers or callTimeout
+// passes. It follows a redirect, since the directory changes only after a cutover.
+func (s *session) callOwner(ctx context.Context, name string, call func(ctx context.Context, owner *group) error) error {
+	if err := bulkmoverpb.ValidatePartitionName(name); err != nil {
+		return err
+	}
+	ctx, cancel := s.newCallContext(ctx, callTimeout)
+	defer cancel()
+	for {
+		route, err := s.getRoute(name)
+		if err != nil {
+			return err
+		}
+		owner, err := s.getGroup(route.Group)
+		if err != nil {
+			return err
+		}
+		err = call(ctx, owner)
+		if refusal := bulkmoverpb.GetRefusal(err); refusal.GetReason() == bulkmoverpb.Refusal_REASON_MOVED && refusal.Route != nil {
+			if next, lookupError := s.getGroup(refusal.Route.Group); lookupError == nil {
+				owner, err = next, call(ctx, next)
+			}
+		}
+		switch {
+		case err == nil:
+			return nil
+		case s.ctx.Err() != nil:
+			return s.newEndedRefusal()
+		case isRejected(err) || notify.Sleep(ctx, retryInterval/4) != nil:
+			return convertReadError(owner.id, err)
+		}
+	}
+}
+
+// ListPartitions returns every partition with its owner's summary. It fails if an owner is unavailable.
+func (s *Service) ListPartitions(ctx context.Context, _ *bulkmoverpb.ListPartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error) {
+	current, err := s.getConfirmedSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	entriesByOwner := map[*group][]*clusterpb.DirectoryEntry{}
+	current.mutex.RLock()
+	for _, entry := range current.entries {
+		if entry.State != clusterpb.DirectoryEntry_STATE_CREATING {
+			owner := current.groups[entry.Group]
+			entriesByOwner[owner] = append(entriesByOwner[owner], entry)
+		}
+	}
+	current.mutex.RUnlock()
+
+	response := &bulkmoverpb.ListPartitionsResponse{}
+	var responseMutex sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(listConcurrency)
+	for owner, entries := range entriesByOwner {
+		calls.Go(func() error {
+			partitions, err := current.describeGroupPartitions(ctx, owner, entries)
+			responseMutex.Lock()
+			defer responseMutex.Unlock()
+			response.Partitions = append(response.Partitions, partitions...)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(response.Partitions, func(a, b *bulkmoverpb.Partition) int { return cmp.Compare(a.Name, b.Name) })
+	return response, nil
+}
+
+// describeGroupPartitions describes the partitions that the directory assigns to owner. It omits those
+// dropped meanwhile.
+func (s *session) describeGroupPartitions(ctx context.Context, owner *group, entries []*clusterpb.DirectoryEntry) ([]*bulkmoverpb.Partition, error) {
+	callContext, cancel := s.newCallContext(ctx, callTimeout)
+	defer cancel()
+	response, err := owner.leader.DescribePartitions(callContext, &clusterpb.DescribePartitionsRequest{})
+	if err != nil {
+		return nil, convertReadError(owner.id, err)
+	}
+	owned := make(map[string]*bulkmoverpb.Partition, len(response.Partitions))
+	for _, partition := range response.Partitions {
+		partition.Group = owner.id
+		owned[partition.Name] = partition
+	}
+	partitions := make([]*bulkmoverpb.Partition, 0, len(entries))
+	for _, entry := range entries {
+		partition := owned[entry.Name]
+		if partition == nil {
+			partition, err = s.describePartition(ctx, entry.Name)
+			if getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+				continue
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		partition.CreationId = entry.OperationId
+		partitions = append(partitions, partition)
+	}
+	return partitions, nil
+}
+
+// VerifyPartition rescans every member's copy at one log index. The rescans have no timeout but ctx's.
+func (s *Service) VerifyPartition(ctx context.Context, request *bulkmoverpb.PartitionRequest) (*bulkmoverpb.Verification, error) {
+	current, err := s.beginAction(ctx, "VerifyPartition", request)
+	if err != nil {
+		return nil, err
+	}
+	var nodes []*bulkmoverpb.NodeAddress
+	var groupID uint64
+	var proposal *clusterpb.ProposeResponse
+	err = current.callOwner(ctx, request.Name, func(ctx context.Context, owner *group) (err error) {
+		// A recorded membership could omit a member, which would then pass unchecked.
+		if !current.refreshGroup(ctx, owner, time.Now()).isAnswered {
+			return bulkmoverpb.NewUnavailable("no leader reported the membership")
+		}
+		groupID, nodes = owner.id, current.getNodes(owner)
+		proposal, err = owner.leader.Propose(ctx, &clusterpb.Command{Kind: &clusterpb.Command_VerifyPartition{
+			VerifyPartition: &clusterpb.VerifyPartition{Partition: request.Name},
+		}})
+		if isRejected(err) {
+			// A read returns the redirect if the partition has moved.
+			_, readError := owner.describePartition(ctx, request.Name)
+			return cmp.Or(readError, err)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	scans := make([]replicaScan, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() { scans[index] = s.scanReplica(ctx, groupID, node, proposal) })
+	}
+	calls.Wait()
+	return buildVerification(request.Name, scans), nil
+}
+
+// replicaScan is one member's answer to VerifyStore. Exactly one of response and err is set.
+type replicaScan struct {
+	node     *bulkmoverpb.NodeAddress
+	response *clusterpb.VerifyStoreResponse
+	err      error
+}
+
+func (s *Service) scanReplica(ctx context.Context, groupID uint64, node *bulkmoverpb.NodeAddress, proposal *clusterpb.ProposeResponse) replicaScan {
+	connection, err := s.config.Pool.Get(clusterpb.NewPeerAddress(groupID, node.Id, node.Address), transport.ClassControl)
+	if err != nil {
+		return replicaScan{node: node, err: err}
+	}
+	request := &clusterpb.VerifyStoreRequest{StoreId: proposal.StoreId, Index: proposal.Index}
+	response, err := clusterpb.NewPeerClient(connection).VerifyStore(ctx, request)
+	return replicaScan{node: node, response: response, err: err}
+}
+
+// buildVerification compares each scan with the summary that most replicas maintain.
+func buildVerification(name string, scans []replicaScan) *bulkmoverpb.Verification {
+	var reference *clusterpb.Summary
+	highestCount := 0
+	for _, candidate := range scans {
+		matchCount := 0
+		for _, scan := range scans {
+			if candidate.err == nil && scan.err == nil && isSameSummary(candidate.response.Maintained, scan.response.Maintained) {
+				matchCount++
+			}
+		}
+		if matchCount > highestCount {
+			reference, highestCount = candidate.response.Maintained, matchCount
+		}
+	}
+	verification := &bulkmoverpb.Verification{Name: name, Consistent: highestCount > 0 && highestCount == len(scans)}
+	if highestCount > 0 {
+		verification.Version, verification.Digest = reference.GetVersion(), reference.FormatDigest()
+	}
+	for _, scan := range scans {
+		replica := &bulkmoverpb.Verification_Replica{NodeId: scan.node.Id}
+		if scan.err != nil {
+			replica.Error = scan.node.Address + ": " + getMessage(scan.err)
+		} else {
+			scanned := scan.response.Scanned
+			replica.Digest, replica.KeyCount = scanned.FormatDigest(), scanned.GetKeyCount()
+			verification.Consistent = verification.Consistent && scanned.HasSameRecords(reference)
+		}
+		verification.Replicas = append(verification.Replicas, replica)
+	}
+	return verification
+}
+
+func isSameSummary(a, b *clusterpb.Summary) bool {
+	return a.GetVersion() == b.GetVersion() && a.HasSameRecords(b)
+}

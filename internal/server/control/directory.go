@@ -1,0 +1,239 @@
+package control
+
+import (
+	"context"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+// maxIntentCount bounds the unfinished creations and drops, each of which has a worker.
+const maxIntentCount = 10_000
+
+// partitionIntent is an unfinished creation or drop.
+type partitionIntent struct {
+	// finished is closed once the result is durable. It stays open if the session ends first.
+	finished chan struct{}
+	// err is the operation's result; it is set before finished is closed.
+	err error
+}
+
+// Lookup returns a partition's route from memory. A stale route only causes a redirect, but
+// REASON_NOT_FOUND is final, so it requires confirmed leadership.
+func (s *Service) Lookup(ctx context.Context, request *bulkmoverpb.LookupRequest) (*bulkmoverpb.Route, error) {
+	if err := bulkmoverpb.ValidatePartitionName(request.Partition); err != nil {
+		return nil, err
+	}
+	current, err := s.getSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if route, err := current.getRoute(request.Partition); err == nil {
+		return route, nil
+	}
+	if current, err = s.getConfirmedSession(ctx); err != nil {
+		return nil, err
+	}
+	return current.getRoute(request.Partition)
+}
+
+func (s *session) getRoute(name string) (*bulkmoverpb.Route, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	entry, err := s.findEntry(name)
+	if err != nil {
+		return nil, err
+	}
+	owner := s.groups[entry.Group]
+	route := &bulkmoverpb.Route{Group: entry.Group, Epoch: entry.Epoch, Addresses: listAddresses(owner.record.Nodes)}
+	owner.mutex.Lock()
+	poll := owner.latest
+	owner.mutex.Unlock()
+	for _, node := range owner.record.Nodes {
+		if poll.isAnswered && node.Id == poll.status.LeaderNodeId {
+			route.LeaderAddress = node.Address
+		}
+	}
+	return route, nil
+}
+
+// findEntry returns the entry of a partition whose creation has finished. It requires mutex.
+func (s *session) findEntry(name string) (*clusterpb.DirectoryEntry, error) {
+	entry := s.entries[name]
+	if entry == nil {
+		return nil, newNotFound("partition %q does not exist", name)
+	}
+	if entry.State == clusterpb.DirectoryEntry_STATE_CREATING {
+		return nil, newNotFound("partition %q does not exist yet: group %d has not confirmed its creation", name, entry.Group)
+	}
+	return entry, nil
+}
+
+// CreatePartition returns once the group serves the new, empty partition.
+func (s *Service) CreatePartition(ctx context.Context, request *bulkmoverpb.CreatePartitionRequest) (*bulkmoverpb.Partition, error) {
+	current, err := s.beginAction(ctx, "CreatePartition", request)
+	if err != nil {
+		return nil, err
+	}
+	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
+		return nil, err
+	}
+	var intent *partitionIntent
+	err = current.runTransaction(func(changes *changeSet) error {
+		if err := current.checkDataGroup(request.Group); err != nil {
+			return err
+		}
+		switch entry := current.entries[request.Name]; {
+		case entry == nil:
+		case entry.State == clusterpb.DirectoryEntry_STATE_DROPPING:
+			return bulkmoverpb.NewInvalid("partition %q still exists: group %d has not confirmed its drop", entry.Name, entry.Group)
+		default:
+			return bulkmoverpb.NewInvalid("partition %q already exists in group %d", entry.Name, entry.Group)
+		}
+		entry := changes.editEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: request.Group, Epoch: 1})
+		intent, err = current.beginIntent(changes, entry, clusterpb.DirectoryEntry_STATE_CREATING)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := current.waitForIntent(ctx, intent, "creation", request.Name); err != nil {
+		return nil, err
+	}
+	emptyDigest := (&clusterpb.Summary{}).FormatDigest()
+	return &bulkmoverpb.Partition{Name: request.Name, Group: request.Group, Epoch: 1, Digest: emptyDigest}, nil
+}
+
+// DropPartition returns once neither the group nor the directory has the partition. It also releases
+// the copy that the partition's last move retained.
+func (s *Service) DropPartition(ctx context.Context, request *bulkmoverpb.PartitionRequest) (*bulkmoverpb.Empty, error) {
+	current, err := s.beginAction(ctx, "DropPartition", request)
+	if err != nil {
+		return nil, err
+	}
+	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
+		return nil, err
+	}
+	var intent *partitionIntent
+	err = current.runTransaction(func(changes *changeSet) error {
+		entry := current.entries[request.Name]
+		if entry == nil {
+			return newNotFound("partition %q does not exist", request.Name)
+		}
+		if id, isMoving := current.openMoveIDByPartition[entry.Name]; isMoving {
+			return bulkmoverpb.NewInvalid("partition %q cannot be dropped during move %d; cancel the move or wait for it", entry.Name, id)
+		}
+		if err := current.checkNoPendingAbort(entry); err != nil {
+			return err
+		}
+		if entry.State == clusterpb.DirectoryEntry_STATE_DROPPING {
+			intent = current.intents[entry.OperationId]
+			return nil
+		}
+		intent, err = current.beginIntent(changes, changes.editEntry(entry), clusterpb.DirectoryEntry_STATE_DROPPING)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := current.waitForIntent(ctx, intent, "drop", request.Name); err != nil {
+		return nil, err
+	}
+	return &bulkmoverpb.Empty{}, nil
+}
+
+// beginIntent turns entry, which is in changes, into an intent. It requires mutex.
+func (s *session) beginIntent(changes *changeSet, entry *clusterpb.DirectoryEntry, state clusterpb.DirectoryEntry_State) (*partitionIntent, error) {
+	if len(s.intents) >= maxIntentCount {
+		return nil, newOverloaded("%d partition creations and drops are unfinished, which is the limit", len(s.intents))
+	}
+	entry.State, entry.OperationId = state, changes.allocateID()
+	changes.intent = newPartitionIntent()
+	return changes.intent, nil
+}
+
+func newPartitionIntent() *partitionIntent {
+	return &partitionIntent{finished: make(chan struct{})}
+}
+
+func (s *session) waitForIntent(ctx context.Context, intent *partitionIntent, operation, name string) error {
+	ctx, cancel := s.newCallContext(ctx, callTimeout)
+	defer cancel()
+	select {
+	case <-intent.finished:
+		return intent.err
+	case <-ctx.Done():
+		return newOutcomeUnknown("the %s of partition %q is recorded but not confirmed; it continues when the partition's group and the control group are available", operation, name)
+	}
+}
+
+// applyEntry requires mutex. A nil entry deletes the name. intent is the handle that a caller waits
+// on, or nil for a loaded entry.
+func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, intent *partitionIntent) {
+	delete(s.intents, s.entries[name].GetOperationId())
+	if entry == nil {
+		delete(s.entries, name)
+		return
+	}
+	s.entries[name] = entry
+	if entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE {
+		if intent == nil {
+			intent = newPartitionIntent()
+		}
+		s.intents[entry.OperationId] = intent
+		owner := s.groups[entry.Group]
+		s.workers.Go(func() { s.runIntent(entry, owner, intent) })
+	}
+}
+
+// runIntent proposes the entry's creation or drop until owner applies or rejects it, and persists the
+// result. owner orders the commands by ID, so a repeated or delayed one has no effect.
+func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, intent *partitionIntent) {
+	isCreation := entry.State == clusterpb.DirectoryEntry_STATE_CREATING
+	command := &clusterpb.Command{Kind: &clusterpb.Command_DropPartition{
+		DropPartition: &clusterpb.DropPartition{Partition: entry.Name, Id: entry.OperationId},
+	}}
+	if isCreation {
+		command.Kind = &clusterpb.Command_CreatePartition{
+			CreatePartition: &clusterpb.CreatePartition{Partition: entry.Name, Id: entry.OperationId},
+		}
+	}
+	rejection := owner.proposeCommand(s.ctx, command)
+	for rejection != nil && !isRejected(rejection) {
+		if notify.Sleep(s.ctx, retryInterval) != nil {
+			return
+		}
+		rejection = owner.proposeCommand(s.ctx, command)
+	}
+	if rejection != nil {
+		s.Logger.Warn("a group rejected a partition command", "owner_group", owner.id, "command", command, "error", rejection)
+		intent.err = convertReadError(owner.id, rejection)
+	}
+	err := s.runTransaction(func(changes *changeSet) error {
+		switch {
+		case s.entries[entry.Name].GetOperationId() != entry.OperationId:
+			// A drop superseded the creation.
+		case isCreation == (rejection == nil):
+			changes.editEntry(entry).State = clusterpb.DirectoryEntry_STATE_ACTIVE
+		default:
+			changes.entries[entry.Name] = nil
+			s.releaseSources(changes, entry.Name)
+		}
+		return nil
+	})
+	if err == nil {
+		close(intent.finished)
+	}
+}
+
+// releaseSources ends the retention of every source copy of a partition. It requires mutex.
+func (s *session) releaseSources(changes *changeSet, name string) {
+	for id := range s.trackers {
+		if record := s.moves[id]; record.Move.Partition == name && record.Move.Options.KeepSourceMs > 0 {
+			record = changes.editMove(record)
+			record.Move.Options.KeepSourceMs = 0
+			record.Revision++
+		}
+	}
+}

@@ -1,0 +1,232 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+)
+
+const (
+	groupPollInterval      = time.Second
+	leaderlessPollInterval = 200 * time.Millisecond
+	// pollTimeout is long enough for a GroupCaller to pass over a silent node.
+	pollTimeout = 3 * time.Second
+	// maxPollAge is the age past which a call refreshes a group's status.
+	maxPollAge = 250 * time.Millisecond
+)
+
+// group is a registered group and the cache of its leader's reports.
+type group struct {
+	id     uint64
+	caller *transport.GroupCaller
+	// leader calls the group's leader through caller.
+	leader clusterpb.PeerClient
+	// witness is the session's.
+	witness *witness
+	// wakeup requests an early poll.
+	wakeup chan struct{}
+	// record is guarded by session.mutex. That of the control group is not stored.
+	record *clusterpb.GroupRecord
+
+	// mutex guards the fields below.
+	mutex  sync.Mutex
+	latest groupPoll
+	// polled is closed and replaced when latest changes.
+	polled chan struct{}
+	// history has at most maxHistorySamples immutable elements, oldest first.
+	history []*bulkmoverpb.LoadSample
+}
+
+// groupPoll is the result of one poll.
+type groupPoll struct {
+	startTime  time.Time
+	isAnswered bool
+	// status is the immutable answer to this poll or else to the last answered one; nil if none.
+	status *bulkmoverpb.GroupStatus
+}
+
+// applyGroup requires mutex.
+func (s *session) applyGroup(record *clusterpb.GroupRecord) {
+	if record.Removed {
+		delete(s.groups, record.Id)
+		s.removedGroupIDs[record.Id] = true
+		return
+	}
+	if known := s.groups[record.Id]; known != nil {
+		known.record = record
+		known.caller.SetAddresses(listPeerAddresses(record.Id, record.Nodes))
+		return
+	}
+	caller := s.Pool.NewGroupCaller(listPeerAddresses(record.Id, record.Nodes))
+	added := &group{
+		id:      record.Id,
+		caller:  caller,
+		leader:  clusterpb.NewPeerClient(caller),
+		witness: s.witness,
+		wakeup:  make(chan struct{}, 1),
+		record:  record,
+		polled:  make(chan struct{}),
+	}
+	s.groups[record.Id] = added
+	s.workers.Go(func() { s.runGroupPolls(added) })
+}
+
+func (s *session) getControlRecord() *clusterpb.GroupRecord {
+	return &clusterpb.GroupRecord{Id: controlGroupID, Nodes: sortNodes(s.Store.GetMembers().GetNodes())}
+}
+
+// runGroupPolls returns when the session ends or the group is removed.
+func (s *session) runGroupPolls(target *group) {
+	for {
+		if _, err := s.getGroup(target.id); err != nil {
+			return
+		}
+		startTime := time.Now()
+		status, err := s.pollGroup(target)
+		if s.ctx.Err() != nil {
+			return
+		}
+		target.mutex.Lock()
+		previous := target.latest
+		target.latest = groupPoll{startTime: startTime, isAnswered: err == nil, status: cmp.Or(status, previous.status)}
+		// A waiter that this poll does not satisfy sends another wakeup.
+		select {
+		case <-target.wakeup:
+		default:
+		}
+		close(target.polled)
+		target.polled = make(chan struct{})
+		target.mutex.Unlock()
+
+		interval := groupPollInterval
+		if err != nil {
+			interval = leaderlessPollInterval
+			if previous.isAnswered || previous.startTime.IsZero() {
+				s.Logger.Warn("no leader answered the poll", "polled_group", target.id, "error", err)
+			}
+		}
+		// The jitter spreads the polls of groups that were loaded or refreshed together.
+		if notify.WaitForWakeup(s.ctx, target.wakeup, interval*9/10+rand.N(interval/5)) != nil {
+			return
+		}
+	}
+}
+
+// pollGroup asks the group's leader for its status, and records its membership and progress before it returns.
+func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
+	if target.id == controlGroupID {
+		record := s.getControlRecord()
+		s.mutex.Lock()
+		if !hasSameNodes(record.Nodes, target.record.Nodes) {
+			s.applyGroup(record)
+		}
+		s.mutex.Unlock()
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	status, err := target.fetchStatus(ctx, s.Store.GetMembers())
+	if err != nil {
+		return nil, err
+	}
+	if nodes := listMembers(status); target.id != controlGroupID && !hasSameNodes(nodes, s.getNodes(target)) {
+		if err := s.saveMembership(target, nodes); err != nil {
+			return nil, err
+		}
+	}
+	if target.id == controlGroupID {
+		return status, nil
+	}
+	s.witness.recordStatus(status)
+	return status, s.fenceStaleEpochs(target, status)
+}
+
+func (g *group) fetchStatus(ctx context.Context, control *clusterpb.GroupAddress) (*bulkmoverpb.GroupStatus, error) {
+	status, err := g.leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{Control: control})
+	if err != nil {
+		return nil, err
+	}
+	if len(status.Nodes) == 0 {
+		return nil, fmt.Errorf("the answer to a poll of group %d lists no node", g.id)
+	}
+	if g.id == controlGroupID {
+		// The control partition is not a user partition.
+		status.PartitionCount, status.LogicalBytes, status.HotPartitions = 0, 0, nil
+	}
+	return status, nil
+}
+
+// proposeCommand returns once the group has applied or rejected command, or after callTimeout.
+func (g *group) proposeCommand(ctx context.Context, command *clusterpb.Command) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := g.leader.Propose(ctx, command)
+	g.witness.raiseCommittedIndex(g.id, response.GetIndex())
+	return err
+}
+
+// saveMembership persists nodes and raises the revision of each move into the group, whose source
+// needs the new addresses.
+func (s *session) saveMembership(target *group, nodes []*bulkmoverpb.NodeAddress) error {
+	s.Logger.Info("group membership changed", "polled_group", target.id, "nodes", formatNodes(nodes))
+	return s.runTransaction(func(changes *changeSet) error {
+		if s.removedGroupIDs[target.id] {
+			return nil
+		}
+		changes.editGroup(target.record).Nodes = nodes
+		for id := range s.trackers {
+			if move := s.moves[id]; move.Move.DestinationGroup == target.id {
+				changes.editMove(move).Revision++
+			}
+		}
+		return nil
+	})
+}
+
+func (s *session) getNodes(target *group) []*bulkmoverpb.NodeAddress {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return target.record.Nodes
+}
+
+// requestPoll returns the latest poll. If that started before minStartTime, it also requests another
+// and returns a channel that is closed when one ends.
+func (g *group) requestPoll(minStartTime time.Time) (groupPoll, <-chan struct{}) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.latest.startTime.Before(minStartTime) {
+		return g.latest, nil
+	}
+	notify.Wake(g.wakeup)
+	return g.latest, g.polled
+}
+
+// waitForPoll returns a poll that started at or after minStartTime, or an unanswered one if ctx ends first.
+func (g *group) waitForPoll(ctx context.Context, minStartTime time.Time) groupPoll {
+	for {
+		poll, polled := g.requestPoll(minStartTime)
+		if polled == nil {
+			return poll
+		}
+		select {
+		case <-polled:
+		case <-ctx.Done():
+			poll.isAnswered = false
+			return poll
+		}
+	}
+}
+
+// refreshGroup is waitForPoll within pollTimeout and the session.
+func (s *session) refreshGroup(ctx context.Context, target *group, minStartTime time.Time) groupPoll {
+	ctx, cancel := s.newCallContext(ctx, pollTimeout)
+	defer cancel()
+	return target.waitForPoll(ctx, minStartTime)
+}

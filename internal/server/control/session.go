@@ -1,0 +1,255 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+// session is the leader's memory from one load until the end of its term or its first failed write.
+type session struct {
+	Config
+	term uint64
+	// ctx ends with the session.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	// loadTime and witness are set before the session serves a call.
+	loadTime time.Time
+	witness  *witness
+
+	// writeMutex serializes transactions and is held across Store.Write. Lock it before mutex.
+	writeMutex sync.Mutex
+	// mutex guards the fields below. It is never held across a call to the Store or a data group.
+	// The records are immutable: a transaction replaces them with edited copies.
+	mutex  sync.RWMutex
+	lastID uint64
+	// groups includes the control group. It has every group that an entry, an open move or a tracker names.
+	groups map[uint64]*group
+	// removedGroupIDs is disjoint from groups.
+	removedGroupIDs map[uint64]bool
+	entries         map[string]*clusterpb.DirectoryEntry
+	moves           map[uint64]*clusterpb.MoveRecord
+	// openMoveIDs lists the queued and running moves, and endedMoveIDs the others, in ascending order.
+	openMoveIDs  []uint64
+	endedMoveIDs []uint64
+	// openMoveIDByPartition indexes openMoveIDs; a partition has at most one open move.
+	openMoveIDByPartition map[string]uint64
+	moveIDByRequestID     map[string]uint64
+	// groupChanges has at most maxGroupChanges elements, oldest first.
+	groupChanges []*clusterpb.GroupChange
+	// trackers has an element for each move for which needsTracker holds.
+	trackers map[uint64]*moveTracker
+	// intents has an element for each unfinished creation or drop, by operation ID.
+	intents map[uint64]*partitionIntent
+	// joiningNodes maps the new node of each ReplaceNode call in progress to its group.
+	joiningNodes map[*bulkmoverpb.NodeAddress]uint64
+	// outages is immutable; watchOutages replaces it.
+	outages outages
+	// changed announces each change to a record or a tracker.
+	changed notify.Signal
+}
+
+func newSession(ctx context.Context, config Config, term uint64) *session {
+	s := &session{
+		Config:                config,
+		term:                  term,
+		groups:                map[uint64]*group{},
+		removedGroupIDs:       map[uint64]bool{},
+		entries:               map[string]*clusterpb.DirectoryEntry{},
+		moves:                 map[uint64]*clusterpb.MoveRecord{},
+		openMoveIDByPartition: map[string]uint64{},
+		moveIDByRequestID:     map[string]uint64{},
+		trackers:              map[uint64]*moveTracker{},
+		intents:               map[uint64]*partitionIntent{},
+		joiningNodes:          map[*bulkmoverpb.NodeAddress]uint64{},
+	}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	return s
+}
+
+// close ends the session and waits for its transaction in progress and for its workers.
+func (s *session) close() {
+	// The Write of a transaction in progress ends with ctx, and no later transaction starts a worker.
+	s.cancel()
+	s.writeMutex.Lock()
+	s.Logger.Debug("control session ended", "term", s.term)
+	s.writeMutex.Unlock()
+	s.workers.Wait()
+}
+
+func (s *session) watchLeadership() {
+	for notify.Sleep(s.ctx, leadershipPollInterval) == nil {
+		if term, isLeader := s.Store.GetLeaderTerm(); !isLeader || term != s.term {
+			s.cancel()
+		}
+	}
+}
+
+// loadRecords reads every record and starts the workers.
+func (s *session) loadRecords() error {
+	// A write that failed earlier in this term may still be in the log, uncommitted, where Load would
+	// not see it. This write commits after it.
+	barrier, err := encodeRecords(map[string]*clusterpb.ControlRecord{
+		loadedTermKey: {Kind: &clusterpb.ControlRecord_LoadedTerm{LoadedTerm: s.term}},
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.writeMutations(barrier); err != nil {
+		return fmt.Errorf("write the barrier record: %w", err)
+	}
+	records := newChangeSet(0)
+	if err := s.Store.Load(s.ctx, s.term, records.decodeRecord); err != nil {
+		return err
+	}
+	records.groups[controlGroupID] = s.getControlRecord()
+	s.loadTime, s.witness = time.Now(), newWitness(records.loadedProgress)
+	s.workers.Go(s.runProgressSaves)
+	s.applyChanges(records)
+	s.Logger.Info("loaded the control records", "term", s.term, "group_count", len(records.groups),
+		"partition_count", len(records.entries), "move_count", len(records.moves))
+	// The limits may be higher than those of the previous leader.
+	return s.runTransaction(func(changes *changeSet) error {
+		s.admitMoves(changes)
+		return nil
+	})
+}
+
+// runTransaction calls build with the records read-locked, and makes its changes durable and then
+// visible. Transactions are serial. The write does not depend on a caller's context, so a caller
+// that disconnects does not force a reload. A failed write ends the session.
+func (s *session) runTransaction(build func(changes *changeSet) error) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.ctx.Err() != nil {
+		return s.newEndedRefusal()
+	}
+	s.mutex.RLock()
+	changes := newChangeSet(s.lastID)
+	err := build(changes)
+	if err == nil && len(changes.moves) > 0 {
+		s.admitMoves(changes)
+		s.evictEndedMoves(changes)
+	}
+	s.mutex.RUnlock()
+	if err != nil || changes.isEmpty() {
+		return err
+	}
+	mutations, err := changes.encodeMutations()
+	if err != nil {
+		return bulkmoverpb.NewInvalid("%v", err)
+	}
+	if err := s.writeMutations(mutations); err != nil {
+		s.cancel()
+		s.Logger.Warn("a write to the control partition failed", "term", s.term, "error", err)
+		if bulkmoverpb.GetRefusal(err) != nil {
+			return err
+		}
+		return newOutcomeUnknown("the control group did not confirm the request, which may still take effect: %s", getMessage(err))
+	}
+	s.applyChanges(changes)
+	return nil
+}
+
+func (s *session) writeMutations(mutations []*bulkmoverpb.Mutation) error {
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	return s.Store.Write(ctx, s.term, mutations)
+}
+
+// applyChanges installs durable records in memory and starts the workers that they need.
+func (s *session) applyChanges(changes *changeSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastID = changes.lastID
+	if changes.groupChanges != nil {
+		s.groupChanges = changes.groupChanges
+	}
+	for _, record := range changes.groups {
+		s.applyGroup(record)
+	}
+	for name, entry := range changes.entries {
+		s.applyEntry(name, entry, changes.intent)
+	}
+	for _, id := range slices.Sorted(maps.Keys(changes.moves)) {
+		s.applyMove(id, changes.moves[id])
+	}
+	s.changed.Broadcast()
+}
+
+// applyMove requires mutex. A nil record evicts the move.
+func (s *session) applyMove(id uint64, record *clusterpb.MoveRecord) {
+	if previous := s.moves[id]; previous != nil {
+		delete(s.moves, id)
+		delete(s.moveIDByRequestID, previous.RequestId)
+		if hasEnded(previous) {
+			s.endedMoveIDs = removeSorted(s.endedMoveIDs, id)
+		} else {
+			s.openMoveIDs = removeSorted(s.openMoveIDs, id)
+			delete(s.openMoveIDByPartition, previous.Move.Partition)
+		}
+	}
+	if record != nil {
+		s.moves[id] = record
+		if record.RequestId != "" {
+			s.moveIDByRequestID[record.RequestId] = id
+		}
+		if hasEnded(record) {
+			s.endedMoveIDs = insertSorted(s.endedMoveIDs, id)
+		} else {
+			s.openMoveIDs = insertSorted(s.openMoveIDs, id)
+			s.openMoveIDByPartition[record.Move.Partition] = id
+		}
+	}
+	s.updateTracker(id, record)
+}
+
+// waitUntil evaluates condition with the records read-locked until it holds. It returns false if ctx,
+// timeout or the session ends first.
+func (s *session) waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) bool {
+	ctx, cancel := s.newCallContext(ctx, timeout)
+	defer cancel()
+	return s.changed.WaitUntil(ctx, func() bool {
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		return condition()
+	}) == nil
+}
+
+// newCallContext returns a context that ends with ctx, after timeout, or with the session.
+func (s *session) newCallContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	stop := context.AfterFunc(s.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// newEndedRefusal returns the retryable refusal for a request that the session can no longer serve.
+func (s *session) newEndedRefusal() error {
+	if _, isLeader := s.Store.GetLeaderTerm(); !isLeader {
+		return s.Store.NewNotLeaderError()
+	}
+	return bulkmoverpb.NewUnavailable("the control leader cannot confirm its records of term %d", s.term)
+}
+
+func insertSorted(ids []uint64, id uint64) []uint64 {
+	index, _ := slices.BinarySearch(ids, id)
+	return slices.Insert(ids, index, id)
+}
+
+func removeSorted(ids []uint64, id uint64) []uint64 {
+	if index, found := slices.BinarySearch(ids, id); found {
+		return slices.Delete(ids, index, index+1)
+	}
+	return ids
+}

@@ -1,0 +1,304 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+const (
+	minMovePollInterval = 100 * time.Millisecond
+	maxMovePollInterval = time.Second
+	// The moves with more than both imminentEndSeconds and imminentEndBytes left share maxProgressPollsPerSecond.
+	imminentEndSeconds        = 3
+	imminentEndBytes          = 64 << 20
+	maxProgressPollsPerSecond = 200
+)
+
+// moveTracker is the worker that reconciles one move's record with its source group. Only it ends a
+// running move, and only on the source's decision or fence, or on the destination's proof (lost_source.go).
+type moveTracker struct {
+	id                  uint64
+	source, destination *group
+	// wakeup signals a change to the record.
+	wakeup chan struct{}
+	// copyRate is used only by the tracker's goroutine.
+	copyRate copyRateMeter
+
+	// session.mutex guards the fields below, which come from polls of the source.
+	// progress is immutable and never has a final state; nil until the source reports the move.
+	progress *bulkmoverpb.MoveProgress
+	// replicas is the latest report on the destination's replicas, which continues after the completion.
+	replicas       []*bulkmoverpb.MoveProgress_Replica
+	sourceRevision uint64
+	isCommitted    bool
+	// isRevocationRejected means that the destination is prepared. Only the tracker's goroutine writes it.
+	isRevocationRejected bool
+	// isSourceRebuilt means that the source of a move with a pending abort answers without the partition.
+	isSourceRebuilt bool
+	// reservationTime is when a poll first showed that the destination holds the move; zero before.
+	reservationTime time.Time
+}
+
+// updateTracker starts, wakes or stops the move's tracker after a change to record. It requires mutex.
+func (s *session) updateTracker(id uint64, record *clusterpb.MoveRecord) {
+	tracker := s.trackers[id]
+	if tracker != nil {
+		notify.Wake(tracker.wakeup)
+	}
+	if !needsTracker(record) {
+		delete(s.trackers, id)
+	} else if tracker == nil {
+		tracker = &moveTracker{
+			id: id, source: s.groups[record.Move.SourceGroup], destination: s.groups[record.Move.DestinationGroup],
+			wakeup: make(chan struct{}, 1),
+		}
+		s.trackers[id] = tracker
+		s.workers.Go(func() { s.runTracker(tracker) })
+	}
+}
+
+func (s *session) runTracker(tracker *moveTracker) {
+	var previousError error
+	for {
+		record, spec := s.getMoveSpec(tracker.id)
+		if record == nil {
+			return
+		}
+		err := s.reconcileMove(tracker, record, spec)
+		if err != nil && previousError == nil && s.ctx.Err() == nil {
+			s.Logger.Warn("cannot reconcile a move with its source", "move", tracker.id, "source_group", tracker.source.id, "error", err)
+		}
+		previousError = err
+		if notify.WaitForWakeup(s.ctx, tracker.wakeup, s.getPollInterval(tracker, record)) != nil {
+			return
+		}
+	}
+}
+
+// getPollInterval is short for a move that may end soon, since a poll delays its acknowledgement.
+func (s *session) getPollInterval(tracker *moveTracker, record *clusterpb.MoveRecord) time.Duration {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	options := record.Move.Options
+	switch {
+	case hasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging):
+		return maxMovePollInterval
+	case isRunning(record) && (options.Paused || options.HoldCutover || isEndDistant(tracker.progress)):
+		return min(max(time.Duration(len(s.trackers))*time.Second/maxProgressPollsPerSecond, minMovePollInterval), maxMovePollInterval)
+	}
+	return minMovePollInterval
+}
+
+// isEndDistant also holds for a large move that has no rate, because it has just started or is stalled.
+func isEndDistant(progress *bulkmoverpb.MoveProgress) bool {
+	remainingBytes := float64(progress.GetTotalBytes()) - float64(progress.GetCopiedBytes())
+	return progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COPYING && remainingBytes > max(progress.Rate*imminentEndSeconds, imminentEndBytes)
+}
+
+// getMoveSpec returns the move's record and the request that its source must hold; nil once the move needs no tracker.
+func (s *session) getMoveSpec(id uint64) (*clusterpb.MoveRecord, *clusterpb.MoveSpec) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	record := s.moves[id]
+	if !needsTracker(record) {
+		return nil, nil
+	}
+	move := record.Move
+	return record, &clusterpb.MoveSpec{
+		Id:             id,
+		Partition:      move.Partition,
+		Destination:    &clusterpb.GroupAddress{Id: move.DestinationGroup, Nodes: s.groups[move.DestinationGroup].record.Nodes},
+		Options:        move.Options,
+		Revision:       record.Revision,
+		ReversesMoveId: move.ReversesMoveId,
+	}
+}
+
+// reconcileMove polls the source and proposes the command, if any, that record requires of it.
+func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec) error {
+	if record.IsAbortPending {
+		return s.deliverPendingAbort(tracker, record, spec)
+	}
+	outgoing, err := s.pollMove(tracker, record)
+	switch {
+	case err != nil && isRunning(record) && s.getOutages().includes(tracker.source.id):
+		return errors.Join(err, s.endAtDestination(tracker, record, false))
+	case err != nil:
+		return err
+	case outgoing.GetFinished() || outgoing.GetDecision() == clusterpb.OutgoingMove_DECISION_ABORTED:
+		return nil
+	case hasEnded(record) && outgoing == nil:
+		return nil
+	case isRunning(record) && record.AbortReason != "" && outgoing.GetDecision() == clusterpb.OutgoingMove_DECISION_NONE:
+		if outgoing == nil {
+			isLost, err := s.hasSourceLostPartition(tracker, spec.Partition)
+			if err != nil {
+				return err
+			}
+			if isLost {
+				return s.endAtDestination(tracker, record, true)
+			}
+		}
+		return s.abortAtSource(tracker, record, spec)
+	case outgoing.GetSpec().GetRevision() >= spec.Revision:
+		return nil
+	}
+	err = tracker.source.proposeCommand(s.ctx, &clusterpb.Command{Kind: &clusterpb.Command_PutMove{PutMove: spec}})
+	if isRejected(err) && outgoing == nil {
+		// The abort goes through the source, to fence a delayed copy of the proposal.
+		reason := fmt.Sprintf("group %d rejected the move: %s", tracker.source.id, getMessage(err))
+		return s.runTransaction(func(changes *changeSet) error {
+			edited := changes.editMove(s.moves[tracker.id])
+			edited.AbortReason = cmp.Or(edited.AbortReason, reason)
+			return nil
+		})
+	}
+	if err == nil {
+		_, err = s.pollMove(tracker, record)
+	}
+	return err
+}
+
+// abortAtSource proposes AbortMove. It ends the move itself only if the source has no record of it and
+// cannot have committed it.
+func (s *session) abortAtSource(tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec) error {
+	rejection := tracker.source.proposeCommand(s.ctx, newAbortCommand(spec, record.AbortReason))
+	if rejection != nil && !isRejected(rejection) {
+		return rejection
+	}
+	if outgoing, err := s.pollMove(tracker, record); err != nil || outgoing != nil {
+		return err
+	}
+	if rejection != nil {
+		// A poll is not linearizable, so a new leader may not show a commit yet. A read is, and it
+		// redirects after a commit.
+		ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+		defer cancel()
+		_, err := tracker.source.describePartition(ctx, spec.Partition)
+		refusal := bulkmoverpb.GetRefusal(err)
+		isOwnedElsewhere := refusal.GetReason() == bulkmoverpb.Refusal_REASON_MOVED && refusal.GetRoute().GetGroup() != spec.Destination.Id
+		if err != nil && !isOwnedElsewhere {
+			return err
+		}
+	}
+	return s.endMove(tracker, func(_ *changeSet, record *clusterpb.MoveRecord) { markAborted(record, record.AbortReason) })
+}
+
+func newAbortCommand(spec *clusterpb.MoveSpec, reason string) *clusterpb.Command {
+	return &clusterpb.Command{Kind: &clusterpb.Command_AbortMove{AbortMove: &clusterpb.AbortMove{Spec: spec, Reason: reason}}}
+}
+
+// pollMove reads the move from the source's leader, and persists or caches what it learns. It returns
+// nil if the source has no record of the move.
+func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (*clusterpb.OutgoingMove, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	response, err := tracker.source.leader.GetOutgoingMove(ctx, &clusterpb.GetOutgoingMoveRequest{MoveId: tracker.id, RequireLeader: true})
+	if err != nil {
+		return nil, err
+	}
+	if response.Move.GetDecision() == clusterpb.OutgoingMove_DECISION_COMMITTED {
+		s.witness.raiseCommittedIndex(tracker.source.id, response.AppliedIndex)
+	}
+	outgoing, progress := response.Move, cmp.Or(response.Progress, &bulkmoverpb.MoveProgress{})
+	switch {
+	case hasEnded(record):
+		err = s.updateRetention(tracker.id, outgoing)
+	case outgoing == nil:
+	case progress.State == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED:
+		err = s.endMove(tracker, func(changes *changeSet, record *clusterpb.MoveRecord) {
+			markCompleted(record, outgoing, progress)
+			record.Move.UnlimitedCopyRate = tracker.copyRate.getRate()
+			s.assignToDestination(changes, record.Move, outgoing.Epoch)
+		})
+	case progress.State == bulkmoverpb.MoveState_MOVE_STATE_ABORTED:
+		err = s.endMove(tracker, func(_ *changeSet, record *clusterpb.MoveRecord) {
+			progress.TotalBytes = cmp.Or(progress.TotalBytes, record.Move.Progress.TotalBytes)
+			record.Move.Progress = progress
+			markAborted(record, cmp.Or(progress.AbortReason, outgoing.AbortReason))
+		})
+	default:
+		s.cacheProgress(tracker, record, progress)
+	}
+	if err != nil || outgoing == nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tracker.replicas = progress.Replicas
+	tracker.sourceRevision = max(tracker.sourceRevision, outgoing.GetSpec().GetRevision())
+	tracker.isCommitted = tracker.isCommitted || outgoing.Decision == clusterpb.OutgoingMove_DECISION_COMMITTED
+	s.changed.Broadcast()
+	return outgoing, nil
+}
+
+func (s *session) cacheProgress(tracker *moveTracker, record *clusterpb.MoveRecord, progress *bulkmoverpb.MoveProgress) {
+	if progress.State <= bulkmoverpb.MoveState_MOVE_STATE_QUEUED {
+		progress.State = bulkmoverpb.MoveState_MOVE_STATE_COPYING
+	}
+	progress.TotalBytes = cmp.Or(progress.TotalBytes, record.Move.Progress.TotalBytes)
+	tracker.copyRate.observe(time.Now(), record.Move.Options, progress)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tracker.progress = progress
+	if tracker.reservationTime.IsZero() && progress.CopiedBytes > 0 {
+		tracker.reservationTime = time.Now()
+	}
+}
+
+// endMove persists edit, which must end the move, unless the move has already ended.
+func (s *session) endMove(tracker *moveTracker, edit func(changes *changeSet, record *clusterpb.MoveRecord)) error {
+	var ended *bulkmoverpb.Move
+	err := s.runTransaction(func(changes *changeSet) error {
+		if record := s.moves[tracker.id]; isRunning(record) {
+			record = changes.editMove(record)
+			edit(changes, record)
+			ended = record.Move
+		}
+		return nil
+	})
+	if err == nil && ended != nil {
+		s.Logger.Info("move ended", "move", ended.Id, "partition", ended.Partition, "state", ended.Progress.State,
+			"cutover_ms", ended.Progress.CutoverMs, "abort_reason", ended.Progress.AbortReason)
+	}
+	return err
+}
+
+// assignToDestination adds the directory change of a completed move to changes. It requires mutex.
+func (s *session) assignToDestination(changes *changeSet, move *bulkmoverpb.Move, epoch uint64) {
+	entry := changes.editEntry(s.entries[move.Partition])
+	entry.Group, entry.Epoch, entry.CompletedMoveId = move.DestinationGroup, epoch, move.Id
+}
+
+func markCompleted(record *clusterpb.MoveRecord, outgoing *clusterpb.OutgoingMove, progress *bulkmoverpb.MoveProgress) {
+	record.Move.Progress = proto.CloneOf(progress)
+	record.Move.Progress.SourceRetained = !outgoing.Finished
+	record.Move.EndedUnixMs = time.Now().UnixMilli()
+}
+
+// updateRetention persists that the source of a completed move has released its copy, if outgoing
+// shows that.
+func (s *session) updateRetention(id uint64, outgoing *clusterpb.OutgoingMove) error {
+	if outgoing != nil && !outgoing.Finished {
+		return nil
+	}
+	return s.runTransaction(func(changes *changeSet) error {
+		record := s.moves[id]
+		// The source forgets a move only after a later move or a drop. Until then, an answer without
+		// the move is from a new leader that has not applied its log.
+		if isSourceRetained(record) && (outgoing != nil || s.entries[record.Move.Partition].GetCompletedMoveId() != id) {
+			changes.editMove(record).Move.Progress.SourceRetained = false
+		}
+		return nil
+	})
+}

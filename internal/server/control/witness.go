@@ -1,0 +1,234 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+const (
+	// progressSaveInterval separates the writes that store the progress of all groups together.
+	progressSaveInterval = time.Second
+	// maxFenceReportAge is several times the interval at which a fenced node reports.
+	maxFenceReportAge = 3 * time.Second
+	// maxSupersededIncarnations bounds the record of a group that is rebuilt again and again.
+	maxSupersededIncarnations = 16
+)
+
+func formatProgressKey(groupID uint64) string { return fmt.Sprintf("progress/%020d", groupID) }
+
+// witness records how far each data group's logs have advanced, so that a starting node can tell that its disk is
+// old even while its peers are down. It learns that from the polls, and causes no calls of its own. See
+// journal/old-disks.md.
+type witness struct {
+	mutex sync.Mutex
+	// progress has an immutable record by group ID. That of a removed group stays, for nodes that are restored later.
+	progress map[uint64]*clusterpb.GroupProgress
+	// saved is the part of progress that is known to be durable. A record that is in both is the same pointer.
+	saved map[uint64]*clusterpb.GroupProgress
+	// fenceReports has the latest request of each node that is fenced, by node ID.
+	fenceReports map[uint64]fenceReport
+}
+
+type fenceReport struct {
+	*clusterpb.GetGroupProgressRequest
+	receivedAt time.Time
+}
+
+func newWitness(loaded map[uint64]*clusterpb.GroupProgress) *witness {
+	return &witness{progress: loaded, saved: maps.Clone(loaded), fenceReports: map[uint64]fenceReport{}}
+}
+
+// getProgress returns an empty record for a group that has not reported.
+func (w *witness) getProgress(groupID uint64) *clusterpb.GroupProgress {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return cmp.Or(w.progress[groupID], &clusterpb.GroupProgress{Group: groupID})
+}
+
+// editProgress replaces a group's record by an edited copy, unless that is equal.
+func (w *witness) editProgress(groupID uint64, edit func(*clusterpb.GroupProgress)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	previous := cmp.Or(w.progress[groupID], &clusterpb.GroupProgress{Group: groupID})
+	edited := proto.CloneOf(previous)
+	if edit(edited); !proto.Equal(edited, previous) {
+		w.progress[groupID] = edited
+	}
+}
+
+// raiseCommittedIndex records an index that a group has reported as committed. A change of ownership is
+// recorded this way before it is acknowledged, because the next poll can come too late.
+func (w *witness) raiseCommittedIndex(groupID, index uint64) {
+	w.editProgress(groupID, func(progress *clusterpb.GroupProgress) {
+		if progress.MembersIndex > 0 {
+			progress.CommittedIndex = max(progress.CommittedIndex, index)
+		}
+	})
+}
+
+// hasCheckedLeader reports whether the leader that sent status has checked its disk against the record. Until then
+// it could be running on an old disk, and its report would overwrite the evidence.
+func hasCheckedLeader(status *bulkmoverpb.GroupStatus) bool {
+	return slices.ContainsFunc(status.Nodes, func(node *bulkmoverpb.NodeStatus) bool {
+		return node.Id == status.LeaderNodeId && node.SyncedTerm > 0
+	})
+}
+
+// recordStatus merges the answer to a poll into its group's record.
+func (w *witness) recordStatus(status *bulkmoverpb.GroupStatus) {
+	w.editProgress(status.Id, func(progress *clusterpb.GroupProgress) {
+		switch {
+		case !hasCheckedLeader(status) || slices.Contains(progress.SupersededIncarnations, status.Incarnation):
+			return
+		case status.Incarnation != progress.Incarnation || status.RestoreCount > progress.RestoreCount:
+			resetProgress(progress, status.Incarnation, status.RestoreCount)
+		case status.RestoreCount < progress.RestoreCount || status.CommittedIndex < progress.MembersIndex:
+			return
+		}
+		states := map[uint64]*clusterpb.AcknowledgedState{}
+		for _, node := range status.Nodes {
+			if previous := progress.AcknowledgedStates[node.ReplicaId]; node.ReplicaId != 0 {
+				states[node.ReplicaId] = &clusterpb.AcknowledgedState{
+					Term: max(
+						previous.GetTerm(),
+						node.SyncedTerm,
+					), MatchIndex: max(previous.GetMatchIndex(), node.SyncedIndex),
+				}
+			}
+		}
+		progress.AcknowledgedStates, progress.MembersIndex = states, status.CommittedIndex
+		progress.CommittedIndex = max(progress.CommittedIndex, status.CommittedIndex)
+	})
+}
+
+// resetProgress makes progress the empty record of incarnation, which supersedes every other one.
+func resetProgress(progress *clusterpb.GroupProgress, incarnation, restoreCount uint64) {
+	superseded := slices.DeleteFunc(append(progress.SupersededIncarnations, progress.Incarnation),
+		func(other uint64) bool { return other == 0 || other == incarnation })
+	progress.SupersededIncarnations = superseded[max(0, len(superseded)-maxSupersededIncarnations):]
+	progress.Incarnation, progress.RestoreCount = incarnation, restoreCount
+	progress.AcknowledgedStates, progress.MembersIndex, progress.CommittedIndex = nil, 0, 0
+}
+
+// recordFenceReport keeps request if its node is fenced, and otherwise forgets that node's earlier one.
+func (w *witness) recordFenceReport(request *clusterpb.GetGroupProgressRequest) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	delete(w.fenceReports, request.NodeId)
+	if request.FenceReason != "" {
+		w.fenceReports[request.NodeId] = fenceReport{request, time.Now()}
+	}
+}
+
+// listFenceReports returns the recent reports of a group's fenced nodes, by node ID.
+func (w *witness) listFenceReports(groupID uint64) map[uint64]fenceReport {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	reports := map[uint64]fenceReport{}
+	for nodeID, report := range w.fenceReports {
+		if time.Since(report.receivedAt) > maxFenceReportAge {
+			delete(w.fenceReports, nodeID)
+		} else if report.Group == groupID {
+			reports[nodeID] = report
+		}
+	}
+	return reports
+}
+
+// addFenceReasons returns status, or a copy of it that has the reason of each fenced node.
+func (w *witness) addFenceReasons(status *bulkmoverpb.GroupStatus) *bulkmoverpb.GroupStatus {
+	reports := w.listFenceReports(status.Id)
+	if len(reports) > 0 {
+		status = proto.CloneOf(status)
+		for _, node := range status.Nodes {
+			node.FenceReason = reports[node.Id].GetFenceReason()
+		}
+	}
+	return status
+}
+
+// listUnsavedProgress returns the records that have changed since they were stored.
+func (w *witness) listUnsavedProgress() (records []*clusterpb.GroupProgress) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for groupID, progress := range w.progress {
+		if w.saved[groupID] != progress {
+			records = append(records, progress)
+		}
+	}
+	return records
+}
+
+// runProgressSaves stores the changed records until the session ends. Unlike a transaction, a failed save does not
+// end the session: each record is a lower bound, so it is correct whether or not the write applies.
+func (s *session) runProgressSaves() {
+	var previousError error
+	for notify.Sleep(s.ctx, progressSaveInterval) == nil {
+		s.writeMutex.Lock()
+		err := s.saveProgress(s.witness.listUnsavedProgress()...)
+		s.writeMutex.Unlock()
+		if err != nil && previousError == nil && s.ctx.Err() == nil {
+			s.Logger.Warn("cannot store the progress of the data groups", "error", err)
+		}
+		previousError = err
+	}
+}
+
+// saveProgress stores groups in one write. It requires writeMutex.
+func (s *session) saveProgress(groups ...*clusterpb.GroupProgress) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	records := map[string]*clusterpb.ControlRecord{}
+	for _, progress := range groups {
+		kind := &clusterpb.ControlRecord_GroupProgress{GroupProgress: progress}
+		records[formatProgressKey(progress.Group)] = &clusterpb.ControlRecord{Kind: kind}
+	}
+	mutations, err := encodeRecords(records)
+	if err != nil {
+		return err
+	}
+	if err := s.writeMutations(mutations); err != nil {
+		return err
+	}
+	s.witness.mutex.Lock()
+	defer s.witness.mutex.Unlock()
+	for _, progress := range groups {
+		s.witness.saved[progress.Group] = progress
+	}
+	return nil
+}
+
+// WitnessServer implements clusterpb.ControlWitnessServer.
+type WitnessServer struct {
+	clusterpb.UnsafeControlWitnessServer
+	Service *Service
+}
+
+// GetGroupProgress returns the record of the caller's group, and notes whether the caller is fenced.
+func (w WitnessServer) GetGroupProgress(
+	ctx context.Context, request *clusterpb.GetGroupProgressRequest,
+) (*clusterpb.GroupProgress, error) {
+	current, err := w.Service.getConfirmedSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	current.witness.recordFenceReport(request)
+	return current.witness.getProgress(request.Group), nil
+}
+
+// GetControlRoute gives a data node the node IDs that its calls to the control group must name.
+func (s *Service) GetControlRoute(context.Context, *bulkmoverpb.Empty) (*bulkmoverpb.Route, error) {
+	return s.config.Store.GetMembers().NewRoute(), nil
+}

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+const (
+	addressCheckInterval = time.Second
+	// addressWarningInterval spaces the warnings while the two addresses differ.
+	addressWarningInterval = time.Minute
+)
+
+// warnOfChangedAddress logs that the address in --peers is not the one that the group has recorded for this node.
+// The node keeps running, since the recorded address may still lead to it, through a DNS name or a proxy.
+func (n *node) warnOfChangedAddress(ctx context.Context) {
+	var warnedAt time.Time
+	_ = notify.RunPeriodically(ctx, addressCheckInterval, func() error {
+		for _, member := range n.replica.GetGroupAddress().Nodes {
+			if member.Id == n.config.ID && member.Address != n.config.getAddress() && time.Since(warnedAt) >= addressWarningInterval {
+				warnedAt = time.Now()
+				n.logger.Warn("other nodes and clients dial this node's recorded address, not the one in --peers; restore the recorded "+
+					"address, or start a node with a new ID at the new address and run `bulkmover node replace`",
+					"recorded_address", member.Address, "configured_address", n.config.getAddress())
+			}
+		}
+		return nil
+	})
+}

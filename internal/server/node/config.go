@@ -1,0 +1,183 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	"github.com/porchester-graph/bulkmover/internal/server/resources"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+// Defaults of Config.
+const (
+	DefaultLogRetentionBytes = 256 << 20
+	DefaultElectionTimeout   = 300 * time.Millisecond
+)
+
+const (
+	maxMemoryBytes       uint64 = 1 << 50
+	minCacheBytes               = 1 << 20
+	minLogRetentionBytes        = 256 << 10
+	minChangeIndexBytes         = 256 << 10
+	minChunkBytes               = 16 << 10
+	minElectionTimeout          = 50 * time.Millisecond
+)
+
+// The values of Config.PacingMode, which is empty to use both.
+const pacingByCapacity, pacingByPauses = "capacity", "pauses"
+
+// Config describes a node. Its errors name the flags of "bulkmover node".
+type Config struct {
+	ClusterID string
+	ID, Group uint64
+	// Peers are the members of the group, this node included, at the addresses that others dial. Once
+	// the node has a log, the group's own membership replaces them.
+	Peers []*bulkmoverpb.NodeAddress
+	// ControlAddresses locate the control group until its leader has polled this node.
+	ControlAddresses []string
+	ListenAddress    string
+	// HTTPListenAddress is empty for no HTTP server.
+	HTTPListenAddress string
+	DataDirectory     string
+	// CertificateDirectory is empty for plaintext, which is limited to loopback unless Insecure is set.
+	CertificateDirectory string
+	Insecure             bool
+
+	// MemoryLimitBytes and CacheBytes are 0 to derive them from the environment.
+	MemoryLimitBytes, CacheBytes uint64
+	LogRetentionBytes            uint64
+	ElectionTimeout              time.Duration
+	// ChangeIndexBytes is partition.EngineConfig.RetainedChangeIndexBytes.
+	ChangeIndexBytes uint64
+	// ScrubInterval is the time between two readings of a partition's files; 0 selects the default.
+	ScrubInterval time.Duration
+	// MaxChunkBytes lowers the size of a transfer's files; 0 leaves it.
+	MaxChunkBytes uint64
+	// LogChunkCount is mover.Config.LogChunkCount.
+	LogChunkCount int
+	// FixedBulkRate is pacing.Config.FixedBytesPerSecond.
+	FixedBulkRate uint64
+	// PacingMode selects the halves of the pacing controller; see pacing.Config.WithoutCapacity.
+	PacingMode string
+	// IsDirect is mover.Config.IsDirect.
+	IsDirect bool
+	// MaxMovesPerGroup and MaxMoves apply on the control group's leader; 0 selects the default.
+	MaxMovesPerGroup, MaxMoves int
+
+	// Profile and FaultFile configure faultinject.
+	Profile, FaultFile string
+	Logger             *slog.Logger
+}
+
+// Validate checks the values that need no access to the system.
+func (c *Config) Validate() error {
+	switch {
+	case c.ClusterID == "":
+		return errors.New("--cluster-id is required")
+	case c.ID == 0 || c.ID > math.MaxUint32:
+		return fmt.Errorf("--id is %d; it must be 1 to %d", c.ID, uint32(math.MaxUint32))
+	case c.DataDirectory == "":
+		return errors.New("--data-directory is required")
+	case c.getAddress() == "":
+		return fmt.Errorf("--peers must list this node, as %d=HOST:PORT", c.ID)
+	case len(c.ControlAddresses) == 0:
+		return errors.New("--control is required")
+	case c.Insecure && c.CertificateDirectory != "":
+		return fmt.Errorf("--insecure conflicts with --certs, which is %q", c.CertificateDirectory)
+	case c.MemoryLimitBytes != 0 && c.MemoryLimitBytes < resources.MinMemoryBytes:
+		return fmt.Errorf("--memory-limit is %d bytes; the minimum is %d", c.MemoryLimitBytes, resources.MinMemoryBytes)
+	case max(c.MemoryLimitBytes, c.CacheBytes) > maxMemoryBytes:
+		return fmt.Errorf("--memory-limit and --cache-size must not exceed %d bytes", maxMemoryBytes)
+	case c.CacheBytes != 0 && c.CacheBytes < minCacheBytes:
+		return fmt.Errorf("--cache-size is %d bytes; the minimum is %d", c.CacheBytes, minCacheBytes)
+	case c.LogRetentionBytes < minLogRetentionBytes:
+		return fmt.Errorf("--log-retention is %d bytes; the minimum is %d", c.LogRetentionBytes, minLogRetentionBytes)
+	case c.ChangeIndexBytes != 0 && c.ChangeIndexBytes < minChangeIndexBytes:
+		return fmt.Errorf("--change-index-size is %d bytes; the minimum is %d", c.ChangeIndexBytes, minChangeIndexBytes)
+	case c.ScrubInterval < 0:
+		return fmt.Errorf("--scrub-interval is %v; it must not be negative", c.ScrubInterval)
+	case c.MaxChunkBytes != 0 && c.MaxChunkBytes < minChunkBytes:
+		return fmt.Errorf("--chunk-size is %d bytes; the minimum is %d", c.MaxChunkBytes, minChunkBytes)
+	case c.LogChunkCount < 0 || c.LogChunkCount > transfer.WindowChunks:
+		return fmt.Errorf("--log-chunks is %d; it must be 0 to %d", c.LogChunkCount, transfer.WindowChunks)
+	case c.PacingMode != "" && c.PacingMode != pacingByCapacity && c.PacingMode != pacingByPauses:
+		return fmt.Errorf("--pace-only-by is %q; it must be %s or %s", c.PacingMode, pacingByCapacity, pacingByPauses)
+	case c.ElectionTimeout < minElectionTimeout:
+		return fmt.Errorf("--election-timeout is %v; the minimum is %v", c.ElectionTimeout, minElectionTimeout)
+	case c.MaxMovesPerGroup < 0 || c.MaxMoves < 0:
+		return errors.New("--max-moves and --max-moves-per-group must not be negative")
+	}
+	for index, peer := range c.Peers {
+		if _, _, err := net.SplitHostPort(peer.Address); err != nil {
+			return fmt.Errorf("--peers: %w", err)
+		}
+		for _, other := range c.Peers[:index] {
+			if other.Id == peer.Id || other.Address == peer.Address {
+				return fmt.Errorf("--peers lists both %d=%s and %d=%s", other.Id, other.Address, peer.Id, peer.Address)
+			}
+		}
+	}
+	return faultinject.ValidateProfile(c.Profile)
+}
+
+// loadCredentials returns nil for plaintext.
+func (c *Config) loadCredentials() (*security.Credentials, error) {
+	if c.CertificateDirectory == "" {
+		return nil, nil
+	}
+	credentials, err := security.Load(c.CertificateDirectory)
+	if err == nil {
+		host, _, _ := net.SplitHostPort(c.getAddress()) // Validate has checked it.
+		err = credentials.CheckNode(c.ClusterID, host)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--certs: %w", err)
+	}
+	return credentials, nil
+}
+
+// openListener binds address, unless that would expose plaintext beyond loopback without Insecure.
+func (c *Config) openListener(ctx context.Context, address string) (net.Listener, error) {
+	// Control receives the resolved address, before the bind.
+	listenConfig := net.ListenConfig{Control: func(_, resolved string, _ syscall.RawConn) error {
+		bound, err := netip.ParseAddrPort(resolved)
+		if c.CertificateDirectory == "" && !c.Insecure && (err != nil || !bound.Addr().IsLoopback()) {
+			return errors.New("an address beyond loopback requires TLS (--certs DIR), or --insecure to give anyone who can connect full access")
+		}
+		return nil
+	}}
+	return listenConfig.Listen(ctx, "tcp", address)
+}
+
+func (c *Config) getPacingConfig() pacing.Config {
+	return pacing.Config{
+		FixedBytesPerSecond: c.FixedBulkRate, Logger: c.Logger,
+		WithoutCapacity: c.PacingMode == pacingByPauses, WithoutPauses: c.PacingMode == pacingByCapacity,
+	}
+}
+
+// getAddress returns the address that other nodes dial, or "" if Peers lacks this node.
+func (c *Config) getAddress() string {
+	for _, peer := range c.Peers {
+		if peer.Id == c.ID {
+			return peer.Address
+		}
+	}
+	return ""
+}
+
+// getFreezeTimeout returns 500 ms at the default election timeout, and more for distant sites.
+func (c *Config) getFreezeTimeout() time.Duration {
+	return max(c.ElectionTimeout, DefaultElectionTimeout) * 5 / 3
+}

@@ -1,0 +1,180 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"runtime"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+// A MultiGet lets waiting reads run after each multiGetStepCount keys, which take about a millisecond.
+const multiGetStepCount = 128
+
+// kvServer implements the data API. The router has validated each request.
+type kvServer struct {
+	bulkmoverpb.UnsafeKVServer
+	*node
+}
+
+// recordRequest counts a request that has ended with err. A failure counts for pacing if load can cause it.
+func (s kvServer) recordRequest(name string, signal pacing.Signal, startedAt time.Time, byteCount int, err error) {
+	switch {
+	case err == nil:
+		s.load.record(name, signal, time.Since(startedAt), byteCount)
+		s.budget.RecordRequest(signal, startedAt, false)
+	case status.Code(err) == codes.DeadlineExceeded || bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED:
+		s.budget.RecordRequest(signal, startedAt, true)
+	}
+}
+
+// readStore is a linearizable read; read returns the number of bytes that it found.
+func (s kvServer) readStore(ctx context.Context, name string, read func(*partition.Store) (int, error)) error {
+	startedAt, byteCount := getStartTime(ctx), 0
+	err := s.replica.Read(ctx, name, func(store *partition.Store) (err error) {
+		byteCount, err = read(store)
+		return err
+	})
+	s.recordRequest(name, pacing.ReadLatency, startedAt, byteCount, err)
+	return err
+}
+
+func (s kvServer) readView(ctx context.Context, name string, read func(*partition.View) (int, error)) error {
+	return s.readStore(ctx, name, func(store *partition.Store) (int, error) {
+		// A view holds a block of each level, whose size is not known in advance.
+		if err := s.viewSlots.Acquire(ctx); err != nil {
+			return 0, err
+		}
+		defer s.viewSlots.Release()
+		if err := s.readSlots.Acquire(ctx); err != nil {
+			return 0, err
+		}
+		defer s.readSlots.Release()
+		view, err := store.NewView()
+		if err != nil {
+			return 0, err
+		}
+		defer view.Close()
+		return read(view)
+	})
+}
+
+func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
+	response := &bulkmoverpb.GetResponse{}
+	return response, s.readStore(ctx, request.Partition, func(store *partition.Store) (int, error) {
+		if err := s.readSlots.Acquire(ctx); err != nil {
+			return 0, err
+		}
+		defer s.readSlots.Release()
+		s.warming.Reads.RecordGet(request.Partition, request.Key)
+		var refusal error
+		err := store.VisitValue(request.Key, func(value []byte) {
+			if refusal = reserveResponse(ctx, len(value)); refusal == nil {
+				response.Value, response.Found = bytes.Clone(value), true
+			}
+		})
+		return len(request.Key) + len(response.Value), cmp.Or(err, refusal)
+	})
+}
+
+func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetRequest) (*bulkmoverpb.MultiGetResponse, error) {
+	response := &bulkmoverpb.MultiGetResponse{}
+	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
+		for index, key := range request.Keys {
+			if (index+1)%multiGetStepCount == 0 {
+				s.readSlots.Yield()
+			}
+			s.warming.Reads.RecordGet(request.Partition, key)
+			value, found, err := view.PeekValue(key)
+			if err != nil {
+				return 0, err
+			}
+			if byteCount += len(key) + len(value); byteCount > bulkmoverpb.MaxBatchBytes {
+				return 0, bulkmoverpb.NewInvalid("the first %d records of the MultiGet are %d bytes; the limit is %d",
+					len(response.Results)+1, byteCount, bulkmoverpb.MaxBatchBytes)
+			}
+			if err := reserveResponse(ctx, byteCount+len(response.Results)*recordOverheadBytes); err != nil {
+				return 0, err
+			}
+			response.Results = append(response.Results, &bulkmoverpb.GetResponse{Found: found, Value: bytes.Clone(value)})
+		}
+		return byteCount, nil
+	})
+}
+
+func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
+	response := &bulkmoverpb.ScanResponse{}
+	return response, s.readView(ctx, request.Partition, func(view *partition.View) (int, error) {
+		byteCount, err := readPage(ctx, view, request, response, s.readSlots.Yield)
+		startKey, _ := getScanBounds(request)
+		s.warming.Reads.RecordScan(request.Partition, startKey, byteCount)
+		return byteCount, err
+	})
+}
+
+func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (partition.WriteResult, error) {
+	startedAt, byteCount := time.Now(), 0
+	for _, mutation := range write.Mutations {
+		byteCount += len(mutation.Key) + len(mutation.Value)
+	}
+	result, err := s.replica.Write(ctx, write, 0)
+	s.recordRequest(write.Partition, pacing.WriteLatency, startedAt, byteCount, err)
+	return result, err
+}
+
+func (s kvServer) applyMutations(ctx context.Context, write *clusterpb.Write) (*bulkmoverpb.WriteResponse, error) {
+	result, err := s.applyWrite(ctx, write)
+	return &bulkmoverpb.WriteResponse{Version: result.Version, WritePosition: result.Position}, err
+}
+
+func (s kvServer) Put(ctx context.Context, request *bulkmoverpb.PutRequest) (*bulkmoverpb.WriteResponse, error) {
+	mutations := []*bulkmoverpb.Mutation{{Key: request.Key, Value: request.Value}}
+	return s.applyMutations(ctx, &clusterpb.Write{Partition: request.Partition, Mutations: mutations, Id: request.WriteId})
+}
+
+func (s kvServer) Delete(ctx context.Context, request *bulkmoverpb.DeleteRequest) (*bulkmoverpb.WriteResponse, error) {
+	mutations := []*bulkmoverpb.Mutation{{Key: request.Key, Delete: true}}
+	return s.applyMutations(ctx, &clusterpb.Write{Partition: request.Partition, Mutations: mutations, Id: request.WriteId})
+}
+
+func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) (*bulkmoverpb.WriteResponse, error) {
+	return s.applyMutations(ctx, &clusterpb.Write{
+		Partition: request.Partition, Mutations: request.Mutations, Fence: request.Fence, Id: request.WriteId,
+	})
+}
+
+func (s kvServer) GetWritePosition(
+	ctx context.Context, request *bulkmoverpb.GetWritePositionRequest,
+) (*bulkmoverpb.GetWritePositionResponse, error) {
+	response := &bulkmoverpb.GetWritePositionResponse{}
+	return response, s.replica.Read(ctx, request.Partition, func(store *partition.Store) error {
+		response.WritePosition = store.GetState().Summary.Results.GetEnd()
+		return nil
+	})
+}
+
+func (s kvServer) AdvanceFence(ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest) (*bulkmoverpb.AdvanceFenceResponse, error) {
+	fence, err := s.replica.AdvanceFence(ctx, request.Partition)
+	return &bulkmoverpb.AdvanceFenceResponse{Fence: fence}, err
+}
+
+func (s kvServer) CompareAndSwap(ctx context.Context, request *bulkmoverpb.CompareAndSwapRequest) (*bulkmoverpb.CompareAndSwapResponse, error) {
+	result, err := s.applyWrite(ctx, &clusterpb.Write{
+		Partition: request.Partition,
+		Id:        request.WriteId,
+		Mutations: []*bulkmoverpb.Mutation{{Key: request.Key, Value: request.Value}},
+		Condition: &clusterpb.Write_Condition{Key: request.Key, ExpectedValue: request.ExpectedValue, ExpectedAbsent: request.ExpectedAbsent},
+	})
+	return &bulkmoverpb.CompareAndSwapResponse{Swapped: result.Applied, Version: result.Version, WritePosition: result.Position}, err
+}
+
+// countReadSlots leaves a quarter of the cores to Raft, the mover and the network.
+func countReadSlots() int { return max(min(runtime.NumCPU(), runtime.GOMAXPROCS(0))*3/4, 2) }

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+)
+
+func (s kvServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
+	return s.multiplexer.Serve(stream)
+}
+
+func (s kvServer) newMultiplexer() *multiplex.Server {
+	return multiplex.NewServer(multiplex.Handler{Serve: s.serveMultiplexedCall, PrepareReads: s.prepareReads}, s.resources)
+}
+
+type startTimeKey struct{}
+
+// prepareReads keeps the time of the shared wait in the latency of each read.
+func (s kvServer) prepareReads(ctx context.Context) context.Context {
+	return s.replica.ShareReadIndex(context.WithValue(ctx, startTimeKey{}, time.Now()))
+}
+
+// getStartTime returns when the node began to serve the read that has ctx, which is now unless it was prepared.
+func getStartTime(ctx context.Context) time.Time {
+	if startedAt, isPrepared := ctx.Value(startTimeKey{}).(time.Time); isPrepared {
+		return startedAt
+	}
+	return time.Now()
+}
+
+func (s kvServer) serveMultiplexedCall(ctx context.Context, method multiplex.Method, request []byte) (proto.Message, error) {
+	switch method {
+	case bulkmoverpb.CallBatch_Call_METHOD_GET:
+		return serveEncodedRequest(ctx, s.node, "KV/Get", request, &bulkmoverpb.GetRequest{}, s.Get)
+	case bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET:
+		return serveEncodedRequest(ctx, s.node, "KV/MultiGet", request, &bulkmoverpb.MultiGetRequest{}, s.MultiGet)
+	case bulkmoverpb.CallBatch_Call_METHOD_SCAN:
+		return serveEncodedRequest(ctx, s.node, "KV/Scan", request, &bulkmoverpb.ScanRequest{}, s.Scan)
+	case bulkmoverpb.CallBatch_Call_METHOD_BATCH:
+		return serveEncodedRequest(ctx, s.node, "KV/Batch", request, &bulkmoverpb.BatchRequest{}, s.Batch)
+	case bulkmoverpb.CallBatch_Call_METHOD_PUT:
+		return serveEncodedRequest(ctx, s.node, "KV/Put", request, &bulkmoverpb.PutRequest{}, s.Put)
+	case bulkmoverpb.CallBatch_Call_METHOD_DELETE:
+		return serveEncodedRequest(ctx, s.node, "KV/Delete", request, &bulkmoverpb.DeleteRequest{}, s.Delete)
+	case bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP:
+		return serveEncodedRequest(ctx, s.node, "KV/CompareAndSwap", request, &bulkmoverpb.CompareAndSwapRequest{}, s.CompareAndSwap)
+	case bulkmoverpb.CallBatch_Call_METHOD_GET_WRITE_POSITION:
+		return serveEncodedRequest(ctx, s.node, "KV/GetWritePosition", request, &bulkmoverpb.GetWritePositionRequest{}, s.GetWritePosition)
+	}
+	return nil, multiplex.ErrRequiresUnary
+}
+
+// reserveResponse returns an error unless the response of the read that has ctx may grow to totalBytes.
+func reserveResponse(ctx context.Context, totalBytes int) error {
+	if totalBytes > multiplex.MaxPayloadBytes && multiplex.IsMultiplexed(ctx) {
+		return multiplex.ErrRequiresUnary
+	}
+	return transport.ReserveResponse(ctx, totalBytes)
+}
+
+// serveEncodedRequest does for a multiplexed call what the interceptors do for a unary one, except forwarding.
+func serveEncodedRequest[Request, Response proto.Message](
+	ctx context.Context, n *node, method string, encoded []byte, request Request, handler func(context.Context, Request) (Response, error),
+) (proto.Message, error) {
+	if bulkmoverpb.CountElements(encoded, request) > multiplex.MaxCallKeys {
+		return nil, multiplex.ErrRequiresUnary
+	}
+	if err := proto.Unmarshal(encoded, request); err != nil {
+		return nil, bulkmoverpb.NewInvalid("decode the request of %s: %v", method, err)
+	}
+	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
+		return nil, err
+	}
+	if err := n.router.checkGroup(true); err != nil {
+		return nil, err
+	}
+	startedAt := getStartTime(ctx)
+	response, err := handler(ctx, request)
+	if !errors.Is(err, multiplex.ErrRequiresUnary) {
+		n.requests.recordCall(method, startedAt, err)
+	}
+	return response, err
+}

@@ -1,0 +1,196 @@
+// Package node is one bulkmover process: it opens the data directory, connects the packages that
+// make up a replica, and serves the gRPC and HTTP interfaces.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/mover"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/control"
+	"github.com/porchester-graph/bulkmover/internal/server/leadership"
+	"github.com/porchester-graph/bulkmover/internal/server/readlimit"
+	"github.com/porchester-graph/bulkmover/internal/server/replica"
+	"github.com/porchester-graph/bulkmover/internal/server/resources"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/bulk"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/staging"
+)
+
+const controlGroupID = 0
+
+// node holds the parts of a running node.
+type node struct {
+	config  Config
+	logger  *slog.Logger
+	pool    *transport.Pool
+	budget  *pacing.Budget
+	staging *staging.Area
+	bulk    *bulk.Service
+	replica *replica.Replica
+	movers  *mover.Supervisor
+	load    *loadTracker
+	warming *cacheWarming
+	router  *router
+	// credentials is nil without TLS.
+	credentials *security.Credentials
+	requests    *requestMetrics
+	multiplexer *multiplex.Server
+	engine      *partition.Engine
+	resources   *resources.Budget
+	connections *transport.ConnectionLimiter
+	dataLimiter *transport.CallLimiter
+	// viewSlots bounds the memory of Scan and MultiGet calls, and readSlots the CPU use of all reads. A call that
+	// needs both takes viewSlots first.
+	viewSlots, readSlots *readlimit.Limiter
+	// beginShutdown starts the shutdownTimeout.
+	beginShutdown context.CancelCauseFunc
+	// control is nil outside the control group.
+	control *control.Service
+}
+
+// Run serves until ctx ends, and then hands over its leadership and returns nil. It returns an error
+// if the node cannot start or must not continue, as after a failed log sync. The process must then exit,
+// because files may still be open.
+func Run(ctx context.Context, config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	addSpareProcessors()
+	injector, err := faultinject.New(faultinject.Config{NodeID: config.ID, Group: config.Group, Profile: config.Profile, FaultFile: config.FaultFile})
+	if err != nil {
+		return err
+	}
+	defer injector.Close()
+	for {
+		err := runWithShutdownTimeout(ctx, func(beginShutdown context.CancelCauseFunc) error {
+			return runOnce(ctx, config, injector, beginShutdown)
+		})
+		switch {
+		case errors.Is(err, replica.ErrRemoved):
+			config.Logger.Info("this node was removed from its group; its data directory can be deleted")
+			return nil
+		case !errors.Is(err, replica.ErrReopen):
+			return err
+		}
+	}
+}
+
+// runOnce opens the node, serves, and closes it. The ports are bound first, so that a node that cannot
+// listen does not change its data directory.
+func runOnce(ctx context.Context, config Config, injector *faultinject.Injector, beginShutdown context.CancelCauseFunc) (err error) {
+	credentials, err := config.loadCredentials()
+	if err != nil {
+		return err
+	}
+	listener, err := config.openListener(ctx, config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer listener.Close()
+	var httpListener net.Listener
+	if config.HTTPListenAddress != "" {
+		if httpListener, err = config.openListener(ctx, config.HTTPListenAddress); err != nil {
+			return fmt.Errorf("--http-listen: %w", err)
+		}
+		defer httpListener.Close()
+	}
+	fs := injector.WrapFS(durablefs.NewSystemFS())
+	lock, err := lockDataDirectory(fs, config)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	resourceBudget, err := newResourceBudget(config)
+	if err != nil {
+		return err
+	}
+	configureAllocators(resourceBudget)
+
+	address := clusterpb.NewPeerAddress(config.Group, config.ID, config.getAddress())
+	transportConfig := transport.Config{
+		ClusterID: config.ClusterID, Address: address, Credentials: credentials,
+		Dial: transport.AddPeerMarker(injector.Dial),
+	}
+	n := &node{
+		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), load: newLoadTracker(),
+		requests: newRequestMetrics(), budget: pacing.NewBudget(config.getPacingConfig()),
+		beginShutdown: beginShutdown, resources: resourceBudget,
+		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
+	}
+	n.warming = newCacheWarming(resourceBudget, n.pool)
+	n.multiplexer = kvServer{node: n}.newMultiplexer()
+	defer n.multiplexer.Close()
+	defer n.pool.Close()
+	if n.router, err = newRouter(config, n.pool.AddLocalDialing(injector.Dial)); err != nil {
+		return err
+	}
+	defer n.router.close()
+	if n.staging, err = staging.Open(fs, fs.PathJoin(config.DataDirectory, "staging"), staging.WithWriteQueue(n.budget.RunWrite)); err != nil {
+		return err
+	}
+	bulkTransport := transportConfig
+	bulkTransport.Dial = transport.AddBulkMarker(injector.Dial)
+	n.bulk = bulk.NewService(bulk.Config{
+		Transport: bulkTransport, Staging: n.staging, Budget: n.budget,
+		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors,
+	})
+	defer n.bulk.Close()
+	readTimer := &leadership.Stopwatch{}
+	n.engine = partition.NewEngine(partition.EngineConfig{
+		RetainedChangeIndexBytes: config.ChangeIndexBytes,
+		FS:                       leadership.TimeReads(fs, readTimer),
+		Logger:                   n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
+		OpenTableCount: resourceBudget.OpenTableCount, ReadCount: resourceBudget.ReadCount, StoreCount: resourceBudget.StoreCount,
+		CompactionCount: resourceBudget.CompactionCount,
+		CompactionPacer: n.budget.NewCompactionPacer(),
+	})
+	defer n.engine.Close()
+	n.viewSlots = readlimit.New(resourceBudget.ReadCount, func() int { return 0 })
+	n.readSlots = readlimit.New(countReadSlots(), n.engine.CountBlockReads)
+	replicaConfig := replica.Config{
+		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
+		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Bulk: n.bulk, Pool: n.pool, Budget: n.budget, Logger: n.logger,
+		Resources:       resourceBudget,
+		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes, MaxChunkBytes: config.MaxChunkBytes,
+		ScrubInterval: config.ScrubInterval,
+		ReadTimer:     readTimer, WarmSuccessor: n.warmSuccessor,
+	}
+	if config.Group != controlGroupID {
+		replicaConfig.GetGroupProgress = n.getGroupProgress
+	}
+	n.replica, err = replica.Open(replicaConfig)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if !errors.Is(err, replica.ErrReopen) {
+			n.engine.PrepareExit()
+		}
+		if closeErr := n.replica.Close(); closeErr != nil && (err == nil || errors.Is(err, replica.ErrReopen)) {
+			err = closeErr
+		}
+	}()
+	n.movers = mover.NewSupervisor(n.replica, mover.Config{
+		Address: address, FreezeTimeout: config.getFreezeTimeout(), MaxChunkBytes: config.MaxChunkBytes,
+		LogChunkCount: config.LogChunkCount, IsDirect: config.IsDirect,
+	}, transfer.NewPeerExecutor(n.pool), &n.warming.Sender, n.logger)
+	if config.Group == controlGroupID {
+		n.control = control.New(control.Config{
+			ClusterID: config.ClusterID, Store: controlStore{n.replica}, Pool: n.pool, Logger: n.logger,
+			MaxOutgoingMoves: config.MaxMovesPerGroup, MaxIncomingMoves: config.MaxMovesPerGroup, MaxRunningMoves: config.MaxMoves,
+		})
+	}
+	return n.serve(ctx, transportConfig, injector.WrapListener(listener), httpListener)
+}

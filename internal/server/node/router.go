@@ -1,0 +1,106 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+)
+
+const (
+	publicMethodPrefix = "/bulkmover.v1."
+	kvMethodPrefix     = publicMethodPrefix + "KV/"
+	proxyRetryTimeout  = 10 * time.Second
+)
+
+// router validates the calls of the public API, and handles those that this node does not serve. The
+// Go client gets a redirect. A call from any other gRPC client is forwarded.
+type router struct {
+	nodeID, group uint64
+	// controlAddresses is the control group's latest known membership.
+	controlAddresses atomic.Pointer[[]string]
+	// isPolled is set once the control leader has polled this node, which shows that its group is registered.
+	isPolled atomic.Bool
+	// proxy has the node role. It only repeats a method that transport has permitted to the caller.
+	proxy *client.Client
+}
+
+func newRouter(config Config, dial transport.DialFunc) (*router, error) {
+	// This node is an endpoint too, so that the proxy learns a new control membership from it.
+	proxy, err := client.New(append([]string{config.getAddress()}, config.ControlAddresses...),
+		client.WithClusterID(config.ClusterID), client.WithCertificates(config.CertificateDirectory),
+		client.WithDialOptions(grpc.WithContextDialer(dial)), client.WithConnections(1),
+		client.WithRetryTimeout(proxyRetryTimeout), client.WithoutRelays())
+	if err != nil {
+		return nil, fmt.Errorf("--control: %w", err)
+	}
+	r := &router{nodeID: config.ID, group: config.Group, proxy: proxy}
+	r.controlAddresses.Store(&config.ControlAddresses)
+	return r, nil
+}
+
+func (r *router) close() { r.proxy.Close() }
+
+func (r *router) intercept(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+	if !strings.HasPrefix(info.FullMethod, publicMethodPrefix) {
+		return handler(ctx, request)
+	}
+	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
+		return nil, err
+	}
+	if err = r.checkGroup(strings.HasPrefix(info.FullMethod, kvMethodPrefix)); err == nil {
+		if response, err = handler(ctx, request); err == nil {
+			return response, nil
+		}
+	}
+	refusal := bulkmoverpb.GetRefusal(err)
+	if refusal == nil || !refusal.IsRetryable() || refusal.Reason == bulkmoverpb.Refusal_REASON_OVERLOADED ||
+		refusal.Reason == bulkmoverpb.Refusal_REASON_STALE_WRITE_ID ||
+		len(metadata.ValueFromIncomingContext(ctx, client.DirectHeader)) > 0 {
+		return nil, err
+	}
+	return r.forward(ctx, info.FullMethod, request)
+}
+
+// checkGroup returns a redirect if this node's group does not serve the KV service, or else the control group's services.
+func (r *router) checkGroup(isKV bool) error {
+	switch {
+	case isKV && r.group == controlGroupID:
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil, "node %d is in the control group, which owns no partition", r.nodeID)
+	case !isKV && r.group != controlGroupID:
+		route := &bulkmoverpb.Route{Group: controlGroupID, Addresses: *r.controlAddresses.Load()}
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "node %d is not in the control group", r.nodeID)
+	}
+	return nil
+}
+
+func (r *router) forward(ctx context.Context, method string, request any) (proto.Message, error) {
+	response, err := transport.NewResponse(method)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.proxy.Invoke(security.ForwardCaller(ctx), method, request, response); err != nil {
+		return nil, status.Convert(err).Err()
+	}
+	switch response.(type) {
+	case *bulkmoverpb.GetResponse, *bulkmoverpb.MultiGetResponse, *bulkmoverpb.ScanResponse:
+		return response, transport.ReserveResponse(ctx, proto.Size(response))
+	}
+	return response, nil
+}
+
+// waitForOtherLeader implements transport.LeaderWaiter.
+func (n *node) waitForOtherLeader(ctx context.Context, leaderID uint64) {
+	_ = n.replica.GetChangeSignal().WaitUntil(ctx, func() bool { return n.replica.GetLeadership().NodeID != leaderID })
+}

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+)
+
+const (
+	// A page ends once it has maxPageBytes, each record counted with recordOverheadBytes. That is
+	// within the 4 MiB that gRPC clients accept by default, unless one record is larger.
+	maxPageBytes        = 2 << 20
+	recordOverheadBytes = 32
+	// After each tombstoneStepCount consecutive deleted keys, a scan checks whether it needs to go on.
+	tombstoneStepCount = 1024
+	// A scan lets waiting reads run after each scanStepCount keys, which take about a millisecond.
+	scanStepCount = 2048
+)
+
+// getScanBounds returns the range [start, end) that request selects. An empty end is no bound.
+func getScanBounds(request *bulkmoverpb.ScanRequest) (start, end []byte) {
+	start, end = request.StartKey, request.EndKey
+	if bytes.Compare(request.Prefix, start) > 0 {
+		start = request.Prefix
+	}
+	// The first key after those with the prefix has its last byte below 0xff incremented, and nothing after that.
+	for length := len(request.Prefix); length > 0; length-- {
+		if lastByte := request.Prefix[length-1]; lastByte != 0xff {
+			prefixEnd := append(bytes.Clone(request.Prefix[:length-1]), lastByte+1)
+			if len(end) == 0 || bytes.Compare(prefixEnd, end) < 0 {
+				end = prefixEnd
+			}
+			break
+		}
+	}
+	return start, end
+}
+
+// readPage fills response, and returns the size of its records. It passes deleted keys only within the requested
+// range, and only while the page has room and the caller is waiting. It calls yield after each scanStepCount keys.
+func readPage(
+	ctx context.Context, view *partition.View, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse,
+	yield func(),
+) (byteCount int, _ error) {
+	response.Version = view.GetState().Summary.GetVersion()
+	hasReachedLimit := func() bool { return request.Limit > 0 && uint32(len(response.Records)) == request.Limit }
+	var stopError error
+	keyCount, keysSinceRecord := 0, 0
+	admitKey := func(key []byte) bool {
+		if keyCount++; keyCount%scanStepCount == 0 {
+			yield()
+		}
+		if keysSinceRecord++; keysSinceRecord%tombstoneStepCount != 0 {
+			return true
+		}
+		if hasReachedLimit() {
+			response.NextKey = bytes.Clone(key) // The next page may turn out to be empty.
+			return false
+		}
+		stopError = status.FromContextError(ctx.Err()).Err()
+		return stopError == nil
+	}
+	start, end := getScanBounds(request)
+	err := view.ScanGated(start, end, admitKey, func(key, value []byte) bool {
+		keysSinceRecord = 0
+		count := len(response.Records)
+		pageBytes := byteCount + len(key) + len(value) + count*recordOverheadBytes
+		if hasReachedLimit() || count > 0 && pageBytes > maxPageBytes {
+			response.NextKey = bytes.Clone(key)
+			return false
+		}
+		if stopError = reserveResponse(ctx, pageBytes); stopError != nil {
+			return false
+		}
+		record := slices.Concat(key, value)
+		response.Records = append(response.Records, &bulkmoverpb.Record{Key: record[:len(key)], Value: record[len(key):]})
+		byteCount += len(record)
+		return true
+	})
+	return byteCount, cmp.Or(err, stopError)
+}

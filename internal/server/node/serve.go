@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/control"
+	"github.com/porchester-graph/bulkmover/internal/server/replica"
+)
+
+const healthInterval = 200 * time.Millisecond
+
+// newPeerServer returns the server of other nodes' calls. They count against no limit of the clients, so no
+// client can cause their refusal.
+func (n *node) newPeerServer(config transport.Config) *grpc.Server {
+	server := transport.NewServer(config, grpc.WaitForHandlers(true),
+		grpc.ChainUnaryInterceptor(n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
+	n.registerPeerServices(server)
+	return server
+}
+
+func (n *node) registerPeerServices(server *grpc.Server) {
+	clusterpb.RegisterPeerServer(server, peerServer{node: n})
+	if n.control != nil {
+		clusterpb.RegisterControlWitnessServer(server, control.WitnessServer{Service: n.control})
+	}
+	n.replica.RegisterRaftReceiver(server)
+}
+
+func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {
+	server := transport.NewClientServer(config, grpc.WaitForHandlers(true),
+		grpc.ChainUnaryInterceptor(n.router.intercept, n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
+	// Reads and writes have a limiter of their own, so that an overloaded node still answers its operator.
+	n.dataLimiter = transport.NewCallLimiter(server, n.resources)
+	controlLimiter := transport.NewCallLimiter(server, n.resources)
+	bulkmoverpb.RegisterKVServer(n.dataLimiter, kvServer{node: n})
+	if n.control != nil {
+		bulkmoverpb.RegisterAdminServer(controlLimiter, n.control)
+		bulkmoverpb.RegisterDirectoryServer(controlLimiter, n.control)
+	} else {
+		// The router answers for these before their handlers are reached.
+		bulkmoverpb.RegisterAdminServer(controlLimiter, bulkmoverpb.UnimplementedAdminServer{})
+		bulkmoverpb.RegisterDirectoryServer(controlLimiter, bulkmoverpb.UnimplementedDirectoryServer{})
+	}
+	grpc_health_v1.RegisterHealthServer(controlLimiter, healthServer)
+	reflection.Register(controlLimiter)
+	// The peer marker selects only the receive window, so a caller with the node role need not send it.
+	n.registerPeerServices(server)
+	return server
+}
+
+// serve runs the node until shutdown ends or a part of it fails.
+func (n *node) serve(shutdown context.Context, transportConfig transport.Config, listener, httpListener net.Listener) error {
+	healthServer := health.NewServer()
+	serverForClients, serverForPeers := n.newClientServer(transportConfig, healthServer), n.newPeerServer(transportConfig)
+	clientListener, peerListener, bulkListener := transport.SplitListener(n.connections.WrapListener(listener))
+	httpServer := &http.Server{Handler: n.newHTTPHandler(), ReadHeaderTimeout: 10 * time.Second}
+	running, stop := context.WithCancel(context.WithoutCancel(shutdown))
+	defer stop()
+	workers, ctx := errgroup.WithContext(running)
+	workers.Go(func() error { return n.replica.Run(ctx) })
+	workers.Go(func() error { return serverForClients.Serve(clientListener) })
+	workers.Go(func() error { return serverForPeers.Serve(peerListener) })
+	workers.Go(func() error { return serverForClients.Serve(n.pool.GetLocalListener()) })
+	if httpListener != nil {
+		httpListener, httpServer.Handler = n.credentials.SecureHTTP(n.connections.WrapListener(httpListener), httpServer.Handler)
+		workers.Go(func() error { return httpServer.Serve(httpListener) })
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { n.bulk.Serve(bulkListener) })
+	background.Go(func() { n.budget.Run(ctx) })
+	background.Go(func() { n.movers.Run(ctx) })
+	background.Go(func() { n.load.run(ctx) })
+	background.Go(func() { n.warnOfChangedAddress(ctx) })
+	background.Go(func() { tuneHeap(ctx, n.resources) })
+	background.Go(func() { n.enforceMemoryLimit(ctx) })
+	background.Go(func() { n.tuneCache(ctx) })
+	background.Go(func() { tuneCores(ctx) })
+	background.Go(func() { n.publishHealth(ctx, healthServer) })
+	if n.control != nil {
+		background.Go(func() { n.control.Run(ctx) })
+	} else {
+		background.Go(func() { n.registerGroup(ctx) })
+	}
+	if n.credentials != nil {
+		background.Go(func() { n.credentials.Watch(ctx, n.logger) })
+	}
+	n.logger.Info("node started", "address", n.config.getAddress(), "data_directory", n.config.DataDirectory, "tls", n.credentials != nil)
+
+	isShutdown := false
+	select {
+	case <-ctx.Done():
+		if cause := context.Cause(ctx); !errors.Is(cause, replica.ErrReopen) {
+			n.beginShutdown(cause)
+		}
+	case <-shutdown.Done():
+		isShutdown = true
+		healthServer.Shutdown()
+		n.handOverLeadership(ctx)
+	}
+	stop()
+	_ = httpServer.Close()
+	serverForClients.Stop()
+	serverForPeers.Stop()
+	if err := workers.Wait(); !isShutdown {
+		return err
+	}
+	n.logger.Info("node stopped")
+	return nil
+}
+
+// checkReadiness returns why the node cannot take over from another member, or nil.
+func (n *node) checkReadiness() error {
+	if !n.replica.IsRunning() {
+		return errors.New("the replica has not been admitted by its group")
+	}
+	return n.replica.CheckCurrent()
+}
+
+func (n *node) publishHealth(ctx context.Context, server *health.Server) {
+	_ = notify.RunPeriodically(ctx, healthInterval, func() error {
+		status := grpc_health_v1.HealthCheckResponse_SERVING
+		if n.checkReadiness() != nil {
+			status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+		}
+		server.SetServingStatus("", status)
+		return nil
+	})
+}

@@ -1,0 +1,150 @@
+// Package rebalance chooses moves: those that even out the load of the groups, and those that empty
+// one group. Planning is deterministic and changes nothing in the cluster.
+package rebalance
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/diskspace"
+)
+
+// Cluster is a model of the data groups as they will be once the open moves have completed. Planning
+// modifies it, so it yields one plan.
+type Cluster struct {
+	metric Metric
+	// groups is in order of ID.
+	groups    []*group
+	openMoves []*bulkmoverpb.Move
+	moves     []Move
+	// space is not raised by an outgoing move, since a source frees its copy only after the cutover.
+	space *diskspace.Ledger
+}
+
+type group struct {
+	id uint64
+	// isDestination is false for a group that is excluded, or lacks a leader or a live node.
+	isDestination bool
+	partitions    []*partition
+	// load and logicalBytes are the sums over partitions.
+	load         float64
+	logicalBytes uint64
+	// initial has the figures before the plan.
+	initial GroupState
+}
+
+type partition struct {
+	*bulkmoverpb.Partition
+	load float64
+	// isMoving is set if the partition has an open or a planned move.
+	isMoving bool
+}
+
+func (p *partition) getRequiredBytes() uint64 {
+	return bulkmoverpb.GetRequiredDiskBytes(p.StoredBytes, p.LogicalBytes, p.KeyCount)
+}
+
+func newCluster(metric Metric, status *bulkmoverpb.ClusterStatus, partitions []*bulkmoverpb.Partition, loads map[string]float64) *Cluster {
+	c := &Cluster{metric: metric, openMoves: status.Moves, moves: []Move{}, space: diskspace.NewLedger(status.Groups)}
+	groups := map[uint64]*group{}
+	for _, reported := range status.Groups {
+		if reported.Id == 0 {
+			continue
+		}
+		added := &group{id: reported.Id, isDestination: reported.LeaderNodeId != 0}
+		for _, node := range reported.Nodes {
+			added.isDestination = added.isDestination && node.Live
+		}
+		groups[added.id], c.groups = added, append(c.groups, added)
+	}
+	destinations := map[string]uint64{}
+	for _, move := range status.Moves {
+		destinations[move.Partition] = move.DestinationGroup
+		// A move that has begun to copy has reserved its space on the nodes.
+		if move.Progress.GetCopiedBytes() == 0 {
+			c.space.Reserve(move.DestinationGroup, move.RequiredDiskBytes)
+		}
+	}
+	for _, listed := range partitions {
+		destination, isMoving := destinations[listed.Name]
+		// A group that was added after status is left out of the plan.
+		if owner := groups[cmp.Or(destination, listed.Group)]; owner != nil {
+			owner.addPartition(&partition{Partition: listed, load: loads[listed.Name], isMoving: isMoving})
+		}
+	}
+	for _, each := range c.groups {
+		each.initial = each.getState()
+	}
+	return c
+}
+
+func (c *Cluster) hasSpaceFor(moved *partition, destination *group) bool {
+	space, _ := c.space.GetSpace(destination.id)
+	return space.AvailableBytes >= moved.getRequiredBytes()
+}
+
+func (g *group) addPartition(added *partition) {
+	g.partitions = append(g.partitions, added)
+	g.load += added.load
+	g.logicalBytes += added.LogicalBytes
+}
+
+func (g *group) getState() GroupState {
+	return GroupState{Load: g.load, LogicalBytes: g.logicalBytes, PartitionCount: len(g.partitions)}
+}
+
+func (c *Cluster) findGroup(id uint64) (*group, error) {
+	if index := slices.IndexFunc(c.groups, func(each *group) bool { return each.id == id }); index >= 0 {
+		return c.groups[index], nil
+	}
+	return nil, fmt.Errorf("data group %d does not exist", id)
+}
+
+// ExcludeGroup keeps the plan from moving a partition into the group with id.
+func (c *Cluster) ExcludeGroup(id uint64) error {
+	excluded, err := c.findGroup(id)
+	if err == nil {
+		excluded.isDestination = false
+	}
+	return err
+}
+
+// selectDestination returns the group with the lowest getCost that has space for moved, or nil.
+func (c *Cluster) selectDestination(moved *partition, getCost func(*group) float64) (selected *group) {
+	for _, candidate := range c.groups {
+		if candidate.id != moved.Group && candidate.isDestination &&
+			(selected == nil || getCost(candidate) < getCost(selected)) && c.hasSpaceFor(moved, candidate) {
+			selected = candidate
+		}
+	}
+	return selected
+}
+
+func getLoad(g *group) float64 { return g.load }
+
+func (c *Cluster) addMove(moved *partition, source, destination *group) {
+	moved.isMoving = true
+	remaining := slices.DeleteFunc(source.partitions, func(each *partition) bool { return each == moved })
+	// Summing again leaves no rounding error in the load of an emptied group.
+	source.partitions, source.load, source.logicalBytes = remaining[:0], 0, 0
+	for _, each := range remaining {
+		source.addPartition(each)
+	}
+	destination.addPartition(moved)
+	c.space.Reserve(destination.id, moved.getRequiredBytes())
+	c.moves = append(c.moves, Move{
+		Partition: moved.Name, CreationID: moved.CreationId, SourceGroup: source.id, DestinationGroup: destination.id,
+		Load: moved.load, LogicalBytes: moved.LogicalBytes,
+	})
+}
+
+func (c *Cluster) buildPlan(notes []string) *Plan {
+	plan := &Plan{FormatVersion: planFormatVersion, ID: rand.Text(), Metric: c.metric, Moves: c.moves, Notes: append([]string{}, notes...)}
+	for _, each := range c.groups {
+		plan.Groups = append(plan.Groups, GroupProjection{ID: each.id, Before: each.initial, After: each.getState()})
+	}
+	return plan
+}

@@ -1,0 +1,97 @@
+package rebalance
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/base/textformat"
+)
+
+// Metric is the quantity that counts as load. A pointer to one is a command-line flag.
+type Metric string
+
+// The metrics.
+const (
+	Requests  Metric = "requests"
+	Writes    Metric = "writes"
+	Bandwidth Metric = "bandwidth"
+	Size      Metric = "size"
+)
+
+// Set implements pflag.Value.
+func (m *Metric) Set(text string) error {
+	switch *m = Metric(text); *m {
+	case Requests, Writes, Bandwidth, Size:
+		return nil
+	}
+	return fmt.Errorf("the metrics are %s, %s, %s and %s", Requests, Writes, Bandwidth, Size)
+}
+
+func (m *Metric) String() string { return string(*m) }
+
+// Type implements pflag.Value.
+func (m *Metric) Type() string { return "metric" }
+
+// Subject is a partition or a group.
+type Subject interface {
+	GetLoad() *bulkmoverpb.Load
+	GetLogicalBytes() uint64
+}
+
+// GetValue returns the load of subject.
+func (m Metric) GetValue(subject Subject) float64 {
+	switch load := subject.GetLoad(); m {
+	case Writes:
+		return load.GetWritesPerSecond()
+	case Bandwidth:
+		return load.GetReadBytesPerSecond() + load.GetWriteBytesPerSecond()
+	case Size:
+		return float64(subject.GetLogicalBytes())
+	default:
+		return load.GetReadsPerSecond() + load.GetWritesPerSecond()
+	}
+}
+
+// FormatValue returns a result of GetValue with its unit.
+func (m Metric) FormatValue(value float64) string {
+	switch m {
+	case Bandwidth:
+		return textformat.FormatByteRate(value)
+	case Size:
+		return humanize.Bytes(uint64(value))
+	default:
+		return fmt.Sprintf("%.0f %s/s", value, string(m))
+	}
+}
+
+// Measure samples every partition for window, and returns the cluster at its end with each partition's
+// mean load. It fails if a group that owns a partition is unavailable.
+func Measure(ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, window time.Duration) (*Cluster, error) {
+	sampleCount := 1 + int(window/bulkmoverpb.LoadInterval)
+	meanLoads := map[string]float64{}
+	for index := 1; ; index++ {
+		// A move that ends between these calls is in status, so its partition is never planned twice.
+		status, err := admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
+		if err != nil {
+			return nil, err
+		}
+		listed, err := admin.ListPartitions(ctx, &bulkmoverpb.ListPartitionsRequest{})
+		if err != nil {
+			return nil, err
+		}
+		for _, partition := range listed.Partitions {
+			meanLoads[partition.Name] += metric.GetValue(partition) / float64(sampleCount)
+		}
+		if index >= sampleCount {
+			return newCluster(metric, status, listed.Partitions, meanLoads), nil
+		}
+		if err := notify.Sleep(ctx, bulkmoverpb.LoadInterval); err != nil {
+			return nil, err
+		}
+	}
+}

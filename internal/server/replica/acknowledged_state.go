@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+)
+
+const metadataSaveInterval = time.Second
+
+// errLostState means that the replica ID has promised more than this log holds, or has been retired.
+var errLostState = errors.New("the disk is old or damaged")
+
+func (r *Replica) getLogState() (*clusterpb.LogState, error) {
+	hardState, _, err := r.log.InitialState()
+	if err != nil {
+		return nil, err
+	}
+	state := &clusterpb.LogState{Term: hardState.GetTerm(), Vote: hardState.GetVote()}
+	if r.getAppliedIndex() > 0 {
+		state.MembersIndex = r.peers.getMembersIndex()
+	}
+	state.LastIndex, err = r.log.LastIndex()
+	return state, err
+}
+
+// checkLogState returns errLostState if state lacks something that witness saw the replica acknowledge.
+func checkLogState(state *clusterpb.LogState, acknowledged *clusterpb.AcknowledgedState, witness string) error {
+	hasLostVote := state.Term == acknowledged.GetTerm() && acknowledged.GetVote() != 0 &&
+		state.Vote != acknowledged.GetVote()
+	if state.Term < acknowledged.GetTerm() || state.LastIndex < acknowledged.GetMatchIndex() || hasLostVote {
+		return fmt.Errorf("%w: its log has term %d and index %d, and %s saw term %d and index %d",
+			errLostState, state.Term, state.LastIndex, witness, acknowledged.GetTerm(), acknowledged.GetMatchIndex())
+	}
+	return nil
+}
+
+// checkLostState returns errLostState if a peer or the control group has seen this replica ID make more durable
+// than its log holds, or knows that the ID is retired. It returns errRestoreAccepted if that evidence is void.
+func (r *Replica) checkLostState() error {
+	if err := r.peers.checkRestoreCount(); err != nil {
+		return err
+	}
+	// The metadata is read first: the log can only have advanced since it was recorded.
+	metadata := r.peers.getMetadata()
+	state, err := r.getLogState()
+	if err != nil {
+		return err
+	}
+	if err := checkLogState(state, metadata.AcknowledgedStates[metadata.ReplicaId], "a peer"); err != nil {
+		return err
+	}
+	// A replica's first catalog lists it, so a later membership without it is a removal.
+	hasCatalog := r.getAppliedIndex() > 0
+	if hasCatalog && catalog.FindMember(r.peers.getMembers(), r.config.NodeID).GetReplicaId() != metadata.ReplicaId {
+		return fmt.Errorf("%w: replica %x is no longer a member", errLostState, metadata.ReplicaId)
+	}
+	return r.checkControlRecord()
+}
+
+// runLostStateChecks keeps checking, since a witness can be down at admission, and stores the
+// acknowledged states of the other replicas.
+func (r *Replica) runLostStateChecks(ctx context.Context) error {
+	var saved *clusterpb.ReplicaMetadata
+	var savedAt time.Time
+	return notify.RunPeriodically(ctx, exchangeInterval, func() error {
+		metadata := r.peers.getMetadata()
+		if time.Since(savedAt) >= metadataSaveInterval && !proto.Equal(metadata, saved) {
+			if err := r.saveMetadata(); err != nil {
+				return fmt.Errorf("write the Raft log: %w", err)
+			}
+			saved, savedAt = metadata, time.Now()
+		}
+		return r.checkLostState()
+	})
+}

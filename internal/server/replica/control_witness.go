@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+const (
+	controlCallInterval = 500 * time.Millisecond
+	// controlCallTimeout covers an election in the control group. A node starts this much later without that group.
+	controlCallTimeout = 2 * time.Second
+)
+
+// controlWitness is a data replica's view of the control group's record of its logs. See journal/old-disks.md.
+type controlWitness struct {
+	// progress is the latest answer; nil until there is one.
+	progress atomic.Pointer[clusterpb.GroupProgress]
+	// hasCallEnded is set once any call has been answered or has failed.
+	hasCallEnded atomic.Bool
+	// isChecked is set once the record is known not to be ahead of the log that this replica started with. Only
+	// then does the replica report its progress, so that the record still describes the time before the start.
+	isChecked atomic.Bool
+	// fenceReason says why the replica may not vote or answer; nil if nothing fences it.
+	fenceReason atomic.Pointer[string]
+}
+
+// getIncarnation returns a value that differs between groups that were formed separately, or 0 for no members.
+func getIncarnation(initialMembers []*clusterpb.Member) uint64 {
+	if len(initialMembers) == 0 {
+		return 0
+	}
+	return initialMembers[0].ReplicaId
+}
+
+func (r *Replica) getIncarnation() uint64 {
+	return getIncarnation(r.peers.getMetadata().InitialMembers)
+}
+
+// recordStart notes the state of the log, for checkControlRecord. It must precede every change to the log.
+func (r *Replica) recordStart() error {
+	if r.control.isChecked.Load() {
+		return nil
+	}
+	start, err := r.getLogState()
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
+		metadata.UncheckedStart = cmp.Or(metadata.UncheckedStart, start)
+	})
+	return err
+}
+
+// runControlCalls fetches the control group's record while the replica is unchecked or fenced. A replica in
+// normal operation makes no call.
+func (r *Replica) runControlCalls(ctx context.Context) {
+	_ = notify.RunPeriodically(ctx, controlCallInterval, func() error {
+		fenceReason := r.control.fenceReason.Load()
+		if r.config.GetGroupProgress == nil || r.control.isChecked.Load() && fenceReason == nil {
+			return nil
+		}
+		request := &clusterpb.GetGroupProgressRequest{
+			Group: r.config.Group, NodeId: r.config.NodeID, Incarnation: r.getIncarnation(), RestoreCount: r.peers.restoreCount,
+		}
+		if fenceReason != nil {
+			request.FenceReason = *fenceReason
+		}
+		ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
+		defer cancel()
+		if progress, err := r.config.GetGroupProgress(ctx, request); err == nil {
+			if progress.Incarnation == request.Incarnation {
+				r.peers.observeRestoreCount(progress.RestoreCount)
+			}
+			r.control.progress.Store(progress)
+		} else if !r.control.hasCallEnded.Load() && !errors.Is(ctx.Err(), context.Canceled) {
+			r.logger.Warn("cannot check this node's disk against the control group's record; retrying", "error", err)
+		}
+		r.control.hasCallEnded.Store(true)
+		return nil
+	})
+}
+
+// checkControlRecord returns errLostState if the control group's record is ahead of the log that the replica started
+// with. If it is not, the replica is checked from then on. Without a record it does nothing.
+func (r *Replica) checkControlRecord() error {
+	progress := r.control.progress.Load()
+	if progress == nil || r.control.isChecked.Load() {
+		return nil
+	}
+	if err := r.peers.checkRestoreCount(); err != nil {
+		return err
+	}
+	if err := checkStart(r.peers.getMetadata(), progress); err != nil {
+		return err
+	}
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.UncheckedStart = nil })
+	// A restart must not compare the same start again with a record that has advanced since.
+	if err := r.saveMetadata(); err != nil {
+		return err
+	}
+	r.control.isChecked.Store(true)
+	return nil
+}
+
+// checkStart compares metadata.UncheckedStart with the control group's record.
+func checkStart(metadata *clusterpb.ReplicaMetadata, progress *clusterpb.GroupProgress) error {
+	start, incarnation := metadata.UncheckedStart, getIncarnation(metadata.InitialMembers)
+	acknowledged, isMember := progress.AcknowledgedStates[metadata.ReplicaId]
+	switch {
+	case slices.Contains(progress.SupersededIncarnations, incarnation):
+		return fmt.Errorf("%w: group %d has since been rebuilt on empty disks", errLostState, progress.Group)
+	case progress.RestoreCount < metadata.RestoreCount:
+		// The control group's own disks are old, and its record precedes an accepted restore.
+		return nil
+	case isMember:
+		return checkLogState(start, acknowledged, "the control group")
+	case progress.Incarnation == incarnation && start.MembersIndex > 0 && start.MembersIndex <= progress.MembersIndex:
+		return fmt.Errorf(
+			"%w: the control group knows that replica %x is no longer a member",
+			errLostState,
+			metadata.ReplicaId,
+		)
+	}
+	return nil
+}
+
+// canTrustLeader reports whether a replica with lost state may ask to join again. One that the control group's record
+// has exposed waits for a leader that has passed the same check. Otherwise a group that was restored as a whole could
+// replace its replica IDs one by one, and escape the record.
+func (r *Replica) canTrustLeader() bool {
+	if r.control.isChecked.Load() || r.control.progress.Load() == nil {
+		return true
+	}
+	return slices.ContainsFunc(r.peers.getMembers(), func(member *clusterpb.Member) bool {
+		status := r.peers.getStatus(member)
+		return status.GetLeaderNodeId() == member.NodeId && status.GetNode().GetSyncedTerm() > 0
+	})
+}
+
+// getWitnessedCommitIndex returns the highest index that the control group knows to be committed, or 0.
+func (r *Replica) getWitnessedCommitIndex() uint64 {
+	progress := r.control.progress.Load()
+	if progress.GetIncarnation() != r.getIncarnation() || progress.GetRestoreCount() != r.peers.restoreCount {
+		return 0
+	}
+	return progress.GetCommittedIndex()
+}
+
+// getSyncedState returns the term and the committed index for the control group to record. Both are durable in the
+// log, because an entry is applied only once it is.
+func (r *Replica) getSyncedState(metadata *clusterpb.ReplicaMetadata) (term, index uint64) {
+	// A replica that is not running can have a new replica ID in metadata, and still hold its old log.
+	if !r.control.isChecked.Load() || !r.IsRunning() {
+		return 0, 0
+	}
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	return max(r.appliedTerm, metadata.AcknowledgedStates[metadata.ReplicaId].GetTerm()), r.appliedIndex
+}

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+)
+
+const (
+	diskInterval = 250 * time.Millisecond
+	// Bulk work leaves a margin free for the foreground: 1/marginDivisor of the disk, within limits.
+	marginDivisor  = 100
+	minMarginBytes = 512 << 20
+	maxMarginBytes = 16 << 30
+	// Writes are refused below this, which leaves room to flush the stores and to cancel a move.
+	minFreeBytesForWrites = 128 << 20
+	// A follower appends no data below this, because a failed write to its log would end the process.
+	minFreeBytesForAppends = 32 << 20
+)
+
+type diskSpace struct {
+	freeBytes, marginBytes uint64
+	// reservedBytes is the unused part of the reservations of incoming moves.
+	reservedBytes uint64
+	// availableBytes is freeBytes less marginBytes and reservedBytes.
+	availableBytes uint64
+	fileSystemID   string
+	// writeRefusal is set while this node, or a voter that a majority needs, has too little space for writes.
+	writeRefusal error
+}
+
+func (r *Replica) measureDisk() error {
+	usage, err := r.config.FS.GetDiskUsage(r.config.Directory)
+	if err != nil {
+		return fmt.Errorf("measure the free space of %s: %w", r.config.Directory, err)
+	}
+	space := &diskSpace{freeBytes: usage.AvailBytes, marginBytes: min(max(usage.TotalBytes/marginDivisor, minMarginBytes), maxMarginBytes)}
+	space.fileSystemID = durablefs.GetFileSystemID(r.config.FS, r.config.Directory)
+	var members []*clusterpb.Member
+	var incoming []*clusterpb.PartitionRecord
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		members = current.GetMembers()
+		for _, name := range current.ListPartitions(catalog.Incoming) {
+			incoming = append(incoming, current.GetPartition(name))
+		}
+	})
+	for _, record := range incoming {
+		report := &clusterpb.StoreReport{}
+		if local := r.copies.Get(record.StoreId); local != nil {
+			local.FillReport(report)
+		}
+		space.reservedBytes += record.Incoming.ReservedBytes - min(record.Incoming.ReservedBytes, report.StoredBytes)
+	}
+	space.availableBytes = space.freeBytes - min(space.freeBytes, space.marginBytes+space.reservedBytes)
+	space.writeRefusal = r.findWriteRefusal(space.freeBytes, members)
+	r.disk.Store(space)
+	r.config.Engine.SetAvailableDiskBytes(space.availableBytes)
+	return nil
+}
+
+// FillDiskReport sets the fields of report that describe the disk.
+func (r *Replica) FillDiskReport(report *clusterpb.StoreReport) {
+	space := r.disk.Load()
+	report.AvailableDiskBytes, report.DiskLow = space.availableBytes, space.freeBytes < space.marginBytes
+}
+
+// CheckSpaceForStaging refuses unless the disk has its margin free now. A repair restores redundancy,
+// so it needs only the smallest margin.
+func (r *Replica) CheckSpaceForStaging(priority clusterpb.Priority) error {
+	if err := r.measureDisk(); err != nil {
+		return err
+	}
+	space := *r.disk.Load()
+	if priority == clusterpb.Priority_PRIORITY_REPAIR {
+		space.marginBytes = minMarginBytes
+	}
+	if space.freeBytes < space.marginBytes {
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+			"node %d has %d bytes of free disk space; transfers need more than %d", r.config.NodeID, space.freeBytes, space.marginBytes)
+	}
+	return nil
+}
+
+func (r *Replica) checkSpaceForWrites() error { return r.disk.Load().writeRefusal }
+
+// findWriteRefusal returns the value of diskSpace.writeRefusal. Without the voters' part, a leader would fill its
+// log with writes that cannot commit, and a drop or a cancellation that frees space would wait behind them.
+func (r *Replica) findWriteRefusal(ownFreeBytes uint64, members []*clusterpb.Member) (refusal error) {
+	hasSpace := func(nodeID, freeBytes uint64) bool {
+		if freeBytes < minFreeBytesForWrites {
+			refusal = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+				"node %d has %d bytes of free disk space; writes need %d", nodeID, freeBytes, minFreeBytesForWrites)
+		}
+		return freeBytes >= minFreeBytesForWrites
+	}
+	if hasSpace(r.config.NodeID, ownFreeBytes) && catalog.HasMajority(members, func(member *clusterpb.Member) bool {
+		reported := r.peers.getStatus(member).GetNode()
+		return member.NodeId == r.config.NodeID || reported != nil && hasSpace(member.NodeId, reported.FreeDiskBytes)
+	}) {
+		return nil
+	}
+	return refusal
+}
+
+// lacksSpaceToAppend reports whether a follower must drop message, which the leader sends again. The follower then
+// lags instead of exiting. Commands without data pass: they are small, and some of them free space.
+func (r *Replica) lacksSpaceToAppend(message *raftpb.Message) bool {
+	if r.disk.Load().freeBytes >= minFreeBytesForAppends {
+		return false
+	}
+	return message.GetType() == raftpb.MsgSnap || slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool {
+		_, command, _, _ := decodeRaftEntry(entry)
+		return command.GetWrite() != nil || command.GetIngest() != nil
+	})
+}
+
+// runDiskMeasurement is separate from runDiskMaintenance, which waits for flushes and paced deletions.
+func (r *Replica) runDiskMeasurement(ctx context.Context) error {
+	return notify.RunPeriodically(ctx, diskInterval, func() error {
+		if err := r.measureDisk(); err != nil {
+			r.logger.Error("measuring the disk failed", "error", err)
+		}
+		return nil
+	})
+}
+
+// runDiskMaintenance removes the files that the catalog does not account for.
+func (r *Replica) runDiskMaintenance(ctx context.Context) error {
+	return notify.RunPeriodically(ctx, diskInterval, func() error {
+		isCatalogCurrent := r.IsCatalogCurrent()
+		err := r.copies.Maintain(ctx, isCatalogCurrent)
+		if err == nil && isCatalogCurrent {
+			err = r.removeOrphans(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			r.logger.Error("disk maintenance failed", "error", err)
+		}
+		return nil
+	})
+}
+
+// removeOrphans deletes stores that an interrupted removal left. It needs a current catalog: one
+// that is replaying the log may not list an existing store yet.
+func (r *Replica) removeOrphans(ctx context.Context) error {
+	ids, err := r.copies.ListOrphans()
+	if err != nil || len(ids) == 0 {
+		return err
+	}
+	return r.runInLoop(ctx, func(l *loop) {
+		for _, id := range ids {
+			if l.catalog.GetStore(id) == nil {
+				l.copies.Remove(id)
+			}
+		}
+	})
+}

@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+const (
+	flushRetryDelay = time.Second
+	// stalledFlushTimeout is the age at which an unfinished flush counts as a fault of the replica. Pebble
+	// blocks every write to a store whose memtables are full.
+	stalledFlushTimeout = 20 * time.Second
+)
+
+// flushRequest is a checkpoint that the stores are not durable through. requestedAt can be much later
+// than the checkpoint, because a store that is being created lowers the durable index.
+type flushRequest struct {
+	index       uint64
+	requestedAt time.Time
+}
+
+// flushStores starts to flush the stores through the latest checkpoint, unless a flush is running. It
+// waits for truncationInterval at most, because Pebble can neither cancel a flush nor time it out.
+func (t *truncator) flushStores(ctx context.Context) {
+	r, latest := t.replica, t.latest
+	r.unflushed.CompareAndSwap(nil, &flushRequest{index: latest.index, requestedAt: time.Now()})
+	if t.flushDone == nil {
+		done := make(chan struct{})
+		t.flushDone = done
+		go func() {
+			defer close(done)
+			if err := r.copies.Flush(ctx, latest.index, latest.lastIndexes); err != nil && ctx.Err() == nil {
+				r.logger.Error("flushing the stores failed, and will be retried", "error", err)
+				_ = notify.Sleep(ctx, flushRetryDelay)
+			}
+		}()
+	}
+	select {
+	case <-t.flushDone:
+		t.flushDone = nil
+	case <-time.After(truncationInterval):
+	}
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+)
+
+const (
+	// Writes are refused while the log is over its cap, which is LogCapFactor times the log retention unless it
+	// is raised. One retention earlier, the incoming moves that prevent truncation are aborted.
+	LogCapFactor  = 4
+	AbandonFactor = LogCapFactor - 1
+	// maxRaisedLogCapBytes limits the log that a restart must replay.
+	maxRaisedLogCapBytes = 16 << 30
+	// abandonDelay exceeds the ordinary wait of a replica for a file that it is still downloading.
+	abandonDelay = time.Second
+)
+
+func (r *Replica) getLogCapBytes() uint64 {
+	return max(LogCapFactor*r.config.LogRetentionBytes, r.raisedLogCapBytes.Load())
+}
+
+// enforceLogCap handles the stores that no majority holds, as when one replica is under repair and another is
+// down. The log cannot be truncated then, because a second copy of those stores' commands exists only in it.
+// Both a repair and an outage end, so the log may meanwhile use the free disk space. See journal/log-cap.md.
+func (t *truncator) enforceLogCap(ctx context.Context, now time.Time) {
+	r := t.replica
+	own := r.GetStatus()
+	getStatus := r.newStatusGetter(own)
+	// Index 0 excludes the stores whose majority has merely not flushed yet.
+	blockingIDs := t.selectPersistent(ListUnderReplicatedStores(own.Members, getStatus, 0), now)
+	logBytes, retentionBytes := r.log.GetSizeBytes(), r.config.LogRetentionBytes
+	chargedBytes := logBytes + r.peerLogBytes.Load()
+	isOverNormalCap := chargedBytes > LogCapFactor*retentionBytes
+	// A replica that has returned needs time to apply the log, so a raised cap lasts until the log is below the normal one.
+	if len(blockingIDs) > 0 || isOverNormalCap && r.raisedLogCapBytes.Load() > 0 {
+		r.raisedLogCapBytes.Store(min(chargedBytes+getLeastAvailableDiskBytes(own.Members, getStatus), maxRaisedLogCapBytes))
+	} else {
+		r.raisedLogCapBytes.Store(0)
+	}
+	if capBytes := r.getLogCapBytes(); logBytes+retentionBytes > capBytes || chargedBytes > capBytes {
+		for _, id := range blockingIDs {
+			r.abandonStore(ctx, id)
+		}
+	}
+	if isOverNormalCap {
+		r.copies.SkipCommandsUnderRepair(t.latest.lastIndexes)
+	}
+}
+
+// getLeastAvailableDiskBytes returns the least space that a live member has, up to maxRaisedLogCapBytes.
+func getLeastAvailableDiskBytes(members []*clusterpb.Member, getStatus StatusGetter) uint64 {
+	availableBytes := uint64(maxRaisedLogCapBytes)
+	for _, member := range members {
+		if status := getStatus(member); status != nil {
+			availableBytes = min(availableBytes, status.Node.GetAvailableDiskBytes())
+		}
+	}
+	return availableBytes
+}
+
+// abandonStore gives store id up if another group owns its data. Only the leader's proposal succeeds.
+func (r *Replica) abandonStore(ctx context.Context, id uint64) {
+	failure := fmt.Sprintf("the log of group %d is near its limit and no majority has applied the move", r.config.Group)
+	var command *clusterpb.Command
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { command = current.NewAbandonCommand(id, failure) })
+	if command != nil {
+		_, _ = r.Propose(ctx, command)
+	}
+}

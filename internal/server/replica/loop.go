@@ -1,0 +1,290 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+const (
+	electionTicks  = 10
+	heartbeatTicks = 2
+	// inboxLength is a count. The bytes are bounded by the leader's maxInflightBytes and by the
+	// proposal budget.
+	inboxLength     = 1024
+	maxMessageBytes = 1 << 20
+	// One acknowledgement can make the loop read maxInflightBytes from the disk, without a heartbeat.
+	maxInflightBytes  = 16 << 20
+	maxInflightCount  = 4096
+	maxCommittedBytes = 8 << 20
+)
+
+// loop is the state that only the Raft loop's goroutine uses.
+type loop struct {
+	*Replica
+	raw       *raft.RawNode
+	replicaID uint64
+	appender  *appender
+
+	// hasFollowedLeader is false from the start until a leader is known; see isVoteSafe.
+	hasFollowedLeader bool
+	lastLeaderAt      time.Time
+	// The messages of deposedNodeID are ignored until deposedUntil; see leaderRejection.
+	deposedNodeID uint64
+	deposedUntil  time.Time
+	// pendingTickCount counts the ticks since raft's latest.
+	pendingTickCount int
+	// lastID is the last ID given to a proposal or a read. It starts at a random value, so that the
+	// results of other processes do not match.
+	lastID uint64
+	// unproposed holds the proposals received in this iteration, and pending those in the log.
+	unproposed []*proposal
+	pending    map[uint64]*proposal
+	// readBatches holds the reads that wait for their index or for the catalog to reach it.
+	readBatches []*readBatch
+	flow        flowControl
+}
+
+func newLoop(r *Replica) (*loop, error) {
+	l := &loop{Replica: r, replicaID: r.peers.getReplicaID(), lastID: rand.Uint64(), pending: map[uint64]*proposal{}, lastLeaderAt: time.Now()}
+	l.appender, l.flow = newAppender(r), newFlowControl()
+	var err error
+	l.raw, err = raft.NewRawNode(&raft.Config{
+		ID: l.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		Storage: raftStorage{r.log, r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxCommittedBytes,
+		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
+		CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.With("component", "raft").Handler(), slog.LevelDebug)},
+	})
+	return l, err
+}
+
+func (l *loop) run(ctx context.Context) (err error) {
+	defer recoverLogReadFailure(&err)
+	defer l.failPendingProposals(func(*proposal) bool { return true }, errStopped)
+	tickInterval := l.config.ElectionTimeout / electionTicks
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		// A backlog of entries is read from the disk. Each phase therefore ends after tickInterval, so
+		// that heartbeats are sent and answered meanwhile.
+		for startedAt := time.Now(); l.raw.HasReady(); {
+			if time.Since(startedAt) > tickInterval {
+				notify.Wake(l.reads.wake)
+				break
+			}
+			if err := l.handleReady(l.raw.Ready()); err != nil {
+				return err
+			}
+			l.startReadBatch()
+		}
+		isTickDue := false
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+			isTickDue = true
+		case message := <-l.heartbeats:
+			err = l.receiveMessage(message)
+		case message := <-l.messages:
+			err = l.receiveMessage(message)
+		case appended := <-l.appender.completed:
+			err = l.completeAppends(appended)
+		case received := <-l.proposals:
+			l.unproposed = append(l.unproposed, received)
+		case request := <-l.requests:
+			request(l)
+		case <-l.reads.wake:
+		}
+		// A select picks at random, so a busy loop could miss ticks, which send heartbeats, or count ticks
+		// towards an election while the leader's heartbeat waits.
+		for count := len(l.heartbeats); count > 0 && err == nil; count-- {
+			err = l.receiveMessage(<-l.heartbeats)
+		}
+		select {
+		case <-ticker.C:
+			isTickDue = true
+		default:
+		}
+		if isTickDue {
+			l.tick()
+		}
+		// Whatever else has arrived shares this iteration's append and messages.
+		for count, startedAt := len(l.messages), time.Now(); count > 0 && err == nil && time.Since(startedAt) < tickInterval; count-- {
+			err = l.receiveMessage(<-l.messages)
+		}
+		if err != nil {
+			return err
+		}
+		for count := len(l.proposals); count > 0; count-- {
+			l.unproposed = append(l.unproposed, <-l.proposals)
+		}
+		l.submitProposals()
+		l.startReadBatch()
+	}
+}
+
+// runInLoop calls request on the Raft loop's goroutine, and does not wait for it.
+func (r *Replica) runInLoop(ctx context.Context, request func(*loop)) error {
+	select {
+	case r.requests <- request:
+		return nil
+	case <-r.stopped.GetChannel():
+		return r.NewNotLeaderError()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *loop) tick() {
+	now := time.Now()
+	l.tickFlowControl(now)
+	if l.pendingTickCount++; l.pendingTickCount >= l.getTimeoutFactor() {
+		l.pendingTickCount = 0
+		l.raw.Tick()
+	}
+	if l.GetLeadership().NodeID != 0 {
+		l.lastLeaderAt = now
+	}
+	l.expireProposals(now)
+	l.expireReadBatches(now)
+	if status := l.raw.BasicStatus(); status.RaftState == raft.StateLeader {
+		l.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			l.peers.recordAcknowledgedState(id, &clusterpb.AcknowledgedState{MatchIndex: min(progress.Match, status.GetCommit())})
+		})
+	}
+}
+
+// Deliver passes a message from a peer to the Raft loop. It drops it if the loop is not running.
+func (r *Replica) Deliver(ctx context.Context, message *raftpb.Message) error {
+	if !r.IsRunning() {
+		return nil
+	}
+	inbox := r.messages
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		inbox = r.heartbeats
+	}
+	select {
+	case inbox <- message:
+	case <-r.stopped.GetChannel():
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (l *loop) receiveMessage(message *raftpb.Message) error {
+	if message.GetTo() != l.replicaID || l.isFromDeposedLeader(message) {
+		return nil
+	}
+	switch message.GetType() {
+	case raftpb.MsgUnreachable:
+		l.raw.ReportUnreachable(message.GetFrom())
+		return nil
+	case raftpb.MsgSnapStatus:
+		l.raw.ReportSnapshot(message.GetFrom(), raft.SnapshotFailure)
+		return nil
+	case raftpb.MsgApp, raftpb.MsgSnap:
+		if isChecked, err := l.checkDivergence(message); err != nil || !isChecked {
+			return err
+		}
+		if l.appender.isFull() || l.lacksSpaceToAppend(message) {
+			return nil
+		}
+	case raftpb.MsgHeartbeat:
+		// A heartbeat's commit index is one that this replica acknowledged; raft would panic.
+		if lastIndex, _ := l.log.LastIndex(); message.GetCommit() > lastIndex {
+			return fmt.Errorf("%w: it acknowledged index %d and its log ends at %d", errLostState, message.GetCommit(), lastIndex)
+		}
+	case raftpb.MsgAppResp, raftpb.MsgVoteResp:
+		// A replica sends these only after its term and vote are durable.
+		acknowledged := &clusterpb.AcknowledgedState{Term: message.GetTerm()}
+		if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
+			acknowledged.Vote = l.replicaID
+		}
+		l.peers.recordAcknowledgedState(message.GetFrom(), acknowledged)
+	}
+	if l.isVoteSafe(message) {
+		l.stepOrDefer(message)
+	}
+	return nil
+}
+
+// isVoteSafe reports whether message, in either direction, may proceed. A disk can be slightly
+// older than any witness knows. So a replica that has just started supports no candidate, itself
+// included, whose log is behind that of a live voter: that voter can win instead.
+func (l *loop) isVoteSafe(message *raftpb.Message) bool {
+	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+	return l.hasFollowedLeader || !isVoteRequest || !l.peers.hasVoterAhead(message.GetLogTerm(), message.GetIndex())
+}
+
+func (l *loop) handleReady(ready raft.Ready) error {
+	if ready.SoftState != nil || !raft.IsEmptyHardState(ready.HardState) {
+		l.updateLeadership()
+	}
+	for _, message := range ready.Messages {
+		switch {
+		case message.GetTo() == raft.LocalAppendThread:
+			l.appender.enqueue(message)
+		case message.GetTo() == raft.LocalApplyThread:
+			if err := l.applyEntries(message.GetEntries()); err != nil {
+				return err
+			}
+			l.stepResponses(message)
+		case l.isVoteSafe(message):
+			l.sendOrDefer(message)
+		}
+	}
+	l.completeReadBatches(ready.ReadStates)
+	return nil
+}
+
+func (l *loop) updateLeadership() {
+	status := l.raw.BasicStatus()
+	current := Leadership{NodeID: getNodeID(status.Lead), Term: status.GetTerm(), IsLeader: status.RaftState == raft.StateLeader}
+	previous := l.GetLeadership()
+	if current == previous {
+		return
+	}
+	l.leadership.Store(&current)
+	l.hasFollowedLeader = l.hasFollowedLeader || current.NodeID != 0
+	l.failReadBatches(func(*readBatch) bool { return true })
+	l.changed.Broadcast()
+	if current.NodeID != previous.NodeID {
+		l.logger.Info("leader changed", "leader", current.NodeID, "term", current.Term)
+	}
+}
+
+// completeAppends handles the storage messages that the append worker has made durable.
+func (l *loop) completeAppends(appended []*raftpb.Message) error {
+	for _, message := range appended {
+		if snapshot := message.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
+			l.failPendingProposals(func(*proposal) bool { return true }, errOutcomeUnknown)
+			if err := l.restoreSnapshot(snapshot); err != nil {
+				return err
+			}
+			l.logger.Info("restored a catalog snapshot", "index", l.appliedIndex)
+		}
+		l.stepResponses(message)
+	}
+	return nil
+}
+
+// stepResponses delivers the responses of a storage message that are addressed to this replica.
+func (l *loop) stepResponses(message *raftpb.Message) {
+	for _, response := range message.GetResponses() {
+		if response.GetTo() == l.replicaID {
+			_ = l.raw.Step(response)
+		}
+	}
+}

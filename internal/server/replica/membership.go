@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+)
+
+const memberChangeTimeout = 3 * time.Second
+
+// findMemberAsLeader returns member nodeID from a linearizable read of the catalog, or nil.
+func (r *Replica) findMemberAsLeader(ctx context.Context, nodeID uint64) (*clusterpb.Member, error) {
+	if err := r.ConfirmLeader(ctx); err != nil {
+		return nil, err
+	}
+	return catalog.FindMember(r.GetMembers(), nodeID), nil
+}
+
+// Join adds a member's new replica as a learner, in place of the one that it had.
+func (r *Replica) Join(ctx context.Context, nodeID, replicaID uint64) error {
+	member, err := r.findMemberAsLeader(ctx, nodeID)
+	switch {
+	case err != nil:
+		return err
+	case member == nil:
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_FOUND, nil,
+			"node %d is not a member of group %d; add it with `bulkmover node replace`", nodeID, r.config.Group)
+	case member.ReplicaId == replicaID:
+		return nil
+	}
+	// A delayed request, or a second process with the same node ID, must not retire a working replica.
+	joining := &clusterpb.Member{NodeId: nodeID, ReplicaId: replicaID}
+	if r.peers.getStatus(joining) == nil {
+		return bulkmoverpb.NewUnavailable("the node at %s has not reported replica ID %x", member.Address, replicaID)
+	}
+	if member.ReplicaId != 0 {
+		if err := r.changeMember(ctx, clusterpb.ChangeMember_ACTION_RETIRE_REPLICA, member); err != nil {
+			return err
+		}
+	}
+	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_ADD_LEARNER, joining)
+}
+
+// RemoveMember removes a node from the group. A leader that is to be removed hands over first, and
+// refuses so that the caller asks the new leader.
+func (r *Replica) RemoveMember(ctx context.Context, nodeID uint64) error {
+	member, err := r.findMemberAsLeader(ctx, nodeID)
+	if err != nil || member == nil {
+		return err
+	}
+	if nodeID == r.config.NodeID {
+		if err := r.TransferLeader(ctx, 0); err != nil {
+			return err
+		}
+		return r.NewNotLeaderError()
+	}
+	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, member)
+}
+
+// changeMember makes one configuration change. If it changes the voters, a majority of the new ones
+// must be current, so that the change costs neither availability nor the last copies of a store.
+func (r *Replica) changeMember(ctx context.Context, action clusterpb.ChangeMember_Action, member *clusterpb.Member) error {
+	r.membershipMutex.Lock()
+	defer r.membershipMutex.Unlock()
+	leader := r.GetLeadership()
+	if !leader.IsLeader || !r.IsCatalogCurrent() {
+		return r.NewNotLeaderError()
+	}
+	command := &clusterpb.Command{Kind: &clusterpb.Command_ChangeMember{
+		ChangeMember: &clusterpb.ChangeMember{Action: action, NodeId: member.NodeId, ReplicaId: member.ReplicaId},
+	}}
+	preview := catalog.New(r.GetMembers())
+	if _, err := preview.Apply(0, proto.CloneOf(command)); err != nil {
+		return err
+	}
+	changeType := raftpb.ConfChangeRemoveNode
+	switch action {
+	case clusterpb.ChangeMember_ACTION_ADD_LEARNER:
+		changeType = raftpb.ConfChangeAddLearnerNode
+	case clusterpb.ChangeMember_ACTION_PROMOTE:
+		changeType = raftpb.ConfChangeAddNode
+	}
+	if (member.Voter || changeType == raftpb.ConfChangeAddNode) && !catalog.HasMajority(preview.GetMembers(), r.isCurrent) {
+		return bulkmoverpb.NewUnavailable("after this change to node %d, no majority of group %d would be current", member.NodeId, r.config.Group)
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
+	defer cancel()
+	_, err := r.propose(ctx, command, leader.Term, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: &member.ReplicaId})
+	return err
+}

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+)
+
+const metadataFormatVersion = 1
+
+func (r *Replica) getLogDirectory() string { return r.config.FS.PathJoin(r.config.Directory, "log") }
+
+// openLog opens the log and returns its metadata. An empty or corrupt log gets a new replica ID.
+func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
+	var err error
+	if r.log, err = raftlog.Open(r.config.FS, r.getLogDirectory()); errors.Is(err, raftlog.ErrCorrupt) {
+		r.logger.Error("the Raft log is corrupt; the node will join its group as a new replica", "error", err)
+		err = r.replaceLog()
+	}
+	if err != nil {
+		return nil, err
+	}
+	metadata := &clusterpb.ReplicaMetadata{FormatVersion: metadataFormatVersion, ReplicaId: newReplicaID(r.config.NodeID)}
+	data := r.log.GetMetadata()
+	// The control group has no record of its own replicas, or of a replica ID that was drawn just now.
+	r.control.isChecked.Store(r.config.GetGroupProgress == nil || data == nil)
+	if data == nil {
+		err = writeMetadata(r.log, metadata)
+	} else if err = proto.Unmarshal(data, metadata); err == nil && metadata.FormatVersion != metadataFormatVersion {
+		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d", metadata.FormatVersion, metadataFormatVersion)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.log.Close())
+	}
+	return metadata, nil
+}
+
+// replaceLog renames the closed log to log.discarded, for inspection, and opens an empty one.
+func (r *Replica) replaceLog() (err error) {
+	fs, discarded := r.config.FS, r.getLogDirectory()+".discarded"
+	if err = fs.RemoveAll(discarded); err == nil {
+		err = fs.Rename(r.getLogDirectory(), discarded)
+	}
+	if err == nil {
+		err = durablefs.SyncDirectory(fs, r.config.Directory)
+	}
+	if err == nil {
+		r.log, err = raftlog.Open(fs, r.getLogDirectory())
+	}
+	return err
+}
+
+// saveMetadata makes the current metadata durable, and with it every earlier append.
+func (r *Replica) saveMetadata() error {
+	r.metadataMutex.Lock()
+	defer r.metadataMutex.Unlock()
+	return writeMetadata(r.log, r.peers.getMetadata())
+}
+
+func writeMetadata(log *raftlog.Log, metadata *clusterpb.ReplicaMetadata) error {
+	data, err := proto.Marshal(metadata)
+	if err == nil {
+		err = log.SetMetadata(data)
+	}
+	if err == nil {
+		err = log.Sync()
+	}
+	return err
+}
+
+// discardObsoleteLog replaces the closed log with an empty one for the new replica ID.
+func (r *Replica) discardObsoleteLog() error {
+	if err := r.replaceLog(); err != nil {
+		return err
+	}
+	return errors.Join(r.saveMetadata(), r.log.Close())
+}

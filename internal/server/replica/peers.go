@@ -1,0 +1,325 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+const (
+	exchangeInterval = 200 * time.Millisecond
+	exchangeTimeout  = time.Second
+)
+
+// peer is the result of the status exchanges with one other member.
+type peer struct {
+	// status is the latest answer; nil until there is one.
+	status *clusterpb.ReplicaStatus
+	// isLive is true if the latest exchange was answered, and hasEnded once any exchange has ended.
+	isLive, hasEnded bool
+	isExchanging     bool
+	// isCurrent is true if the latest answer had applied, in every store, what this replica had
+	// applied one exchange earlier.
+	isCurrent bool
+	// isCatalogCurrent is isCurrent without regard to the stores.
+	isCatalogCurrent bool
+	// previousIndex is this replica's applied index when the previous exchange began.
+	previousIndex uint64
+	// earlierIndex is the peer's applied index in the answer before the latest.
+	earlierIndex uint64
+	lastError    string
+	// roundTrip is the duration of the latest exchange that has ended, and startedAt the start of the latest.
+	roundTrip time.Duration
+	startedAt time.Time
+}
+
+// getRoundTrip returns the duration of the latest exchange, or the age of the one in progress if that is more.
+func (p peer) getRoundTrip(now time.Time) time.Duration {
+	if p.isExchanging {
+		return max(p.roundTrip, now.Sub(p.startedAt))
+	}
+	return p.roundTrip
+}
+
+// peerSet is what a replica knows of its group outside the log: each member's address and status,
+// and the acknowledged states that expose an old disk.
+type peerSet struct {
+	nodeID, group uint64
+	pool          *transport.Pool
+	budget        *pacing.Budget
+	logger        *slog.Logger
+	// restoreCount is that of metadata. It is constant: a replica adopts a higher one by being opened again.
+	restoreCount uint64
+
+	mutex sync.RWMutex
+	// highestRestoreCount is the highest that a peer or the control group has reported.
+	highestRestoreCount uint64
+	// metadata is what the replica stores with its log. Its members are the newest heard of, or the seeds.
+	metadata *clusterpb.ReplicaMetadata
+	// membersIndex is the highest catalog index known to have those members; 0 for the seeds.
+	membersIndex uint64
+	// addresses also keeps the nodes that have left members, because the local log can be behind.
+	addresses map[uint64]clusterpb.PeerAddress
+	peers     map[uint64]*peer
+}
+
+func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
+	if metadata.AcknowledgedStates == nil {
+		metadata.AcknowledgedStates = map[uint64]*clusterpb.AcknowledgedState{}
+	}
+	p := &peerSet{
+		nodeID: config.NodeID, group: config.Group, pool: config.Pool, budget: config.Budget, logger: config.Logger,
+		restoreCount: metadata.RestoreCount,
+		metadata:     metadata, addresses: map[uint64]clusterpb.PeerAddress{}, peers: map[uint64]*peer{},
+	}
+	var seeds []*clusterpb.Member
+	for _, seed := range config.Seeds {
+		seeds = append(seeds, &clusterpb.Member{NodeId: seed.Id, Address: seed.Address})
+	}
+	stored, storedIndex := metadata.Members, metadata.MembersIndex
+	p.observeMembers(seeds, 0)
+	if storedIndex > 0 {
+		p.observeMembers(stored, storedIndex)
+	}
+	return p
+}
+
+// observeMembers records the membership at a catalog index, if it is the newest so far.
+func (p *peerSet) observeMembers(members []*clusterpb.Member, index uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(members) == 0 || index < p.membersIndex {
+		return
+	}
+	p.membersIndex = index
+	// An unchanged membership keeps its stored index, so that an idle replica writes nothing.
+	isEqual := func(a, b *clusterpb.Member) bool { return proto.Equal(a, b) }
+	if p.metadata.MembersIndex == 0 || !slices.EqualFunc(members, p.metadata.Members, isEqual) {
+		p.metadata.Members, p.metadata.MembersIndex = members, index
+	}
+	for _, member := range members {
+		p.addresses[member.NodeId] = clusterpb.NewPeerAddress(p.group, member.NodeId, member.Address)
+	}
+}
+
+func (p *peerSet) getMembers() []*clusterpb.Member {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.metadata.Members
+}
+
+func (p *peerSet) getMembersIndex() uint64 {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.membersIndex
+}
+
+func (p *peerSet) listNodes() []*bulkmoverpb.NodeAddress {
+	members := p.getMembers()
+	return clusterpb.NewGroupAddress(p.group, members).Nodes
+}
+
+func (p *peerSet) listOtherNodes() []*bulkmoverpb.NodeAddress {
+	return slices.DeleteFunc(p.listNodes(), func(node *bulkmoverpb.NodeAddress) bool { return node.Id == p.nodeID })
+}
+
+// getAddress returns the zero address for an unknown node.
+func (p *peerSet) getAddress(nodeID uint64) clusterpb.PeerAddress {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.addresses[nodeID]
+}
+
+// getPeer returns the state of the exchanges with nodeID.
+func (p *peerSet) getPeer(nodeID uint64) peer {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if known := p.peers[nodeID]; known != nil {
+		return *known
+	}
+	return peer{}
+}
+
+// getStatus returns the latest status of member's replica if it is live, and otherwise nil.
+func (p *peerSet) getStatus(member *clusterpb.Member) *clusterpb.ReplicaStatus {
+	if known := p.getPeer(member.NodeId); known.isLive && known.status.ReplicaId == member.ReplicaId {
+		return known.status
+	}
+	return nil
+}
+
+// getLogBytes returns the size of the log of nodeID, or 0 if it is not live.
+func (p *peerSet) getLogBytes(nodeID uint64) uint64 {
+	if known := p.getPeer(nodeID); known.isLive {
+		return known.status.Node.GetLogBytes()
+	}
+	return 0
+}
+
+// isLagging reports whether nodeID is live and said that its copy of a store is lagging.
+func (p *peerSet) isLagging(nodeID, storeID uint64) bool {
+	known := p.getPeer(nodeID)
+	return known.isLive && slices.Contains(known.status.LaggingStoreIds, storeID)
+}
+
+// hasCaughtUpWith reports whether nodeID is live and had applied at most index one exchange ago.
+func (p *peerSet) hasCaughtUpWith(nodeID, index uint64) bool {
+	known := p.getPeer(nodeID)
+	return known.isLive && index >= known.earlierIndex
+}
+
+// findCurrentCopy returns a live member whose copy of a store is not lagging, or 0.
+func (p *peerSet) findCurrentCopy(storeID uint64) uint64 {
+	members := p.getMembers()
+	for _, member := range members {
+		if status := p.getStatus(member); status.GetLeaderNodeId() != 0 && member.Voter && !slices.Contains(status.LaggingStoreIds, storeID) {
+			return member.NodeId
+		}
+	}
+	return 0
+}
+
+// hasVoterAhead reports whether a live voter's log is more up to date than one that ends at index
+// in term.
+func (p *peerSet) hasVoterAhead(term, index uint64) bool {
+	members := p.getMembers()
+	return slices.ContainsFunc(members, func(member *clusterpb.Member) bool {
+		status := p.getStatus(member)
+		return member.Voter && (status.GetLastLogTerm() > term || status.GetLastLogTerm() == term && status.GetLastLogIndex() > index)
+	})
+}
+
+// run exchanges status with every other member until ctx ends.
+func (p *peerSet) run(ctx context.Context, getStatus func() *clusterpb.ReplicaStatus) {
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	_ = notify.RunPeriodically(ctx, exchangeInterval, func() error {
+		own := getStatus()
+		for _, node := range p.listOtherNodes() {
+			p.mutex.Lock()
+			if p.peers[node.Id] == nil {
+				p.peers[node.Id] = &peer{previousIndex: own.AppliedIndex}
+			}
+			if known := p.peers[node.Id]; !known.isExchanging {
+				known.isExchanging, known.startedAt = true, time.Now()
+				exchanges.Go(func() { p.exchange(ctx, node, known, own) })
+			}
+			p.mutex.Unlock()
+		}
+		return nil
+	})
+}
+
+func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, known *peer, own *clusterpb.ReplicaStatus) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	var answer *clusterpb.ReplicaStatus
+	connection, err := p.pool.Get(clusterpb.NewPeerAddress(p.group, node.Id, node.Address), transport.ClassControl)
+	if err == nil {
+		answer, err = clusterpb.NewPeerClient(connection).ExchangeStatus(ctx, own)
+	}
+	if err == nil {
+		err = p.mergeStatus(answer)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	known.isLive, known.hasEnded, known.isExchanging = err == nil, true, false
+	known.isCatalogCurrent = err == nil && answer.LeaderNodeId != 0 && answer.AppliedIndex >= max(known.previousIndex, 1)
+	known.isCurrent = known.isCatalogCurrent && len(answer.LaggingStoreIds) == 0 && answer.Node.GetAppliedIndex() >= known.previousIndex
+	known.previousIndex, known.roundTrip = own.AppliedIndex, time.Since(known.startedAt)
+	if err == nil {
+		known.earlierIndex = cmp.Or(known.status, answer).AppliedIndex
+		known.status, known.lastError = answer, ""
+	} else if code := status.Code(err); known.lastError != err.Error() && (code == codes.InvalidArgument || code == codes.FailedPrecondition) {
+		known.lastError = err.Error()
+		p.logger.Error("a peer does not belong to this group", "peer", node.Id, "error", err)
+	}
+}
+
+// mergeStatus learns the membership and acknowledged states in another member's status.
+func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
+	if other.Group != p.group {
+		return bulkmoverpb.NewInvalid("node %d is in group %d and node %d is in group %d", other.NodeId, other.Group, p.nodeID, p.group)
+	}
+	p.mutex.RLock()
+	incarnation, otherIncarnation := getIncarnation(p.metadata.InitialMembers), getIncarnation(other.InitialMembers)
+	p.mutex.RUnlock()
+	if incarnation != 0 && otherIncarnation != 0 && incarnation != otherIncarnation {
+		return bulkmoverpb.NewInvalid("the disk of node %d or %d is from before a rebuild of group %d", other.NodeId, p.nodeID, p.group)
+	}
+	// What a replica knew before an accepted restore is void after it.
+	if p.observeRestoreCount(other.RestoreCount); other.RestoreCount != p.restoreCount {
+		return nil
+	}
+	p.observeMembers(other.Members, other.AppliedIndex)
+	p.budget.ObservePeer(other.NodeId, other.LeaderNodeId == other.NodeId, other.Pacing)
+	for replicaID, acknowledged := range other.AcknowledgedStates {
+		p.recordAcknowledgedState(replicaID, acknowledged)
+	}
+	return nil
+}
+
+// recordAcknowledgedState raises the lower bound on what a replica has made durable.
+func (p *peerSet) recordAcknowledgedState(replicaID uint64, seen *clusterpb.AcknowledgedState) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	acknowledged := p.metadata.AcknowledgedStates[replicaID]
+	if acknowledged == nil {
+		if member := catalog.FindMember(p.metadata.Members, getNodeID(replicaID)); member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
+			return
+		}
+		acknowledged = &clusterpb.AcknowledgedState{}
+		p.metadata.AcknowledgedStates[replicaID] = acknowledged
+	}
+	if seen.GetTerm() > acknowledged.Term || seen.GetTerm() == acknowledged.Term && acknowledged.Vote == 0 {
+		acknowledged.Term, acknowledged.Vote = seen.GetTerm(), seen.GetVote()
+	}
+	acknowledged.MatchIndex = max(acknowledged.MatchIndex, seen.GetMatchIndex())
+}
+
+func (p *peerSet) getReplicaID() uint64 {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.metadata.ReplicaId
+}
+
+// getMetadata returns a copy of the metadata, without the acknowledged states of replicas that have left.
+func (p *peerSet) getMetadata() *clusterpb.ReplicaMetadata {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for replicaID := range p.metadata.AcknowledgedStates {
+		member := catalog.FindMember(p.metadata.Members, getNodeID(replicaID))
+		if p.membersIndex > 0 && member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
+			delete(p.metadata.AcknowledgedStates, replicaID)
+		}
+	}
+	return proto.CloneOf(p.metadata)
+}
+
+func (p *peerSet) updateMetadata(update func(*clusterpb.ReplicaMetadata)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	update(p.metadata)
+}
+
+// ExchangeStatus answers another member's status with this replica's.
+func (r *Replica) ExchangeStatus(other *clusterpb.ReplicaStatus) (*clusterpb.ReplicaStatus, error) {
+	if err := r.peers.mergeStatus(other); err != nil {
+		return nil, err
+	}
+	return r.GetStatus(), nil
+}

@@ -1,0 +1,257 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
+)
+
+const (
+	// writeLimitTimeout is how long a write waits for the write limit before it is refused.
+	writeLimitTimeout = 500 * time.Millisecond
+	// A proposal can be lost without a change of term, and a replica that is cut off never learns
+	// the outcome. These bound the wait; leaderlessTimeoutFactor counts election timeouts.
+	proposalTimeout         = 30 * time.Second
+	leaderlessTimeoutFactor = 8
+)
+
+// Neither error has a Refusal detail: the command may have applied, or may still apply.
+var (
+	errOutcomeUnknown = status.Error(codes.Unavailable, "the replica lost contact with its leader; the outcome is unknown")
+	errStopped        = status.Error(codes.Unavailable, "the replica stopped; the outcome is unknown")
+)
+
+// Result describes an applied command.
+type Result struct {
+	Index uint64
+	// StoreID is the store that the command concerns. StoreLastIndex is its last index after a
+	// command other than a write.
+	StoreID, StoreLastIndex uint64
+	Write                   partition.WriteResult
+}
+
+type proposal struct {
+	data []byte
+	// configurationChange is set for a ChangeMember command.
+	configurationChange *raftpb.ConfChangeSingle
+	// term is the only term in which the proposal may be made.
+	term       uint64
+	proposedAt time.Time
+	release    func()
+
+	// done is closed once result and err are set.
+	done   chan struct{}
+	result Result
+	err    error
+}
+
+// complete ends the proposal, which may be nil. It is called once.
+func (p *proposal) complete(result Result, err error) {
+	if p != nil {
+		p.result, p.err = result, err
+		p.release()
+		close(p.done)
+	}
+}
+
+// Write applies a client's write. If term is not 0, the write applies only in that term. An error
+// that is a refusal means that it did not and will not apply.
+func (r *Replica) Write(ctx context.Context, write *clusterpb.Write, term uint64) (partition.WriteResult, error) {
+	leader := r.GetLeadership()
+	if term != 0 && term != leader.Term {
+		return partition.WriteResult{}, r.NewNotLeaderError()
+	}
+	owned, err := r.admitRequest(leader, write.Partition, (*catalog.Catalog).ResolveWrite)
+	if err != nil {
+		return partition.WriteResult{}, err
+	}
+	if write.Id != nil {
+		write.GenerationSize = storemachine.GenerationSize
+		if table := r.getResultTable(owned.StoreID); storemachine.IsStaleWriteID(table, write.Id, write.GenerationSize) {
+			return partition.WriteResult{}, bulkmoverpb.NewStaleWriteIDError(write.Partition, write.Id, table.GetEnd())
+		}
+	}
+	if err := r.checkSpaceForWrites(); err != nil {
+		return partition.WriteResult{}, err
+	}
+	result, err := r.propose(ctx, &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}, leader.Term, nil)
+	switch {
+	case errors.Is(err, storemachine.ErrResultUnavailable):
+		// The code tells the client that another attempt, at another replica, can return the result.
+		err = status.Error(codes.Unavailable, err.Error())
+	case result.Write.IsStale:
+		err = bulkmoverpb.NewStaleWriteIDError(write.Partition, write.Id, result.Write.Position)
+	}
+	return result.Write, err
+}
+
+// getResultTable returns the result table of this replica's copy of a store, or nil if that is not usable.
+func (r *Replica) getResultTable(storeID uint64) *clusterpb.ResultTable {
+	if store := r.copies.Get(storeID).GetStore(); store != nil {
+		return store.GetState().Summary.Results
+	}
+	return nil
+}
+
+// Propose applies a catalog command at the leader. It does not wait for a store to apply it.
+func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (Result, error) {
+	if command.GetWrite() != nil || command.GetChangeMember() != nil {
+		return Result{}, bulkmoverpb.NewInvalid("a %T cannot be proposed directly", command.Kind)
+	}
+	leader := r.GetLeadership()
+	if !leader.IsLeader {
+		return Result{}, r.NewNotLeaderError()
+	}
+	switch kind := command.Kind.(type) {
+	case *clusterpb.Command_CreatePartition:
+		kind.CreatePartition.MaxStoreCount = uint64(r.config.Resources.StoreCount)
+		kind.CreatePartition.WritePosition = storemachine.NewWritePosition(kind.CreatePartition.Id)
+	case *clusterpb.Command_BeginIncoming:
+		kind.BeginIncoming.MaxStoreCount = uint64(r.config.Resources.StoreCount)
+	}
+	return r.propose(ctx, command, leader.Term, nil)
+}
+
+// admitRequest returns the ownership of partition name if this replica should serve a request for it: as
+// the leader, or in place of a leader whose copy is lagging. The check only saves work and routes
+// the client; correctness rests on the checks at apply and after ReadIndex.
+func (r *Replica) admitRequest(leader Leadership, name string, resolve func(*catalog.Catalog, string) (catalog.Ownership, error)) (catalog.Ownership, error) {
+	r.catalogMutex.RLock()
+	owned, err := resolve(r.catalog, name)
+	if r.isRestoringLocked() {
+		err = bulkmoverpb.NewUnavailable("group %d was restored from old disks, and has not fenced its stale epochs yet", r.config.Group)
+	}
+	local := r.copies.Get(owned.StoreID)
+	r.catalogMutex.RUnlock()
+	switch {
+	case leader.IsLeader && err == nil && local.IsLagging():
+		return owned, r.newRedirect(r.peers.findCurrentCopy(owned.StoreID))
+	case leader.IsLeader:
+		return owned, err
+	case err == nil && !local.IsLagging() && r.peers.isLagging(leader.NodeID, owned.StoreID):
+		return owned, nil
+	default:
+		return owned, r.NewNotLeaderError()
+	}
+}
+
+func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term uint64, change *raftpb.ConfChangeSingle) (Result, error) {
+	data, err := encodeEntry(command)
+	if err != nil {
+		return Result{}, bulkmoverpb.NewInvalid("encode the command: %v", err)
+	}
+	submitted := &proposal{data: data, configurationChange: change, term: term, release: func() {}, done: make(chan struct{})}
+	// Catalog commands are few and small, and must get through when writes are refused.
+	if command.GetWrite() != nil {
+		if submitted.release, err = r.reserveWrite(ctx, command.GetWrite().Partition, len(data)); err != nil {
+			return Result{}, err
+		}
+	}
+	select {
+	case r.proposals <- submitted:
+	case <-r.stopped.GetChannel():
+		submitted.release()
+		return Result{}, r.NewNotLeaderError()
+	}
+	select {
+	case <-submitted.done:
+		return submitted.result, submitted.err
+	case <-r.stopped.GetChannel():
+		return Result{}, errStopped
+	case <-ctx.Done():
+		return Result{}, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// reserveWrite charges a write of sizeBytes to the write limit and to the log's cap, until release.
+// The writes in progress count as part of the log, so at most one write takes it past the cap.
+func (r *Replica) reserveWrite(ctx context.Context, partitionName string, sizeBytes int) (release func(), err error) {
+	reservation := r.writeLimiter.Reserve(ctx, partitionName, sizeBytes, writeLimitTimeout)
+	if reservation == nil {
+		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+			"node %d receives writes faster than group %d completes them", r.config.NodeID, r.config.Group)
+	}
+	earlierBytes := uint64(reservation.EarlierBytes)
+	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > r.getLogCapBytes() {
+		reservation.Release(false)
+		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority has flushed every partition",
+			r.config.Group, logBytes, earlierBytes)
+	}
+	return func() { reservation.Release(true) }, nil
+}
+
+// submitProposals passes the proposals of this iteration to raft, the ordinary ones in as few messages as
+// maxMessageBytes allows: a follower forwards such a message as it is.
+func (l *loop) submitProposals() {
+	if len(l.unproposed) == 0 {
+		return
+	}
+	term, now := l.raw.BasicStatus().GetTerm(), time.Now()
+	var entries []*raftpb.Entry
+	var entryIDs []uint64
+	entryBytes := 0
+	submitEntries := func() {
+		if len(entries) > 0 && l.raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.replicaID, Entries: entries}) != nil {
+			l.refuseProposals(entryIDs...)
+		}
+		entries, entryIDs, entryBytes = nil, nil, 0
+	}
+	for _, submitted := range l.unproposed {
+		if submitted.term != term {
+			submitted.complete(Result{}, l.NewNotLeaderError())
+			continue
+		}
+		l.lastID++
+		setEntryHeader(submitted.data, entryHeader{term: term, proposalID: l.lastID})
+		l.pending[l.lastID], submitted.proposedAt = submitted, now
+		if submitted.configurationChange == nil {
+			if entryBytes+len(submitted.data) > maxMessageBytes {
+				submitEntries()
+			}
+			entryBytes += len(submitted.data)
+			entries, entryIDs = append(entries, &raftpb.Entry{Data: submitted.data}), append(entryIDs, l.lastID)
+			continue
+		}
+		change := &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{submitted.configurationChange}, Context: submitted.data}
+		if l.raw.ProposeConfChange(change) != nil {
+			l.refuseProposals(l.lastID)
+		}
+	}
+	clear(l.unproposed)
+	l.unproposed = l.unproposed[:0]
+	submitEntries()
+}
+
+// refuseProposals ends proposals that raft dropped without appending them.
+func (l *loop) refuseProposals(ids ...uint64) {
+	refusal := l.NewNotLeaderError()
+	for _, id := range ids {
+		l.pending[id].complete(Result{}, refusal)
+		delete(l.pending, id)
+	}
+}
+
+func (l *loop) failPendingProposals(isFailed func(*proposal) bool, err error) {
+	for id, pending := range l.pending {
+		if isFailed(pending) {
+			pending.complete(Result{}, err)
+			delete(l.pending, id)
+		}
+	}
+}
+
+func (l *loop) expireProposals(now time.Time) {
+	isLeaderless := now.Sub(l.lastLeaderAt) > leaderlessTimeoutFactor*l.config.ElectionTimeout
+	l.failPendingProposals(func(pending *proposal) bool { return isLeaderless || now.Sub(pending.proposedAt) > proposalTimeout }, errOutcomeUnknown)
+}

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+)
+
+const (
+	// Each ReadIndex round costs a heartbeat to a quorum. With this many in flight, a read
+	// waits a fraction of a round trip for its round to start.
+	maxReadRounds = 3
+	// readTimeoutFactor, in election timeouts, bounds the wait for a round whose messages were lost.
+	readTimeoutFactor = 4
+)
+
+// readBatch is the reads that share one ReadIndex round. All of them began before the round did.
+type readBatch struct {
+	id uint64
+	// round is the number that readHeartbeats knows the batch by.
+	round     uint64
+	startedAt time.Time
+	// index is 0 until the round has confirmed the leader.
+	index uint64
+	// waiters are closed once the catalog has applied index, or err is set. Each read has its own,
+	// because a select locks its channels, and a contended channel lock blocks whole threads.
+	waiters []chan struct{}
+	err     error
+}
+
+// complete ends a batch that has been taken from the queue.
+func (b *readBatch) complete(err error) {
+	b.err = err
+	for _, waiter := range b.waiters {
+		close(waiter)
+	}
+}
+
+// readQueue collects the reads for the next round.
+type readQueue struct {
+	wake  chan struct{}
+	mutex sync.Mutex
+	next  *readBatch
+}
+
+func (q *readQueue) join(waiter chan struct{}) *readBatch {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.next == nil {
+		q.next = &readBatch{}
+		notify.Wake(q.wake)
+	}
+	q.next.waiters = append(q.next.waiters, waiter)
+	return q.next
+}
+
+func (q *readQueue) take() *readBatch {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch := q.next
+	q.next = nil
+	return batch
+}
+
+// WaitForReadIndex returns once the local catalog includes every command that was committed before
+// the call.
+func (r *Replica) WaitForReadIndex(ctx context.Context) error {
+	if !r.IsRunning() {
+		return r.NewNotLeaderError()
+	}
+	done := make(chan struct{})
+	batch := r.reads.join(done)
+	select {
+	case <-done:
+		return batch.err
+	case <-r.stopped.GetChannel():
+		return r.NewNotLeaderError()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+type sharedReadIndexKey struct{}
+
+// ShareReadIndex returns a context for reads that all began before the call. If this replica leads, it
+// waits for one ReadIndex round, and Read with that context does not wait for another.
+func (r *Replica) ShareReadIndex(ctx context.Context) context.Context {
+	if !r.GetLeadership().IsLeader || r.WaitForReadIndex(ctx) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, sharedReadIndexKey{}, r)
+}
+
+// Read is a linearizable read of partition name. read must take all that it returns from one call
+// to the store or one view, and the caller must discard that unless Read returns nil.
+func (r *Replica) Read(ctx context.Context, name string, read func(*partition.Store) error) error {
+	if _, err := r.admitRequest(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead); err != nil {
+		return err
+	}
+	if ctx.Value(sharedReadIndexKey{}) != r {
+		if err := r.WaitForReadIndex(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := r.ReadLocally(ctx, name, read)
+	return err
+}
+
+// ReadLocally is the part of Read that follows WaitForReadIndex.
+func (r *Replica) ReadLocally(ctx context.Context, name string, read func(*partition.Store) error) (catalog.Ownership, error) {
+	r.catalogMutex.RLock()
+	owned, err := r.catalog.ResolveRead(name)
+	local := r.copies.Get(owned.StoreID)
+	r.catalogMutex.RUnlock()
+	if err != nil {
+		return owned, err
+	}
+	readError := local.Read(ctx, owned.LastIndex, read)
+	// If the group still owns the partition at the same epoch, it did during the whole read.
+	r.catalogMutex.RLock()
+	ownedAfter, err := r.catalog.ResolveRead(name)
+	r.catalogMutex.RUnlock()
+	switch {
+	case err != nil:
+		return owned, err
+	case ownedAfter.StoreID != owned.StoreID || ownedAfter.Epoch != owned.Epoch:
+		return owned, bulkmoverpb.NewUnavailable("partition %q moved during the read", name)
+	default:
+		return owned, readError
+	}
+}
+
+func (l *loop) startReadBatch() {
+	roundCount := 0
+	for _, batch := range l.readBatches {
+		if batch.index == 0 {
+			roundCount++
+		}
+	}
+	if roundCount >= maxReadRounds {
+		return
+	}
+	if batch := l.reads.take(); batch != nil {
+		l.lastID++
+		l.flow.readHeartbeats.startedRound++
+		batch.id, batch.round, batch.startedAt = l.lastID, l.flow.readHeartbeats.startedRound, time.Now()
+		l.readBatches = append(l.readBatches, batch)
+		l.raw.ReadIndex(binary.BigEndian.AppendUint64(nil, batch.id))
+	}
+}
+
+// completeReadBatches records confirmed rounds, ends the batches that the catalog has reached, and sends the
+// heartbeats that the other rounds need.
+func (l *loop) completeReadBatches(states []raft.ReadState) {
+	// For a single voter, raft returns the commit index before the term's first entry has committed.
+	// After a crash that index can be behind acknowledged writes.
+	hasAppliedTerm := l.appliedTerm == l.GetLeadership().Term
+	l.readBatches = slices.DeleteFunc(l.readBatches, func(batch *readBatch) bool {
+		for _, state := range states {
+			if len(state.RequestCtx) == 8 && binary.BigEndian.Uint64(state.RequestCtx) == batch.id {
+				batch.index = state.Index
+			}
+		}
+		isReached := hasAppliedTerm && batch.index != 0 && batch.index <= l.appliedIndex
+		if isReached {
+			batch.complete(nil)
+		}
+		return isReached
+	})
+	l.sendReadHeartbeats()
+}
+
+func (l *loop) failReadBatches(isFailed func(*readBatch) bool) {
+	l.readBatches = slices.DeleteFunc(l.readBatches, func(batch *readBatch) bool {
+		if !isFailed(batch) {
+			return false
+		}
+		batch.complete(l.NewNotLeaderError())
+		return true
+	})
+}
+
+func (l *loop) expireReadBatches(now time.Time) {
+	hasLeader := l.GetLeadership().NodeID != 0
+	l.failReadBatches(func(batch *readBatch) bool {
+		return !hasLeader || now.Sub(batch.startedAt) > readTimeoutFactor*l.config.ElectionTimeout
+	})
+}
+
+// ConfirmLeader returns nil once this replica leads and its catalog has every earlier command.
+func (r *Replica) ConfirmLeader(ctx context.Context) error {
+	if !r.GetLeadership().IsLeader {
+		return r.NewNotLeaderError()
+	}
+	return r.WaitForReadIndex(ctx)
+}

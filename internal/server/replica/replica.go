@@ -1,0 +1,319 @@
+// Package replica is one member of one Raft group.
+//
+// One goroutine, the Raft loop, owns the raft.RawNode and applies committed entries to the catalog.
+// It does no write to disk: an append worker syncs the log, and storecopy applies store commands.
+// An entry is applied only once it is durable in this replica's log. The log is the write-ahead log
+// of the catalog and of every store.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/rpc/writelimit"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/internal/server/leadership"
+	"github.com/porchester-graph/bulkmover/internal/server/resources"
+	"github.com/porchester-graph/bulkmover/internal/server/storecopy"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+	"github.com/porchester-graph/bulkmover/move/bulk"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/staging"
+)
+
+var (
+	// ErrReopen means that the caller must close the replica and open it again: the group has admitted a new
+	// replica ID in place of an outdated log, or an operator has accepted a restore of the group.
+	ErrReopen = errors.New("the replica must be opened again")
+	// ErrRemoved means that the node is no longer a member of its group.
+	ErrRemoved = errors.New("the node was removed from its group")
+)
+
+// Config describes a replica and holds its node's resources.
+type Config struct {
+	NodeID, Group uint64
+	Address       string
+	// Seeds are the members that form a new group, and the first nodes that a replica without a
+	// log asks.
+	Seeds     []*bulkmoverpb.NodeAddress
+	FS        vfs.FS
+	Directory string
+	Engine    *partition.Engine
+	Staging   *staging.Area
+	Bulk      *bulk.Service
+	Pool      *transport.Pool
+	Budget    *pacing.Budget
+	// Resources is nil for the budget of defaultLimits.
+	Resources *resources.Budget
+	Logger    *slog.Logger
+	// GetGroupProgress calls the control group. It is nil in that group, whose replicas have only each other as witnesses.
+	GetGroupProgress func(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
+	// ReadTimer times the Engine's reads from the disk. It is nil if nothing does.
+	ReadTimer *leadership.Stopwatch
+	// WarmSuccessor returns once the cache of node nodeID is warm, or after timeout. It may be nil.
+	WarmSuccessor func(ctx context.Context, nodeID uint64, timeout time.Duration)
+	// An election starts after a time drawn from [ElectionTimeout, 2*ElectionTimeout).
+	ElectionTimeout time.Duration
+	// LogRetentionBytes is how much log is kept for a lagging follower. Writes are refused at
+	// LogCapFactor times as much, unless enforceLogCap raises that cap.
+	LogRetentionBytes uint64
+	MaxChunkBytes     uint64
+	// ScrubInterval is the time between two readings of a store's files; 0 selects the default.
+	ScrubInterval time.Duration
+}
+
+var defaultLimits = resources.Limits{MemoryBytes: 8 << 30, DescriptorCount: 1 << 16}
+
+// Leadership is a replica's view of its group's leader.
+type Leadership struct {
+	// NodeID is 0 if no leader is known.
+	NodeID   uint64
+	Term     uint64
+	IsLeader bool
+}
+
+// Replica is safe for concurrent use. Until Run has been admitted by the group it refuses requests.
+type Replica struct {
+	config Config
+	logger *slog.Logger
+	log    *raftlog.Log
+	// isLogObsolete is set once the group has admitted a new replica ID. Close then discards the log.
+	isLogObsolete bool
+	copies        *storecopy.Set
+	scrubber      *storecopy.Scrubber
+	peers         *peerSet
+	control       controlWitness
+	sender        *transport.RaftSender
+
+	// stopped is closed when the Raft loop has ended or will never start.
+	stopped    *notify.Latch
+	isRunning  atomic.Bool
+	leadership atomic.Pointer[Leadership]
+	// truncatedIndex is this process's latest truncation; a restored snapshot does not count.
+	truncatedIndex atomic.Uint64
+	// peerLogBytes is the least getPeerLogBytes at truncatedIndex so far. It counts towards the log's cap.
+	peerLogBytes atomic.Uint64
+	// raisedLogCapBytes is 0 unless enforceLogCap has raised the log's cap.
+	raisedLogCapBytes atomic.Uint64
+	// changed announces each change of leadership and each catalog command other than a write.
+	changed notify.Signal
+
+	// Only the Raft loop modifies these fields, and reads them without the mutex.
+	catalogMutex sync.RWMutex
+	catalog      *catalog.Catalog
+	// appliedIndex and appliedTerm identify the catalog's last entry. Every store command through it
+	// has been enqueued. appliedBytes counts the bytes of all entries applied by this process.
+	appliedIndex, appliedTerm, appliedBytes uint64
+
+	// heartbeats holds the messages that keep or elect a leader, which the loop takes ahead of all other work.
+	heartbeats chan *raftpb.Message
+	messages   chan *raftpb.Message
+	proposals  chan *proposal
+	requests   chan func(*loop)
+	// writeLimiter counts the writes between admission and apply, by their encoded size.
+	writeLimiter writelimit.Limiter
+	reads        readQueue
+
+	// membershipMutex serializes configuration changes: raft ignores a second one in progress.
+	membershipMutex sync.Mutex
+	// metadataMutex keeps an older copy of the metadata from being stored after a newer one.
+	metadataMutex sync.Mutex
+	disk          atomic.Pointer[diskSpace]
+	// syncTimer times the append worker's synced writes of entries.
+	syncTimer leadership.Stopwatch
+	// unflushed is a checkpoint that the stores are not durable through, or nil. It stays until they are.
+	unflushed  atomic.Pointer[flushRequest]
+	succession succession
+}
+
+// Open loads the replica's durable state and starts to open its stores.
+func Open(config Config) (*Replica, error) {
+	if config.Resources == nil {
+		config.Resources = resources.NewBudget(defaultLimits)
+	}
+	if config.ReadTimer == nil {
+		config.ReadTimer = &leadership.Stopwatch{}
+	}
+	r := &Replica{
+		heartbeats: make(chan *raftpb.Message, inboxLength),
+		config:     config, logger: config.Logger, catalog: catalog.New(nil), stopped: notify.NewLatch(),
+		messages: make(chan *raftpb.Message, inboxLength), proposals: make(chan *proposal, inboxLength), requests: make(chan func(*loop)),
+		reads:        readQueue{wake: make(chan struct{}, 1)},
+		writeLimiter: writelimit.Limiter{MaxCount: config.Resources.WriteCount, MaxWaitingBytes: config.Resources.WaitingWriteBytes},
+	}
+	r.leadership.Store(&Leadership{})
+	r.disk.Store(&diskSpace{})
+	if err := durablefs.CreateDirectory(config.FS, r.getStoresDirectory()); err != nil {
+		return nil, err
+	}
+	metadata, err := r.openLog()
+	if err != nil {
+		return nil, err
+	}
+	r.log.SetCacheLimit(uint64(config.Resources.LogCacheBytes))
+	r.peers = newPeerSet(config, metadata)
+	r.sender = transport.NewRaftSender(config.Pool, r.Deliver, r.reportSendFailure)
+	r.copies = r.newCopySet()
+	r.scrubber = storecopy.NewScrubber(r.copies, r.findStorePartition, config.ScrubInterval)
+	snapshot, err := r.log.Snapshot()
+	if err == nil && snapshot.GetMetadata().GetIndex() > 0 {
+		err = r.restoreSnapshot(snapshot)
+	}
+	if err == nil {
+		err = r.measureDisk()
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func (r *Replica) newCopySet() *storecopy.Set {
+	config := r.config
+	return storecopy.NewSet(storecopy.Config{
+		Address: clusterpb.NewPeerAddress(config.Group, config.NodeID, config.Address),
+		FS:      config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging, Downloader: config.Bulk,
+		Pool: config.Pool, Budget: config.Budget, Logger: config.Logger, MaxChunkBytes: config.MaxChunkBytes,
+		MaxQueuedBytes: config.Resources.ApplyQueueBytes,
+	}, r)
+}
+
+func (r *Replica) getStoresDirectory() string {
+	return r.config.FS.PathJoin(r.config.Directory, "stores")
+}
+
+// Close releases the replica's files. Run must have returned.
+func (r *Replica) Close() error {
+	r.copies.Close()
+	r.sender.Close()
+	if err := r.log.Close(); err != nil || !r.isLogObsolete {
+		return err
+	}
+	return r.discardObsoleteLog()
+}
+
+// Run takes part in the group until ctx ends or the replica cannot continue, as after a failed log
+// sync.
+func (r *Replica) Run(ctx context.Context) error {
+	if err := r.recordStart(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	defer cancel()
+	exchanges.Go(func() { r.peers.run(ctx, r.GetStatus) })
+	exchanges.Go(func() { r.runControlCalls(ctx) })
+
+	err := r.waitForAdmission(ctx)
+	if err == nil {
+		err = r.runAdmitted(ctx)
+	}
+	r.isRunning.Store(false)
+	r.leadership.Store(&Leadership{})
+	r.stopped.Close()
+	r.changed.Broadcast()
+	return r.runFenced(ctx, err)
+}
+
+func (r *Replica) runAdmitted(ctx context.Context) error {
+	raftLoop, err := newLoop(r)
+	if err != nil {
+		return err
+	}
+	r.isRunning.Store(true)
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.Go(func() error { return raftLoop.run(ctx) })
+	workers.Go(func() error { return raftLoop.appender.run(ctx) })
+	workers.Go(func() error { return (&truncator{replica: r}).run(ctx) })
+	workers.Go(func() error { return r.runLostStateChecks(ctx) })
+	workers.Go(func() error { return r.runLeaderTasks(ctx) })
+	workers.Go(func() error { return r.runLeadershipRule(ctx) })
+	workers.Go(func() error { return r.runDigestSampling(ctx) })
+	workers.Go(func() error { return r.runDigestComparison(ctx) })
+	workers.Go(func() error { return r.scrubber.RunScrub(ctx) })
+	workers.Go(func() error { return r.scrubber.RunRestores(ctx) })
+	workers.Go(func() error { return r.runDiskMaintenance(ctx) })
+	workers.Go(func() error { return r.runDiskMeasurement(ctx) })
+	return workers.Wait()
+}
+
+// IsRunning reports whether the replica takes part in Raft.
+func (r *Replica) IsRunning() bool { return r.isRunning.Load() }
+
+// GetLeadership returns the current view of the leader.
+func (r *Replica) GetLeadership() Leadership { return *r.leadership.Load() }
+
+// GetChangeSignal returns the signal of leadership and catalog changes, writes excepted.
+func (r *Replica) GetChangeSignal() *notify.Signal { return &r.changed }
+
+// GetCopies returns the replica's copies of the stores.
+func (r *Replica) GetCopies() *storecopy.Set { return r.copies }
+
+// InspectCatalog calls inspect with the catalog and its applied index, which can be stale. inspect
+// must be quick, and must not retain or modify the catalog.
+func (r *Replica) InspectCatalog(inspect func(current *catalog.Catalog, appliedIndex uint64)) {
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	inspect(r.catalog, r.appliedIndex)
+}
+
+func (r *Replica) getAppliedIndex() uint64 {
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	return r.appliedIndex
+}
+
+// GetMembers returns the members in the local catalog.
+func (r *Replica) GetMembers() []*clusterpb.Member {
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	return r.catalog.GetMembers()
+}
+
+// GetGroupAddress returns the newest membership that this replica has heard of.
+func (r *Replica) GetGroupAddress() *clusterpb.GroupAddress {
+	return &clusterpb.GroupAddress{Id: r.config.Group, Nodes: r.peers.listNodes()}
+}
+
+// GetPeers is GetGroupAddress without this node.
+func (r *Replica) GetPeers() *clusterpb.GroupAddress {
+	return &clusterpb.GroupAddress{Id: r.config.Group, Nodes: r.peers.listOtherNodes()}
+}
+
+// NewNotLeaderError returns the refusal that sends a caller to the leader.
+func (r *Replica) NewNotLeaderError() error {
+	leader := r.GetLeadership()
+	if leader.IsLeader {
+		return r.newRedirect(0)
+	}
+	return r.newRedirect(leader.NodeID)
+}
+
+func (r *Replica) newRedirect(nodeID uint64) error {
+	route := r.GetGroupAddress().NewRoute()
+	route.LeaderAddress = r.peers.getAddress(nodeID).GetHostPort()
+	message := fmt.Sprintf("group %d has no leader that node %d knows of", r.config.Group, r.config.NodeID)
+	if route.LeaderAddress != "" {
+		message = fmt.Sprintf("node %d does not serve this request; send it to %s", r.config.NodeID, route.LeaderAddress)
+	}
+	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "%s", message)
+}
+
+// getNodeID returns the node that a replica ID belongs to: its upper 32 bits.
+func getNodeID(replicaID uint64) uint64 { return replicaID >> 32 }

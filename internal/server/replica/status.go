@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/internal/server/leadership"
+)
+
+// GetStatus returns what the replica tells its peers.
+func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
+	r.catalogMutex.RLock()
+	members, appliedIndex := r.catalog.GetMembers(), r.appliedIndex
+	r.catalogMutex.RUnlock()
+	metadata, copies, disk := r.peers.getMetadata(), r.copies.GetStatus(appliedIndex), r.disk.Load()
+	files := r.config.Bulk.GetCounters()
+	status := &clusterpb.ReplicaStatus{
+		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, RestoreCount: metadata.RestoreCount,
+		InitialMembers: metadata.InitialMembers, AcknowledgedStates: metadata.AcknowledgedStates,
+		Members: members, LeaderNodeId: r.GetLeadership().NodeID, AppliedIndex: appliedIndex,
+		DurableIndex: copies.DurableIndex, TruncatedIndex: r.truncatedIndex.Load(), LaggingStoreIds: copies.LaggingIDs, Pacing: r.config.Budget.GetReport(),
+		Node: &bulkmoverpb.NodeStatus{
+			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
+			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
+			ReservedDiskBytes: disk.reservedBytes, FileSystemId: disk.fileSystemID,
+			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: files.ReceivedMoveBytes, ReceivedRepairBytes: files.ReceivedRepairBytes,
+		},
+	}
+	status.Node.Scrub = r.scrubber.GetStatus()
+	status.Leadership = r.getLeadershipReport()
+	status.Node.DelayMs = float64(leadership.GetExpectedDelay(status.Leadership.Delay)) / float64(time.Millisecond)
+	status.Node.SlowReason = r.getSlowReason(status.Leadership.Delay)
+	status.Node.SyncedTerm, status.Node.SyncedIndex = r.getSyncedState(metadata)
+	cache := r.config.Engine.GetCacheMetrics()
+	status.Node.CacheBytes, status.Node.CacheHitCount, status.Node.CacheMissCount = uint64(cache.Size), uint64(cache.Hits), uint64(cache.Misses)
+	status.Node.NetworkSentBytes, status.Node.NetworkReceivedBytes = transport.GetMessageBytes()
+	status.Node.SentFileBytes = files.SentBytes
+	status.Node.NetworkSentBytes += files.SentBytes
+	status.Node.NetworkReceivedBytes += files.ReceivedMoveBytes + files.ReceivedRepairBytes
+	// Term fails only if the log changed between the calls; the next exchange corrects that.
+	status.LastLogIndex, _ = r.log.LastIndex()
+	status.LastLogTerm, _ = r.log.Term(status.LastLogIndex)
+	return status
+}
+
+// isCurrent reports whether member's replica is live, near the end of the log and lacks no store.
+func (r *Replica) isCurrent(member *clusterpb.Member) bool {
+	if member.NodeId == r.config.NodeID {
+		return len(r.copies.GetStatus(0).LaggingIDs) == 0
+	}
+	return r.peers.getStatus(member) != nil && r.peers.getPeer(member.NodeId).isCurrent
+}
+
+// DescribeGroup returns the part of the group's status that concerns its log and its members.
+func (r *Replica) DescribeGroup() *bulkmoverpb.GroupStatus {
+	group := &bulkmoverpb.GroupStatus{Id: r.config.Group}
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { group.RestoreCount = current.GetRestoreCount() })
+	own := r.GetStatus()
+	group.Nodes, group.CommittedIndex = r.describeMembers(own), own.AppliedIndex
+	group.Incarnation = getIncarnation(own.InitialMembers)
+	return group
+}
+
+// ListNodeStatuses describes each member as this replica sees it.
+func (r *Replica) ListNodeStatuses() []*bulkmoverpb.NodeStatus {
+	return r.describeMembers(r.GetStatus())
+}
+
+func (r *Replica) describeMembers(own *clusterpb.ReplicaStatus) []*bulkmoverpb.NodeStatus {
+	var nodes []*bulkmoverpb.NodeStatus
+	for _, member := range own.Members {
+		status := r.newStatusGetter(own)(member)
+		node := &bulkmoverpb.NodeStatus{Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: status != nil, Current: r.isCurrent(member)}
+		proto.Merge(node, status.GetNode())
+		node.ReplicaId = member.ReplicaId
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// IsCatalogCurrent reports whether the catalog has reached a recent index of a live leader.
+func (r *Replica) IsCatalogCurrent() bool {
+	leader := r.GetLeadership()
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	if leader.IsLeader {
+		return r.appliedTerm == leader.Term
+	}
+	return r.appliedTerm == leader.Term && r.peers.hasCaughtUpWith(leader.NodeID, r.appliedIndex)
+}
+
+// CheckCurrent returns why the group could not rely on this replica if another failed, or nil.
+func (r *Replica) CheckCurrent() error {
+	leader, own := r.GetLeadership(), r.GetStatus()
+	switch {
+	case leader.NodeID == 0:
+		return errors.New("the group has no leader that this node knows of")
+	case !catalog.FindMember(own.Members, r.config.NodeID).GetVoter():
+		return errors.New("the node is not a voter yet")
+	case len(own.LaggingStoreIds) > 0:
+		return fmt.Errorf("%d partitions are under repair or waiting for a file", len(own.LaggingStoreIds))
+	case !leader.IsLeader && !r.peers.hasCaughtUpWith(leader.NodeID, own.Node.AppliedIndex):
+		return errors.New("the node has not applied the leader's recent entries")
+	}
+	return nil
+}

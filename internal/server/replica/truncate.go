@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+const (
+	truncationInterval = 100 * time.Millisecond
+	// A checkpoint is taken after half of the log retention, or after this long if there was a write.
+	// Each flushes every written store, and two flushes start a compaction of a store's whole base level.
+	checkpointInterval = 2 * time.Minute
+	// Past the retention the interval is shorter: a peer whose checkpoint is slightly later than this
+	// replica's cannot truncate until this one has flushed through it.
+	overRetentionCheckpointInterval = time.Second
+	maxCheckpoints                  = 8
+)
+
+// checkpoint is an index at which the log can be truncated, once the stores are durable through it.
+type checkpoint struct {
+	index        uint64
+	snapshot     *raftpb.Snapshot
+	lastIndexes  map[uint64]uint64
+	appliedBytes uint64
+	capturedAt   time.Time
+}
+
+func (r *Replica) captureCheckpoint() (checkpoint, error) {
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	snapshot, err := newSnapshot(r.catalog, r.appliedIndex, r.appliedTerm)
+	return checkpoint{
+		index: r.appliedIndex, snapshot: snapshot, lastIndexes: r.catalog.GetLastIndexes(),
+		appliedBytes: r.appliedBytes, capturedAt: time.Now(),
+	}, err
+}
+
+// truncator flushes the stores at intervals, and truncates the log behind them.
+type truncator struct {
+	replica *Replica
+	// checkpoints holds those not truncated to yet, oldest first; latest is the last one captured.
+	checkpoints []checkpoint
+	latest      checkpoint
+	// flushDone is closed when the latest flush has ended, and nil once flushStores has seen that.
+	flushDone chan struct{}
+	// blockingSince holds the stores that no majority holds, and since when.
+	blockingSince map[uint64]time.Time
+}
+
+func (t *truncator) run(ctx context.Context) error {
+	t.latest.capturedAt = time.Now()
+	return notify.RunPeriodically(ctx, truncationInterval, func() error {
+		if err := t.step(ctx); err != nil && ctx.Err() == nil {
+			// Sync repeats the error if it has failed the log for good.
+			if err := t.replica.log.Sync(); err != nil {
+				return fmt.Errorf("write the Raft log: %w", err)
+			}
+			t.replica.logger.Error("truncating the Raft log failed", "error", err)
+			return notify.Sleep(ctx, time.Second)
+		}
+		return nil
+	})
+}
+
+func (t *truncator) step(ctx context.Context) error {
+	r := t.replica
+	own := r.GetStatus()
+	r.peerLogBytes.Store(min(r.peerLogBytes.Load(), getPeerLogBytes(own, r.newStatusGetter(own), own.TruncatedIndex)))
+	if unflushed := r.unflushed.Load(); unflushed != nil && unflushed.index <= own.DurableIndex {
+		r.unflushed.Store(nil)
+	}
+	if err := t.captureIfDue(); err != nil {
+		return err
+	}
+	t.enforceLogCap(ctx, time.Now())
+	firstIndex, err := r.log.FirstIndex()
+	t.checkpoints = slices.DeleteFunc(t.checkpoints, func(old checkpoint) bool { return old.index < firstIndex })
+	if err != nil || len(t.checkpoints) == 0 {
+		return err
+	}
+	// A flush can be slow, and the log grows meanwhile, so what is durable already goes first.
+	if err := t.truncateLog(); err != nil {
+		return err
+	}
+	if own = r.GetStatus(); own.DurableIndex < t.latest.index {
+		t.flushStores(ctx)
+		if err := t.truncateLog(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// truncateLog truncates to each checkpoint in turn, as far as the group's state allows.
+func (t *truncator) truncateLog() error {
+	r := t.replica
+	for ; len(t.checkpoints) > 0; t.checkpoints = slices.Delete(t.checkpoints, 0, 1) {
+		own, oldest := r.GetStatus(), t.checkpoints[0]
+		getStatus := r.newStatusGetter(own)
+		if !IsTruncationSafe(own, getStatus, oldest.index, r.log.GetSizeBytes(), r.config.LogRetentionBytes) {
+			break
+		}
+		r.peerLogBytes.Store(getPeerLogBytes(own, getStatus, oldest.index))
+		if err := r.log.Truncate(oldest.snapshot); err != nil {
+			return err
+		}
+		r.truncatedIndex.Store(oldest.index)
+		r.copies.SkipTruncatedCommands(oldest.lastIndexes)
+	}
+	return nil
+}
+
+// selectPersistent returns the stores that have been in every call's blockingIDs for abandonDelay.
+func (t *truncator) selectPersistent(blockingIDs []uint64, now time.Time) (ids []uint64) {
+	previous := t.blockingSince
+	t.blockingSince = map[uint64]time.Time{}
+	for _, id := range blockingIDs {
+		if t.blockingSince[id] = cmp.Or(previous[id], now); now.Sub(t.blockingSince[id]) >= abandonDelay {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (t *truncator) captureIfDue() error {
+	r := t.replica
+	r.catalogMutex.RLock()
+	newBytes := r.appliedBytes - t.latest.appliedBytes
+	r.catalogMutex.RUnlock()
+	interval := checkpointInterval
+	// The leader refuses writes at its own cap, and may need this replica's flush to truncate.
+	peerLogBytes := max(r.peerLogBytes.Load(), r.peers.getLogBytes(r.GetLeadership().NodeID))
+	if r.log.GetSizeBytes() > r.config.LogRetentionBytes || peerLogBytes > LogCapFactor/2*r.config.LogRetentionBytes {
+		interval = overRetentionCheckpointInterval
+	}
+	if newBytes == 0 || newBytes < r.config.LogRetentionBytes/2 && time.Since(t.latest.capturedAt) < interval {
+		return nil
+	}
+	captured, err := r.captureCheckpoint()
+	if err == nil {
+		t.latest = captured
+		t.checkpoints = append(t.checkpoints[:min(len(t.checkpoints), maxCheckpoints-1)], captured)
+	}
+	return err
+}

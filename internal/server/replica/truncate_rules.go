@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+)
+
+// StatusGetter returns the status of a member's replica, or nil if it is not live.
+type StatusGetter func(*clusterpb.Member) *clusterpb.ReplicaStatus
+
+func (r *Replica) newStatusGetter(own *clusterpb.ReplicaStatus) StatusGetter {
+	return func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
+		if member.NodeId == r.config.NodeID {
+			return own
+		}
+		return r.peers.getStatus(member)
+	}
+}
+
+// IsTruncationSafe reports whether the replica with status own may truncate its log through index.
+func IsTruncationSafe(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index, logBytes, retentionBytes uint64) bool {
+	isOverRetention := logBytes > retentionBytes
+	if isOverRetention && canFollowPeerTruncation(own, getStatus, index) {
+		// Past the cap, a peer's truncation replaces the local flush. As after a snapshot, a store that
+		// then loses its memtables is repaired.
+		return own.DurableIndex >= index || logBytes > LogCapFactor*retentionBytes
+	}
+	return own.DurableIndex >= index && canTruncate(own.Members, getStatus, index, isOverRetention)
+}
+
+// canTruncate reports whether the log through index may go. Normally every replica must have made
+// it durable, so that none needs repair. Past the retention a majority suffices, counted for each
+// store: a replica that acknowledges entries while its copy is lagging holds no copy.
+func canTruncate(members []*clusterpb.Member, getStatus StatusGetter, index uint64, isOverRetention bool) bool {
+	if !isOverRetention {
+		return !slices.ContainsFunc(members, func(member *clusterpb.Member) bool {
+			status := getStatus(member)
+			return member.ReplicaId != 0 && (status.GetDurableIndex() < index || len(status.LaggingStoreIds) > 0)
+		})
+	}
+	return catalog.HasMajority(members, func(member *clusterpb.Member) bool { return getStatus(member).GetDurableIndex() >= index }) &&
+		len(ListUnderReplicatedStores(members, getStatus, index)) == 0
+}
+
+// canFollowPeerTruncation reports whether a peer has truncated through index. That peer has seen a
+// durable majority, which this replica may be cut off from, most of all while its own store lags.
+func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index uint64) bool {
+	return slices.ContainsFunc(own.Members, func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index })
+}
+
+// getPeerLogBytes returns an upper bound on what a peer still holds of the log through index: the least
+// among the other voters that are durable through index, or 0 if there is none. A peer truncates later
+// than this replica, and its log would otherwise reach twice the cap. A slow minority does not count.
+func getPeerLogBytes(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index uint64) uint64 {
+	var sizes []uint64
+	for _, member := range own.Members {
+		status := getStatus(member)
+		if !member.Voter || status == nil || status == own || status.DurableIndex < index {
+			continue
+		}
+		if status.TruncatedIndex >= index {
+			return 0
+		}
+		sizeBytes := status.Node.GetLogBytes()
+		if own.TruncatedIndex == index && status.LastLogIndex >= own.LastLogIndex {
+			// The peer's log includes all of this replica's, which starts after index.
+			sizeBytes -= min(sizeBytes, own.Node.GetLogBytes())
+		}
+		sizes = append(sizes, sizeBytes)
+	}
+	if len(sizes) == 0 {
+		return 0
+	}
+	return slices.Min(sizes)
+}
+
+// ListUnderReplicatedStores returns the stores that lag somewhere and that no majority holds through
+// index.
+func ListUnderReplicatedStores(members []*clusterpb.Member, getStatus StatusGetter, index uint64) []uint64 {
+	var ids []uint64
+	for _, member := range members {
+		ids = append(ids, getStatus(member).GetLaggingStoreIds()...)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
+		return catalog.HasMajority(members, func(member *clusterpb.Member) bool {
+			status := getStatus(member)
+			return status != nil && status.DurableIndex >= index && !slices.Contains(status.LaggingStoreIds, id)
+		})
+	})
+}

@@ -1,0 +1,320 @@
+package storecopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/transfer"
+)
+
+const (
+	restorePollInterval = 100 * time.Millisecond
+	// restoreExportTimeout covers the export of one chunk at the lowest pacing rate.
+	restoreExportTimeout = time.Minute
+	// The delay after a failed restore doubles up to maxRestoreBackoff.
+	maxRestoreBackoff = 10 * time.Second
+	// maxRestoreBytes bounds the temporary files of a restore, and the rewriting that delays the store's queue. A
+	// table of an upper level can span more. Its range is then removed, and a repair fetches it.
+	maxRestoreBytes = 1 << 30
+)
+
+// RunRestores replaces the damaged key ranges of each copy until ctx ends, whichever read has found them.
+func (s *Scrubber) RunRestores(ctx context.Context) error {
+	type retry struct {
+		at      time.Time
+		backoff time.Duration
+	}
+	retries := map[uint64]retry{}
+	for ; ctx.Err() == nil; waitForWake(ctx, s.wakeRestores, restorePollInterval) {
+		previousRetries := retries
+		retries = map[uint64]retry{}
+		for _, local := range s.set.listCopies() {
+			store := local.GetStore()
+			if store == nil || store.GetDamagedTableCount() == 0 || local.isDisputed.Load() {
+				continue
+			}
+			previous := previousRetries[local.id]
+			if time.Now().Before(previous.at) {
+				retries[local.id] = previous
+			} else if err := s.restoreStore(ctx, local, store); err != nil && ctx.Err() == nil {
+				backoff := min(max(2*previous.backoff, restorePollInterval), maxRestoreBackoff)
+				retries[local.id] = retry{at: time.Now().Add(backoff), backoff: backoff}
+				local.logger.Error("restoring a damaged key range failed, and will be retried", "error", err)
+			}
+		}
+	}
+	return nil
+}
+
+// restoreStore tries once to replace each damaged part of store.
+func (s *Scrubber) restoreStore(ctx context.Context, local *Copy, store *partition.Store) error {
+	damage, err := store.ListDamage()
+	if err != nil {
+		return err
+	}
+	var errs []error
+	if damage.IncludesMetadata {
+		if err := local.restoreMetadata(ctx, store); err != nil {
+			errs = append(errs, err)
+		} else {
+			s.restoredRangeCount.Add(1)
+		}
+	}
+	for _, keyRange := range damage.Ranges {
+		if local.GetStore() != store {
+			break // A repair follows the previous restore.
+		}
+		if err := s.restoreRange(ctx, local, store, keyRange); err != nil {
+			errs = append(errs, fmt.Errorf("key range [%q, %q): %w", keyRange.Start, keyRange.End, err))
+			continue
+		}
+		s.restoredRangeCount.Add(1)
+		local.logger.Info("a damaged key range was replaced")
+	}
+	_, err = store.ListDamage() // It forgets the tables that were replaced.
+	notify.Wake(s.wakeScrub)
+	return errors.Join(append(errs, err)...)
+}
+
+// restoreMetadata replaces the damaged tables that hold no records. Damaged write results need a repair. Without an
+// intact peer the copy stays as it is, so that one replica can still export; later writes then evict those results.
+func (c *Copy) restoreMetadata(ctx context.Context, store *partition.Store) error {
+	err := c.runTask(ctx, store, store.ResetMetadata)
+	if !errors.Is(err, partition.ErrRangeDamaged) {
+		return err
+	}
+	if !slices.ContainsFunc(c.listPeerExporters(ctx), func(peer exporter) bool { return peer.isIntact }) {
+		return fmt.Errorf("the write results are damaged, and no replica is intact: %w", err)
+	}
+	return c.runTask(ctx, store, func() error {
+		c.isRepairing.Store(true)
+		c.usable.Store(nil)
+		return store.DiscardMetadata()
+	})
+}
+
+func (s *Scrubber) restoreRange(
+	ctx context.Context,
+	local *Copy,
+	store *partition.Store,
+	keyRange *clusterpb.KeyRange,
+) error {
+	restore := store.NewRestore(keyRange)
+	defer restore.Close()
+	sizeBytes, err := restore.EstimateBytes()
+	if err != nil {
+		return err
+	}
+	// The peers are asked after this copy has begun to report its damage. Of several damaged replicas, the last
+	// therefore finds no intact peer, and keeps its records.
+	peers := local.listPeerExporters(ctx)
+	isLeftToRepair := sizeBytes > maxRestoreBytes &&
+		slices.ContainsFunc(peers, func(peer exporter) bool { return peer.isIntact })
+	if !isLeftToRepair {
+		if err := s.fetchMissingRanges(ctx, local, restore, peers); err != nil {
+			return err
+		}
+		// This returns early if the damage keeps the copy from applying a write. A replay then brings it to that index.
+		_, _ = local.waitForIndex(ctx, restore.GetMaxIndex())
+	}
+	return local.runTask(ctx, store, func() error {
+		if !isLeftToRepair && len(restore.ListMissingRanges()) > 0 {
+			return errors.New("the store has received a part of the range meanwhile")
+		}
+		if !restore.NeedsRepair() {
+			return restore.Apply()
+		}
+		local.isRepairing.Store(true)
+		local.usable.Store(nil)
+		if err := restore.Apply(); err != nil || isLeftToRepair {
+			return err
+		}
+		if err := local.replayEntries(store, restore); err != nil {
+			local.logger.Info("the log cannot bring the copy to its restored range; a repair does", "error", err)
+		}
+		return nil
+	})
+}
+
+// exporter is a copy of the partition from which a restore can request chunks.
+type exporter struct {
+	address clusterpb.PeerAddress
+	storeID uint64
+	// isIntact is true for a peer that knows of no damage of its own.
+	isIntact bool
+	// activatedIndex is set for the copy that the source of a move has kept. The records that the source committed,
+	// which committedSummary describes, are those of this group's store at that index.
+	activatedIndex   uint64
+	committedSummary *clusterpb.Summary
+}
+
+// fetchMissingRanges adds chunks until restore lacks nothing. A chunk ends before its exporter's first damaged block,
+// so the range is complete if each block is intact in some copy.
+func (s *Scrubber) fetchMissingRanges(
+	ctx context.Context,
+	local *Copy,
+	restore *partition.Restore,
+	peers []exporter,
+) error {
+	exporters := append(peers, exporter{address: s.set.config.Address, storeID: local.id})
+	for missing := restore.ListMissingRanges(); len(missing) > 0; missing = restore.ListMissingRanges() {
+		err := local.fetchChunk(ctx, restore, missing[0], exporters)
+		if err == nil {
+			continue
+		}
+		sources := local.listSourceExporters(ctx, s.findPartition(local.id))
+		if sourceErr := local.fetchChunk(ctx, restore, missing[0], sources); sourceErr != nil {
+			return fmt.Errorf(
+				"no replica has the records from key %q on: %w; the source of the last move: %w",
+				missing[0].Start,
+				err,
+				sourceErr,
+			)
+		}
+		local.logger.Warn("no replica has a key range intact; it was fetched from the source of the last move")
+	}
+	return nil
+}
+
+// listPeerExporters returns the other members that have a usable and undisputed copy, the intact ones first.
+func (c *Copy) listPeerExporters(ctx context.Context) (peers []exporter) {
+	for _, address := range c.set.group.GetPeers().ListAddresses() {
+		report, err := callPeer[*clusterpb.StoreReport](
+			ctx,
+			c.set,
+			address,
+			&clusterpb.WatchStoreRequest{StoreId: c.id},
+			peerCallTimeout,
+		)
+		if err != nil || report.State == nil || report.IsDisputed {
+			continue
+		}
+		if peer := (exporter{address: address, storeID: c.id, isIntact: !report.HasDamagedTable}); peer.isIntact {
+			peers = slices.Insert(peers, 0, peer)
+		} else {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// listSourceExporters returns the nodes that still keep the source's copy of the move that record names.
+func (c *Copy) listSourceExporters(ctx context.Context, record *clusterpb.PartitionRecord) (sources []exporter) {
+	incoming := record.GetIncoming()
+	if incoming.GetActivatedIndex() == 0 {
+		return nil
+	}
+	for _, address := range incoming.Source.ListAddresses() {
+		request := &clusterpb.GetOutgoingMoveRequest{MoveId: incoming.Id}
+		response, _ := callPeer[*clusterpb.GetOutgoingMoveResponse](ctx, c.set, address, request, peerCallTimeout)
+		if move := response.GetMove(); move.GetSummary() != nil && !move.Finished {
+			sources = append(sources, exporter{
+				address:          address,
+				storeID:          move.StoreId,
+				activatedIndex:   incoming.ActivatedIndex,
+				committedSummary: move.Summary,
+			})
+		}
+	}
+	return sources
+}
+
+// fetchChunk adds the start of keyRange to restore, from the first of exporters that can read it.
+func (c *Copy) fetchChunk(
+	ctx context.Context,
+	restore *partition.Restore,
+	keyRange *clusterpb.KeyRange,
+	exporters []exporter,
+) error {
+	if len(exporters) == 0 {
+		return errors.New("no copy is reachable")
+	}
+	var errs []error
+	for _, from := range exporters {
+		err := c.fetchChunkFrom(ctx, restore, keyRange, from)
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, fmt.Errorf("%v: %w", from.address, err))
+	}
+	return errors.Join(errs...)
+}
+
+func (c *Copy) fetchChunkFrom(
+	ctx context.Context,
+	restore *partition.Restore,
+	keyRange *clusterpb.KeyRange,
+	from exporter,
+) error {
+	request := &clusterpb.ExportRequest{
+		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Range{Range: keyRange},
+		Priority: clusterpb.Priority_PRIORITY_REPAIR, MaxChunkBytes: c.set.config.MaxChunkBytes,
+	}
+	if from.activatedIndex == 0 {
+		request.MinIndex = restore.GetMinIndex()
+	}
+	response, err := callPeer[*clusterpb.ExportResponse](ctx, c.set, from.address, request, restoreExportTimeout)
+	if err != nil {
+		return err
+	}
+	chunk := response.Transfer.Chunks[0]
+	if chunk.File != nil {
+		defer c.releaseChunkFile(ctx, from.address, chunk.File)
+		staged := &clusterpb.StageFileRequest{
+			StoreId:  c.id,
+			File:     chunk.File,
+			Holder:   from.address.Encode(),
+			Priority: request.Priority,
+		}
+		if err := c.set.config.Downloader.StageFile(ctx, staged, new(atomic.Uint64)); err != nil {
+			return err
+		}
+	}
+	state := response.State
+	if from.activatedIndex != 0 {
+		// A reverse move changes the kept copy in place, and a lagging source replica has not reached the commit.
+		if summary := response.State.Summary; !summary.HasSameRecords(from.committedSummary) {
+			return fmt.Errorf(
+				"the copy has digest %s, and the move committed %s",
+				summary.FormatDigest(),
+				from.committedSummary.FormatDigest(),
+			)
+		}
+		state = &clusterpb.StoreState{AppliedIndex: from.activatedIndex}
+	}
+	return c.discardDamagedFile(restore.AddChunk(chunk, state, c.getStagedPath))
+}
+
+// releaseChunkFile frees a restore's file in staging and at its exporter, which otherwise frees it after a timeout.
+func (c *Copy) releaseChunkFile(ctx context.Context, address clusterpb.PeerAddress, file *clusterpb.File) {
+	c.set.config.Staging.MarkApplied(c.id, file)
+	_, _ = callPeer[*bulkmoverpb.Empty](
+		ctx,
+		c.set,
+		address,
+		&clusterpb.ReleaseExportRequest{File: file},
+		peerCallTimeout,
+	)
+}
+
+// callPeer sends request to the Peer service at address.
+func callPeer[Response proto.Message](
+	ctx context.Context, set *Set, address clusterpb.PeerAddress, request proto.Message, timeout time.Duration,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	call := transfer.Call{Address: address, Request: request, ReportProgress: func(uint64) {}}
+	response, err := transfer.NewPeerExecutor(set.config.Pool)(ctx, call)
+	typed, _ := response.(Response)
+	return typed, err
+}

@@ -1,0 +1,208 @@
+package storecopy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+// The measurements behind these values are in journal/scrub.md.
+const (
+	// DefaultScrubInterval is the time from the end of one pass over a store to the start of the next.
+	DefaultScrubInterval = 7 * 24 * time.Hour
+	// maxFirstScrubDelay is how long a store that has never been read in full stays open before its first pass.
+	maxFirstScrubDelay = time.Hour
+	// periodicScrubBytesPerSecond limits a periodic pass further than pacing does, because nothing waits for it.
+	periodicScrubBytesPerSecond = 8 << 20
+	// readBackBytesPerSecond keeps a read-back well below a disk's limit, because clients read from that disk too.
+	// Only the source's disk space waits for it.
+	readBackBytesPerSecond = 40 << 20
+	scrubPollInterval      = 200 * time.Millisecond
+	scrubErrorBackoff      = 5 * time.Second
+)
+
+// PartitionFinder returns the catalog's record of the partition that store id holds or receives. It returns nil for
+// the store that a source has kept after a move.
+type PartitionFinder func(id uint64) *clusterpb.PartitionRecord
+
+// Scrubber reads a replica's stored files back from the disk, and restores the key ranges that are found damaged.
+//
+// It reads a store once after the move that brought it, which is the read-back that the source waits for before it
+// deletes its copy. It reads the store back again after any damage, and otherwise at intervals.
+type Scrubber struct {
+	set                          *Set
+	findPartition                PartitionFinder
+	interval                     time.Duration
+	periodicLimit, readBackLimit *rate.Limiter
+	// A pass and the restore of the damage that it finds alternate, and each wakes the other.
+	wakeScrub, wakeRestores chan struct{}
+
+	checkedBytes, restoredRangeCount atomic.Uint64
+	// readBackPendingBytes and oldestCheckUnixMs are updated each time that the next store is selected.
+	readBackPendingBytes atomic.Uint64
+	oldestCheckUnixMs    atomic.Int64
+}
+
+// NewScrubber returns a scrubber for the copies of set. An interval of 0 selects DefaultScrubInterval.
+func NewScrubber(set *Set, findPartition PartitionFinder, interval time.Duration) *Scrubber {
+	return &Scrubber{
+		set: set, findPartition: findPartition, interval: cmp.Or(interval, DefaultScrubInterval),
+		periodicLimit: rate.NewLimiter(periodicScrubBytesPerSecond, periodicScrubBytesPerSecond/16),
+		readBackLimit: rate.NewLimiter(readBackBytesPerSecond, periodicScrubBytesPerSecond/16),
+		wakeScrub:     make(chan struct{}, 1), wakeRestores: make(chan struct{}, 1),
+	}
+}
+
+// GetStatus returns the status of the scrub.
+func (s *Scrubber) GetStatus() *bulkmoverpb.ScrubStatus {
+	status := &bulkmoverpb.ScrubStatus{
+		ReadBackPendingBytes: s.readBackPendingBytes.Load(), CheckedBytes: s.checkedBytes.Load(),
+		OldestCheckUnixMs: s.oldestCheckUnixMs.Load(), RestoredRangeCount: s.restoredRangeCount.Load(),
+	}
+	for _, local := range s.set.listCopies() {
+		if store := local.GetStore(); store != nil {
+			status.DamagedTableCount += uint64(store.GetDamagedTableCount())
+		}
+	}
+	return status
+}
+
+// scrubJob is a store whose pass is running or due.
+type scrubJob struct {
+	local *Copy
+	store *partition.Store
+	// isReadBack is true for the pass that follows a move or the discovery of damage, and false for a periodic one.
+	isReadBack bool
+	// minIndex is the index that the pass must begin at or after: the one that activated the store's move, or 1.
+	minIndex uint64
+	// checkedAt is the end of the store's latest pass, or the time when it was opened.
+	checkedAt time.Time
+}
+
+// RunScrub reads one table at a time until ctx ends.
+func (s *Scrubber) RunScrub(ctx context.Context) error {
+	for ctx.Err() == nil {
+		job := s.selectJob()
+		if job == nil {
+			waitForWake(ctx, s.wakeScrub, scrubPollInterval)
+			continue
+		}
+		if err := s.advanceJob(ctx, job); errors.Is(err, partition.ErrRangeDamaged) {
+			notify.Wake(s.wakeRestores)
+		} else if err != nil && ctx.Err() == nil && !errors.Is(err, partition.ErrClosed) {
+			job.local.logger.Error("the scrub failed, and will be retried", "error", err)
+			_ = notify.Sleep(ctx, scrubErrorBackoff)
+		}
+	}
+	return nil
+}
+
+// waitForWake returns when wake receives, timeout passes or ctx ends.
+func waitForWake(ctx context.Context, wake <-chan struct{}, timeout time.Duration) {
+	select {
+	case <-wake:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+}
+
+// selectJob returns a read-back if there is one, and otherwise the most overdue periodic pass, or nil.
+func (s *Scrubber) selectJob() (selected *scrubJob) {
+	var pendingBytes uint64
+	var oldestCheckUnixMs int64
+	for _, local := range s.set.listCopies() {
+		store, record := local.GetStore(), s.findPartition(local.id)
+		if store == nil || record.GetState() == catalog.Incoming {
+			continue
+		}
+		progress := store.GetScrubProgress()
+		job, interval := &scrubJob{local: local, store: store, checkedAt: progress.CompletedAt}, s.interval
+		if job.checkedAt.IsZero() {
+			job.checkedAt, interval = store.GetOpenTime(), min(interval, maxFirstScrubDelay)
+		}
+		oldestCheckUnixMs = min(cmp.Or(oldestCheckUnixMs, job.checkedAt.UnixMilli()), job.checkedAt.UnixMilli())
+		activatedIndex := record.GetIncoming().GetActivatedIndex()
+		job.minIndex = max(activatedIndex, 1)
+		// A disk that has damaged one table has often damaged others.
+		if job.isReadBack = progress.Completed.StartIndex < activatedIndex ||
+			store.GetDamageTime().After(job.checkedAt); job.isReadBack {
+			pendingBytes += getUnreadBytes(store, job.minIndex)
+		}
+		isDue := job.isReadBack || progress.Running.StartIndex != 0 || time.Since(job.checkedAt) >= interval
+		// A pass continues past a damaged table only once that is replaced.
+		canRun := local.hasApplied(job.minIndex) && store.GetDamagedTableCount() == 0
+		if isDue && canRun && (selected == nil || job.isMoreUrgent(selected)) {
+			selected = job
+		}
+	}
+	s.readBackPendingBytes.Store(pendingBytes)
+	s.oldestCheckUnixMs.Store(oldestCheckUnixMs)
+	return selected
+}
+
+func (j *scrubJob) isMoreUrgent(other *scrubJob) bool {
+	if j.isReadBack != other.isReadBack {
+		return j.isReadBack
+	}
+	return j.checkedAt.Before(other.checkedAt)
+}
+
+// getUnreadBytes returns what a pass that begins at or after minIndex has yet to read.
+func getUnreadBytes(store *partition.Store, minIndex uint64) uint64 {
+	if progress := store.GetScrubProgress(); progress.Running.StartIndex >= minIndex {
+		return progress.RemainingBytes
+	}
+	return store.GetStoredBytes()
+}
+
+// advanceJob reads tables of the job's store for about scrubPollInterval, or until its pass is complete.
+func (s *Scrubber) advanceJob(ctx context.Context, job *scrubJob) error {
+	pacer := scrubPacer{
+		scrubber: s,
+		budget:   s.set.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: job.local.id}),
+	}
+	pacer.isPeriodic = !job.isReadBack
+	for startedAt := time.Now(); time.Since(startedAt) < scrubPollInterval; {
+		if err := job.store.ScrubNextTable(ctx, job.minIndex, pacer); err != nil {
+			return err
+		}
+		if job.store.GetScrubProgress().Running.StartIndex == 0 {
+			job.local.logger.Info("every table was read back intact", "is_periodic", pacer.isPeriodic)
+			break
+		}
+	}
+	return nil
+}
+
+// scrubPacer charges the scrub's reads to the node's budget, and counts them.
+type scrubPacer struct {
+	scrubber   *Scrubber
+	budget     pacing.Pacer
+	isPeriodic bool
+}
+
+func (p scrubPacer) Wait(ctx context.Context, byteCount int) error {
+	limit := p.scrubber.readBackLimit
+	if p.isPeriodic {
+		limit = p.scrubber.periodicLimit
+	}
+	if err := limit.WaitN(ctx, byteCount); err != nil {
+		return err
+	}
+	err := p.budget.Wait(ctx, byteCount)
+	if err == nil {
+		p.scrubber.checkedBytes.Add(uint64(byteCount))
+	}
+	return err
+}

@@ -1,0 +1,86 @@
+package storecopy
+
+import (
+	"context"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+)
+
+const (
+	// snapshotLifetime is how long a snapshot waits for its Verify call.
+	snapshotLifetime    = 30 * time.Second
+	maxWaitingSnapshots = 16
+)
+
+// takeSnapshot applies a VerifyPartition command.
+func (c *Copy) takeSnapshot(store *partition.Store, index uint64) error {
+	// The view precedes the new applied index, so that Verify finds it once that index is visible.
+	view, err := store.NewView()
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	if c.snapshots == nil {
+		c.snapshots = map[uint64]*partition.View{}
+	}
+	if c.snapshots[index] == nil && len(c.snapshots) < maxWaitingSnapshots {
+		c.snapshots[index] = view
+	} else {
+		view.Close()
+	}
+	c.mutex.Unlock()
+	time.AfterFunc(snapshotLifetime, func() {
+		if expired := c.removeSnapshot(index); expired != nil {
+			expired.Close()
+		}
+	})
+	return store.Advance(index)
+}
+
+func (c *Copy) removeSnapshot(index uint64) *partition.View {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	view := c.snapshots[index]
+	delete(c.snapshots, index)
+	return view
+}
+
+func (c *Copy) closeSnapshots() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, view := range c.snapshots {
+		view.Close()
+	}
+	clear(c.snapshots)
+}
+
+// Verify rescans the snapshot that the VerifyPartition command at index took.
+func (c *Copy) Verify(ctx context.Context, index uint64) (*clusterpb.VerifyStoreResponse, error) {
+	if _, err := c.waitForIndex(ctx, index); err != nil {
+		return nil, err
+	}
+	view := c.removeSnapshot(index)
+	if view == nil {
+		return nil, bulkmoverpb.NewUnavailable("this replica holds no snapshot of store %d at index %d", c.id, index)
+	}
+	defer view.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	scanned, err := view.ComputeSummary(ctx, c.set.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
+	if err != nil {
+		return nil, err
+	}
+	if maintained := view.GetState().Summary; !scanned.HasSameRecords(maintained) {
+		// The replicas compare only maintained digests, and an incremental repair would keep these records.
+		c.logger.Error("the records differ from the store's digest, and will be copied again",
+			"digest", scanned.FormatDigest(), "expected_digest", maintained.FormatDigest())
+		c.isDamaged.Store(true)
+		notify.Wake(c.wake)
+	}
+	return &clusterpb.VerifyStoreResponse{Maintained: view.GetState().Summary, Scanned: scanned}, nil
+}

@@ -1,0 +1,110 @@
+// Package webui serves the read-only status page. The server renders it with html/template, which
+// escapes every value, and a short script fetches it again every 2 seconds. It uses no external asset.
+package webui
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"embed"
+	"fmt"
+	"html/template"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/base/textformat"
+)
+
+const (
+	statusTimeout = 4 * time.Second
+	// The page lists at most this many open moves, and ended ones.
+	maxOpenMoves  = 200
+	maxEndedMoves = 10
+
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'"
+)
+
+//go:embed page.html static
+var files embed.FS
+
+var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
+	"escapeText":         textformat.EscapeText,
+	"formatBytes":        humanize.Bytes,
+	"formatByteRate":     textformat.FormatByteRate,
+	"formatLatency":      textformat.FormatLatency,
+	"formatMilliseconds": textformat.FormatMilliseconds,
+	"formatCount":        func(value float64) string { return humanize.Comma(int64(value)) },
+	"formatPercent":      func(fraction float64) string { return fmt.Sprintf("%d%%", int(100*fraction)) },
+	"formatTime":         func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format("2006-01-02 15:04:05 UTC") },
+}).ParseFS(files, "page.html"))
+
+type page struct {
+	// Error is set in place of the other fields if the control group did not answer.
+	Error                 error
+	Cluster               *bulkmoverpb.ClusterStatus
+	OpenMoves, EndedMoves []*bulkmoverpb.Move
+	// Chart is nil until the group has two samples.
+	ChartGroupID uint64
+	Chart        *chart
+}
+
+// Register adds the page and its files to mux.
+func Register(mux *http.ServeMux, admin bulkmoverpb.AdminClient) {
+	mux.Handle("GET /static/{file}", http.FileServerFS(files))
+	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
+		groupID, err := strconv.ParseUint(cmp.Or(request.FormValue("group"), "0"), 10, 64)
+		if err != nil {
+			http.Error(writer, "the group parameter is not a group ID", http.StatusBadRequest)
+			return
+		}
+		content, err := fetchPage(request.Context(), admin, groupID)
+		statusCode := http.StatusOK
+		if err != nil {
+			content, statusCode = &page{Error: err}, http.StatusServiceUnavailable
+		}
+		var body bytes.Buffer
+		if err := pageTemplate.Execute(&body, content); err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+		writer.Header().Set("Cache-Control", "no-store")
+		writer.WriteHeader(statusCode)
+		_, _ = body.WriteTo(writer)
+	})
+}
+
+// fetchPage charts the group with groupID or, if that is 0, the destination of the first move on the page.
+func fetchPage(ctx context.Context, admin bulkmoverpb.AdminClient, groupID uint64) (*page, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	listed, err := admin.ListMoves(ctx, &bulkmoverpb.ListMovesRequest{MaxEndedCount: maxEndedMoves})
+	if err != nil {
+		return nil, err
+	}
+	content := &page{}
+	for _, move := range listed.Moves {
+		if client.HasEnded(move) {
+			content.EndedMoves = append(content.EndedMoves, move)
+		} else if len(content.OpenMoves) < maxOpenMoves {
+			content.OpenMoves = append(content.OpenMoves, move)
+		}
+	}
+	slices.Reverse(content.EndedMoves)
+	for _, move := range slices.Concat(content.OpenMoves, content.EndedMoves) {
+		groupID = cmp.Or(groupID, move.DestinationGroup)
+	}
+	content.ChartGroupID = cmp.Or(groupID, 1)
+	if content.Cluster, err = admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{HistoryGroup: content.ChartGroupID}); err != nil {
+		return nil, err
+	}
+	content.Chart = newChart(content.Cluster.LoadHistory)
+	return content, nil
+}

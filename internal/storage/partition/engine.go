@@ -1,0 +1,194 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/crlib/fifo"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+const (
+	defaultCacheBytes     = 256 << 20
+	defaultMemtableBytes  = 512 << 20
+	defaultOpenTableCount = 8192
+	defaultReadCount      = 64
+)
+
+// EngineConfig configures an Engine. A zero field selects its default.
+type EngineConfig struct {
+	FS vfs.FS
+	// CacheBytes sizes the record cache and the block cache. The latter also uses the unused part of MemtableBytes.
+	CacheBytes int64
+	// MemtableBytes is the target for the memtables of all stores; see memtables.go.
+	MemtableBytes int64
+	// OpenTableCount sizes the table cache, each entry of which holds a descriptor.
+	OpenTableCount int
+	// ReadCount bounds the blocks that are being read from tables; further reads wait.
+	ReadCount int
+	// CompactionCount lowers the number of concurrent compactions, which otherwise follows the cores.
+	CompactionCount int
+	// StoreCount bounds the stores that are open or opening. The default is no limit.
+	StoreCount int
+	// RetainedChangeIndexBytes limits the change index of a store that a move needs.
+	RetainedChangeIndexBytes uint64
+	// CompactionPacer admits the writes of compactions, and is charged less for them as a store falls behind.
+	CompactionPacer pacing.Pacer
+	Logger          *slog.Logger
+}
+
+// Engine holds the caches and limits that the stores of one node share.
+type Engine struct {
+	fs                 vfs.FS
+	logger             *slog.Logger
+	memtableLimitBytes int64
+	deferralPolicy     deferralPolicy
+	blockCache         *pebble.Cache
+	recordCache        *recordCache
+	fileCache          *pebble.FileCache
+	blockReads         *fifo.Semaphore
+	storeSlots         *storeSlots
+	compactions        *compactionLimiter
+	baseOptions        *pebble.Options
+	writerOptions      sstable.WriterOptions
+	readerOptions      sstable.ReaderOptions
+
+	retainedChangeIndexBytes uint64
+	results                  resultCache
+
+	reclaimerWakeup chan struct{}
+	// exiting is closed by PrepareExit.
+	exiting chan struct{}
+
+	stopWorkers context.CancelFunc
+	workers     sync.WaitGroup
+	// opening counts the Open calls in progress.
+	opening sync.WaitGroup
+
+	mutex    sync.Mutex
+	stores   map[*Store]struct{}
+	isClosed bool
+	// releaseUnusedCache ends the reservation of reserveUnusedCacheLocked.
+	releaseUnusedCache func()
+}
+
+// NewEngine returns an engine with no open store.
+func NewEngine(config EngineConfig) *Engine {
+	compactionPacer := cmp.Or[pacing.Pacer](config.CompactionPacer, pacing.Unlimited{})
+	coreCount := runtime.GOMAXPROCS(0)
+	e := &Engine{
+		retainedChangeIndexBytes: cmp.Or(config.RetainedChangeIndexBytes, RetainedChangeIndexBytes),
+		results:                  resultCache{epochSize: resultCacheEpochSize},
+
+		fs:                 cmp.Or(config.FS, vfs.Default),
+		logger:             cmp.Or(config.Logger, slog.Default()),
+		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
+		deferralPolicy:     deferralPolicy{decayTime: defaultDeferralDecayTime},
+		fileCache:          pebble.NewFileCache(min(coreCount, 8), cmp.Or(config.OpenTableCount, defaultOpenTableCount)),
+		blockReads:         newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
+		storeSlots:         &storeSlots{limit: int64(cmp.Or(config.StoreCount, math.MaxInt))},
+		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8, cmp.Or(config.CompactionCount, math.MaxInt)), compactionPacer),
+		stores:             make(map[*Store]struct{}),
+		releaseUnusedCache: func() {},
+		reclaimerWakeup:    make(chan struct{}, 1),
+		exiting:            make(chan struct{}),
+	}
+	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
+	var recordCacheBytes int64
+	e.recordCache, recordCacheBytes = newRecordCache(cacheBytes)
+	// Pebble subtracts every memtable from the capacity of the block cache.
+	e.blockCache = pebble.NewCache(cacheBytes - recordCacheBytes + e.memtableLimitBytes + maxStoreCount*baseMemtableBytes)
+	e.reserveUnusedCacheLocked()
+	e.baseOptions = e.newBaseOptions()
+	e.writerOptions = e.baseOptions.MakeWriterOptions(bottomLevel, pebbleFormat.MaxTableFormat())
+	// WritingToLowestLevel would mark the deletions of a change batch as obsolete.
+	e.writerOptions.WritingToLowestLevel = false
+	// A filter would add to the CPU time and the bytes of every move. A compaction adds one when it rewrites the table.
+	e.writerOptions.FilterPolicy = pebble.NoFilterPolicy
+	e.readerOptions = e.baseOptions.MakeReaderOptions()
+
+	ctx, cancel := context.WithCancel(context.Background())
+	e.stopWorkers = cancel
+	e.workers.Go(func() { e.compactions.runDispatcher(ctx) })
+	e.workers.Go(func() { e.runMemtableReclaimer(ctx) })
+	return e
+}
+
+// Open opens the store in directory, or creates one with applied index 0 and no coverage. The error
+// matches ErrDamaged if the store's files are corrupt or missing.
+func (e *Engine) Open(directory string) (*Store, error) {
+	e.mutex.Lock()
+	if e.isClosed {
+		e.mutex.Unlock()
+		return nil, fmt.Errorf("open store %s: %w", directory, ErrClosed)
+	}
+	e.opening.Add(1)
+	e.mutex.Unlock()
+	defer e.opening.Done()
+
+	if err := e.storeSlots.acquireSlot(); err != nil {
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	store, err := openStore(e, directory)
+	if err != nil {
+		e.storeSlots.releaseSlot()
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.stores[store] = struct{}{}
+	e.reserveUnusedCacheLocked()
+	return store, nil
+}
+
+// Close closes the stores that are still open and releases the caches.
+func (e *Engine) Close() {
+	e.mutex.Lock()
+	wasClosed := e.isClosed
+	e.isClosed = true
+	e.mutex.Unlock()
+	if wasClosed {
+		return
+	}
+	e.opening.Wait()
+	for _, store := range e.listStores() {
+		if err := store.Close(); err != nil {
+			store.logger.Error("closing the store failed", "error", err)
+		}
+	}
+	e.stopWorkers()
+	e.workers.Wait()
+	e.fileCache.Unref()
+	e.blockCache.Unref()
+	e.recordCache.close()
+}
+
+// GetCacheMetrics describes the block cache.
+func (e *Engine) GetCacheMetrics() pebble.CacheMetrics { return e.blockCache.Metrics() }
+
+func (e *Engine) listStores() []*Store {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Collect(maps.Keys(e.stores))
+}
+
+func (e *Engine) unregisterStore(store *Store) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if _, isOpen := e.stores[store]; isOpen {
+		e.storeSlots.releaseSlot()
+	}
+	delete(e.stores, store)
+	e.reserveUnusedCacheLocked()
+}

@@ -1,0 +1,129 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+// recordOverheadBytes is an upper estimate of what a table adds to the key and value of a record.
+const recordOverheadBytes = 16
+
+// maxCompressionFactor bounds a chunk's keys and values relative to the limit on its file, and so the time for
+// which its export holds a snapshot.
+const maxCompressionFactor = 8
+
+// ExportChunk builds the chunk that starts at keyRange.Start. It ends before keyRange.End if the
+// file would exceed about maxBytes, but holds at least one record if the range has any. The buffer
+// is nil if the range has no record; otherwise the caller must release it.
+func (v *View) ExportChunk(
+	ctx context.Context, keyRange *clusterpb.KeyRange, maxBytes int, pacer pacing.Pacer,
+) (*clusterpb.Chunk, *Buffer, error) {
+	keyRange = &clusterpb.KeyRange{Start: keyRange.GetStart(), End: keyRange.GetEnd()}
+	if v.state.Repair != nil {
+		return nil, nil, fmt.Errorf("export chunk: %w", storemachine.ErrUnderRepair)
+	}
+	if keyrange.IsEmpty(keyRange) || !keyrange.Contains(v.state.Coverage, keyRange) {
+		return nil, nil, fmt.Errorf("export [%q, %q) at index %d: %w", keyRange.Start, keyRange.End, v.state.AppliedIndex, storemachine.ErrNotCovered)
+	}
+	builder := v.store.engine.newTableBuilder()
+	defer builder.discard()
+	recordCount, err := v.copyRecords(builder, keyRange, maxBytes, &pacingMeter{ctx: ctx, pacer: pacer})
+	if err != nil {
+		return nil, nil, err
+	}
+	chunk := &clusterpb.Chunk{
+		Range: keyRange, SnapshotIndex: v.state.AppliedIndex, Summary: &clusterpb.Summary{},
+		AddsSnapshotBound: true, SnapshotBoundLimit: storemachine.NewSnapshotBoundLimit(),
+	}
+	if recordCount == 0 {
+		return chunk, nil, nil
+	}
+	var buffer *Buffer
+	if chunk.File, buffer, err = builder.finish(); err != nil {
+		return nil, nil, err
+	}
+	var hasher recordHasher
+	err = v.store.engine.scanTable(buffer, buffer.Size(), func(key, value []byte, _ bool) {
+		hasher.computeDigest(key, value).addTo(chunk.Summary)
+	})
+	if err != nil {
+		buffer.Release()
+		return nil, nil, fmt.Errorf("read back chunk [%q, %q): %w", keyRange.Start, keyRange.End, err)
+	}
+	return chunk, buffer, nil
+}
+
+// copyRecords writes the records of keyRange to builder. If it stops early, it lowers keyRange.End. It stops at
+// maxBytes, and before a damaged block, so that another replica can export from there on.
+func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, maxBytes int, meter *pacingMeter) (recordCount int, err error) {
+	// sizeBound is an upper bound on the table's size, refreshed only when it reaches maxBytes.
+	sizeBound, logicalBytes := 0, 0
+	var lastKey []byte
+	err = v.scanUncached(newDataBounds(keyRange.Start, keyRange.End), meter, func(dataKey, value []byte) (bool, error) {
+		recordBytes := len(dataKey) + len(value)
+		if sizeBound += recordBytes + recordOverheadBytes; sizeBound > maxBytes {
+			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + recordOverheadBytes
+		}
+		if logicalBytes += recordBytes; recordCount > 0 && (sizeBound > maxBytes || logicalBytes/maxCompressionFactor > maxBytes) {
+			keyRange.End = bytes.Clone(decodeDataKey(dataKey))
+			return false, nil
+		}
+		if err := meter.addBytes(len(value)); err != nil {
+			return false, err
+		}
+		recordCount++
+		lastKey = append(lastKey[:0], decodeDataKey(dataKey)...)
+		return true, builder.writer.Set(dataKey, value)
+	})
+	if errors.Is(err, ErrRangeDamaged) && recordCount > 0 {
+		keyRange.End, err = getNextKey(lastKey), nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	return recordCount, meter.chargeRemainder()
+}
+
+// SplitRange divides the start of keyRange into 1 to maxCount contiguous ranges of about targetBytes
+// of tables each. It reads only table metadata, so it ignores records in memtables.
+func (s *Store) SplitRange(keyRange *clusterpb.KeyRange, targetBytes uint64, maxCount int) ([]*clusterpb.KeyRange, error) {
+	if err := s.acquire(); err != nil {
+		return nil, err
+	}
+	defer s.release()
+	bounds := newDataBounds(keyRange.GetStart(), keyRange.GetEnd())
+	levels, err := s.database.SSTables(pebble.WithKeyRangeFilter(bounds.LowerBound, bounds.UpperBound))
+	if err != nil {
+		return nil, s.classifyError(err)
+	}
+	tables := slices.Concat(levels...)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	var ranges []*clusterpb.KeyRange
+	start, rangeBytes := keyRange.GetStart(), uint64(0)
+	for _, table := range tables {
+		firstKey := table.Smallest.UserKey
+		if !isWithinBounds(firstKey, bounds) {
+			// The table starts before the range. Counting all of it would repeat for every call.
+			continue
+		}
+		if rangeBytes > 0 && rangeBytes+table.Size/2 > targetBytes && bytes.Compare(decodeDataKey(firstKey), start) > 0 {
+			end := bytes.Clone(decodeDataKey(firstKey))
+			if ranges = append(ranges, &clusterpb.KeyRange{Start: start, End: end}); len(ranges) >= maxCount {
+				return ranges, nil
+			}
+			start, rangeBytes = end, 0
+		}
+		rangeBytes += table.Size
+	}
+	return append(ranges, &clusterpb.KeyRange{Start: start, End: keyRange.GetEnd()}), nil
+}

@@ -1,0 +1,153 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+)
+
+// retryDelay separates the attempts of a failing flush, compaction or manifest write.
+const retryDelay = 100 * time.Millisecond
+
+// Pebble exports no error values for these conditions. Tests cover both messages.
+const (
+	// emptyFlushMessage accompanies the successful flush of an empty memtable.
+	emptyFlushMessage   = "pebble: empty table"
+	sizeMismatchMessage = "object size mismatch"
+)
+
+// isDamagedDirectory reports whether pebble.Open failed because a file is missing or truncated.
+func isDamagedDirectory(err error) bool {
+	return errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), sizeMismatchMessage)
+}
+
+// isDamagedFile adds two cases to Pebble's corruption errors: a table that is truncated while it is open
+// gives io.EOF, and a bad sector gives EIO. A failed write damages no stored data.
+func isDamagedFile(err error) bool {
+	pathError, _ := errors.AsType[*os.PathError](err)
+	return pebble.IsCorruptionError(err) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		pathError != nil && pathError.Op == "read" && errors.Is(pathError, syscall.EIO)
+}
+
+// IsDamaged reports whether the store has damage that no Restore can replace, such as a malformed state.
+func (s *Store) IsDamaged() bool { return s.isDamaged.Load() }
+
+func (s *Store) markDamaged(cause error) {
+	if !s.isDamaged.Swap(true) {
+		s.logger.Error("store is damaged", "error", cause)
+	}
+}
+
+// classifyError records a corruption error, and makes it match ErrRangeDamaged or ErrDamaged. A *FileError
+// concerns a transfer file, not the store.
+func (s *Store) classifyError(err error) error {
+	if _, isFileError := errors.AsType[*FileError](err); err == nil || isFileError {
+		return err
+	}
+	switch {
+	case errors.Is(err, ErrDamaged):
+		s.markDamaged(err)
+	case !errors.Is(err, ErrRangeDamaged) && isDamagedFile(err):
+		return fmt.Errorf("%w: %w", s.markFileDamaged(findDamagedPath(err), err), err)
+	}
+	return err
+}
+
+func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
+	return &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.markFileDamaged(info.Path, info.Details) },
+		BackgroundError: func(err error) {
+			if errors.Is(err, pebble.ErrCancelledCompaction) {
+				return
+			}
+			if err = s.classifyError(err); s.IsDamaged() || errors.Is(err, ErrRangeDamaged) {
+				time.Sleep(retryDelay) // Pebble retries at once, and fails before it creates a file.
+				return
+			}
+			fs.hasFailed.Store(true)
+			s.logger.Warn("background work failed and will be retried", "error", err)
+		},
+		FlushEnd: func(info pebble.FlushInfo) {
+			if info.Err != nil && info.Err.Error() != emptyFlushMessage {
+				select {
+				case s.flushErrors <- info.Err:
+				default:
+				}
+			}
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			s.logger.Warn("writes are stalled", "reason", info.Reason)
+		},
+	}
+}
+
+// retryFS adapts Pebble to a full disk. Pebble keeps the memtables of a failed flush, but retries
+// without a delay, and it treats a failed manifest write as fatal, during Open too.
+type retryFS struct {
+	vfs.FS
+	// hasFailed is set by a background error and delays the next file creation.
+	hasFailed atomic.Bool
+}
+
+func (fs *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.hasFailed.Swap(false) {
+		time.Sleep(retryDelay)
+	}
+	base := fs.PathBase(name)
+	if strings.HasPrefix(base, "marker.manifest.") {
+		// Pebble syncs the directory only after this file, so a power loss could keep the marker and
+		// lose the manifest that it names.
+		if err := durablefs.SyncDirectory(fs.FS, fs.PathDir(name)); err != nil {
+			return nil, err
+		}
+	} else if !strings.HasPrefix(base, "MANIFEST-") {
+		return fs.FS.Create(name, category)
+	}
+	for {
+		file, err := fs.FS.Create(name, category)
+		if err == nil {
+			return manifestFile{File: file, fs: fs}, nil
+		}
+		if !fs.waitForSpace(err) {
+			return nil, err
+		}
+	}
+}
+
+func (fs *retryFS) Unwrap() vfs.FS { return fs.FS }
+
+// waitForSpace reports whether the operation that returned err should be retried, after a delay.
+func (fs *retryFS) waitForSpace(err error) bool {
+	if !errors.Is(err, syscall.ENOSPC) {
+		return false
+	}
+	time.Sleep(retryDelay)
+	return true
+}
+
+// manifestFile retries writes until the disk has space. A failed sync is never retried.
+type manifestFile struct {
+	vfs.File
+	fs *retryFS
+}
+
+func (f manifestFile) Write(data []byte) (int, error) {
+	writtenBytes := 0
+	for {
+		byteCount, err := f.File.Write(data[writtenBytes:])
+		writtenBytes += byteCount
+		if !f.fs.waitForSpace(err) {
+			return writtenBytes, err
+		}
+	}
+}

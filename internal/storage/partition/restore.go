@@ -1,0 +1,298 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+// errRangeReplaced ends an export view, whose snapshot lacks the records that a restore has removed since.
+var errRangeReplaced = errors.New("a damaged key range was replaced during the export")
+
+// Restore replaces one damaged key range with chunks from other copies of the partition.
+//
+// The store is unchanged until Apply, so it keeps applying the log and exporting its intact records. Replicas that are
+// all damaged can therefore restore from each other. One goroutine at a time may use a Restore, and a store has
+// one Restore at a time.
+type Restore struct {
+	store    *Store
+	keyRange *clusterpb.KeyRange
+	// parts is in key order.
+	parts     []*restorePart
+	fileCount int
+	// replay is nil until the first ReplayWrite.
+	replay *resultReplay
+}
+
+// restorePart is every record of keyRange at one index of this group's log.
+type restorePart struct {
+	keyRange *clusterpb.KeyRange
+	// state is that of this group's store at that index.
+	state *clusterpb.StoreState
+	// path is the table of the records; "" if there are none.
+	path string
+	// changedKeys holds the keys of keyRange that the store has written since.
+	changedKeys map[string]bool
+}
+
+// NewRestore returns a restore of keyRange, which must come from ListDamage. The caller must call Close.
+func (s *Store) NewRestore(keyRange *clusterpb.KeyRange) *Restore {
+	return &Restore{store: s, keyRange: keyRange}
+}
+
+// Close removes the restore's temporary files.
+func (r *Restore) Close() {
+	for number := range r.fileCount {
+		_ = r.store.engine.fs.Remove(r.getPath(number)) // Pebble has removed those that it ingested.
+	}
+}
+
+// getPath returns a name that the next Open removes after a crash.
+func (r *Restore) getPath(number int) string {
+	return r.store.engine.fs.PathJoin(r.store.directory, fmt.Sprintf("%srestore-%d", ingestFilePrefix, number))
+}
+
+func (r *Restore) createFile() (path string, file vfs.File, err error) {
+	path = r.getPath(r.fileCount)
+	r.fileCount++
+	file, err = r.store.engine.fs.Create(path, vfs.WriteCategoryUnspecified)
+	return path, file, err
+}
+
+// EstimateBytes returns the size of the tables that overlap the range.
+func (r *Restore) EstimateBytes() (sizeBytes uint64, err error) {
+	bounds := newDataBounds(r.keyRange.Start, r.keyRange.End)
+	tables, err := r.store.listTables(pebble.WithKeyRangeFilter(bounds.LowerBound, bounds.UpperBound))
+	for _, table := range tables {
+		sizeBytes += table.Size
+	}
+	return sizeBytes, err
+}
+
+// ListMissingRanges returns the parts of the range that the store covers and no added chunk holds.
+func (r *Restore) ListMissingRanges() keyrange.Set {
+	uncovered := keyrange.Subtract(keyrange.NewFull(), r.store.GetState().Coverage...)
+	missing := keyrange.Subtract(keyrange.Set{r.keyRange}, uncovered...)
+	for _, part := range r.parts {
+		missing = keyrange.Subtract(missing, part.keyRange)
+	}
+	return missing
+}
+
+// GetMinIndex returns the oldest index from which the change index can bring a chunk up to date.
+func (r *Restore) GetMinIndex() uint64 { return r.store.GetState().ChangeIndexFloor }
+
+// GetMaxIndex returns the highest index of the added chunks.
+func (r *Restore) GetMaxIndex() uint64 { return r.getNewestState().GetAppliedIndex() }
+
+func (r *Restore) getNewestState() (newest *clusterpb.StoreState) {
+	for _, part := range r.parts {
+		if part.state.AppliedIndex > newest.GetAppliedIndex() {
+			newest = part.state
+		}
+	}
+	return newest
+}
+
+// findPart returns the part whose range holds key, or nil.
+func (r *Restore) findPart(key []byte) *restorePart {
+	position := sort.Search(
+		len(r.parts),
+		func(position int) bool { return bytes.Compare(r.parts[position].keyRange.Start, key) > 0 },
+	) - 1
+	if position < 0 || !keyrange.ContainsKey(keyrange.Set{r.parts[position].keyRange}, key) {
+		return nil
+	}
+	return r.parts[position]
+}
+
+// AddChunk adds a chunk within the missing ranges, whose records are those of this group's store in state. It copies
+// the file, because a staged file with the same checksum can be a hard link to the damaged table.
+func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc) error {
+	if keyrange.IsEmpty(chunk.Range) || !keyrange.Contains(r.ListMissingRanges(), chunk.Range) {
+		return fmt.Errorf(
+			"chunk [%q, %q) is outside the ranges that the restore lacks",
+			chunk.Range.GetStart(),
+			chunk.Range.GetEnd(),
+		)
+	}
+	part := &restorePart{keyRange: chunk.Range, state: state}
+	if chunk.File != nil {
+		partPath, file, err := r.createFile()
+		if err != nil {
+			return err
+		}
+		part.path = partPath
+		copyErr := copyVerifiedFile(file, r.store.engine.fs, path(chunk.File), chunk.File)
+		if err := errors.Join(copyErr, file.Sync(), file.Close()); err != nil {
+			return &FileError{File: chunk.File, Err: err}
+		}
+	}
+	r.parts = append(r.parts, part)
+	slices.SortFunc(r.parts, func(a, b *restorePart) int { return bytes.Compare(a.keyRange.Start, b.keyRange.Start) })
+	return nil
+}
+
+// NeedsRepair reports whether Apply would now put the store under repair: a chunk is newer than the store, or a part
+// of the range is missing.
+func (r *Restore) NeedsRepair() bool {
+	return r.GetMaxIndex() > r.store.GetState().AppliedIndex || len(r.ListMissingRanges()) > 0
+}
+
+// Apply replaces the range in one atomic and durable step. Only the store's mutator may call it.
+//
+// A chunk that is older than the store is first updated with the store's own values of the keys written since. The
+// store then has the same records as before the damage, and its state does not change. If NeedsRepair, the store
+// matches no log index afterwards. FinishReplay ends that, or a repair that fetches the missing ranges and the changes.
+func (r *Restore) Apply() error {
+	s := r.store
+	return s.runMutation(func(state *clusterpb.StoreState) error {
+		if state.Repair != nil {
+			return fmt.Errorf("restore a key range: %w", storemachine.ErrUnderRepair)
+		}
+		if err := r.collectChangedKeys(); err != nil {
+			return err
+		}
+		var inputs []string
+		for _, part := range r.parts {
+			if len(part.changedKeys) > 0 {
+				if err := r.updatePart(part); err != nil {
+					return err
+				}
+			}
+			if part.path != "" {
+				inputs = append(inputs, part.path)
+			}
+		}
+		if r.NeedsRepair() {
+			state.Repair = &clusterpb.Checkpoint{
+				ChangesThrough: state.AppliedIndex,
+				MaxExportIndex: max(state.AppliedIndex, r.GetMaxIndex()),
+			}
+			state.Coverage, state.IsSummaryUnknown = keyrange.Subtract(state.Coverage, r.ListMissingRanges()...), true
+		}
+		bounds := newDataBounds(r.keyRange.Start, r.keyRange.End)
+		return s.replaceSpan(pebble.KeyRange{Start: bounds.LowerBound, End: bounds.UpperBound}, inputs, state)
+	})
+}
+
+// collectChangedKeys sets changedKeys of every part from the change index.
+func (r *Restore) collectChangedKeys() error {
+	view, err := r.store.NewView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	minIndex := view.state.AppliedIndex
+	for _, part := range r.parts {
+		minIndex, part.changedKeys = min(minIndex, part.state.AppliedIndex), map[string]bool{}
+	}
+	if minIndex < view.state.ChangeIndexFloor {
+		return fmt.Errorf(
+			"update a chunk from index %d with floor %d: %w",
+			minIndex,
+			view.state.ChangeIndexFloor,
+			ErrBelowFloor,
+		)
+	}
+	meter := &pacingMeter{ctx: context.Background(), pacer: pacing.Unlimited{}}
+	return view.scanChangeRecords(minIndex, view.state.AppliedIndex, meter, func(record changeRecord) (bool, error) {
+		return true, record.visitKeys(func(key []byte, _ int) {
+			if part := r.findPart(key); part != nil && record.index > part.state.AppliedIndex {
+				part.changedKeys[string(key)] = true
+			}
+		})
+	})
+}
+
+// updatePart rewrites the table of part with the store's current values of the changed keys. A point read stops at
+// the newest table that has the key, so it does not reach the damaged table that held the older value.
+func (r *Restore) updatePart(part *restorePart) error {
+	s := r.store
+	path, file, err := r.createFile()
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.engine.writerOptions)
+	var writeErr, readErr error
+	recordCount := 0
+	writeRecord := func(key, value []byte) {
+		if recordCount++; writeErr == nil {
+			writeErr = writer.Set(encodeDataKey(key), value)
+		}
+	}
+	changedKeys := slices.Sorted(maps.Keys(part.changedKeys))
+	// writeChangedKeys writes the changed keys below end, or all of them if end is nil.
+	writeChangedKeys := func(end []byte) {
+		for readErr == nil && len(changedKeys) > 0 && (end == nil || changedKeys[0] < string(end)) {
+			key := []byte(changedKeys[0])
+			changedKeys = changedKeys[1:]
+			readErr = visitValue(s.database, encodeDataKey(key), func(value []byte) { writeRecord(key, value) })
+		}
+	}
+	scanErr := s.engine.scanTableFile(part.path, func(key, value []byte, _ bool) {
+		if writeChangedKeys(key); !part.changedKeys[string(key)] {
+			writeRecord(key, value)
+		}
+	})
+	if scanErr != nil {
+		// The cause is flattened, because it concerns a temporary file and must not mark the store as damaged.
+		scanErr = errors.New(scanErr.Error())
+	}
+	writeChangedKeys(nil)
+	if part.path = path; recordCount == 0 {
+		part.path = ""
+	}
+	return errors.Join(readErr, scanErr, writeErr, writer.Close())
+}
+
+// scanTableFile is scanTable for the file at path. An empty path is a table without entries.
+func (e *Engine) scanTableFile(path string, visit func(key, value []byte, isDeleted bool)) error {
+	if path == "" {
+		return nil
+	}
+	file, err := e.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return e.scanTable(file, info.Size(), visit)
+}
+
+// replaceSpan removes every stored key of span, and ingests the tables at inputs together with state. It does not read
+// a table that lies within span.
+func (s *Store) replaceSpan(span pebble.KeyRange, inputs []string, state *clusterpb.StoreState) error {
+	statePath := s.getIngestPath(0)
+	if err := errors.Join(s.writeStateTable(statePath, state), s.flushDatabase()); err != nil {
+		return err
+	}
+	s.replacementMutex.Lock()
+	defer s.replacementMutex.Unlock()
+	s.replacementCount.Add(1)
+	err := s.publishState(state, func() error {
+		_, err := s.database.IngestAndExcise(context.Background(), append(inputs, statePath), nil, nil, span)
+		return err
+	})
+	if err == nil {
+		s.markCurrentStateDurable()
+	}
+	return err
+}

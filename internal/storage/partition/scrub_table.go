@@ -1,0 +1,156 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/bits"
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+const (
+	// scrubReadBytes is the size of one disk read. A foreground read can queue behind it: 1 ms at 250 MB/s.
+	scrubReadBytes = 256 << 10
+	// directAlignmentBytes is the alignment that O_DIRECT needs for offsets, lengths and buffers.
+	directAlignmentBytes = 4 << 10
+)
+
+// errCheckInterrupted marks a failure that says nothing about the content of a table.
+var errCheckInterrupted = errors.New("the check of a table was interrupted")
+
+// directReader is an io.ReaderAt that reads a file from the disk, in large, aligned and paced reads.
+type directReader struct {
+	ctx       context.Context
+	pacer     pacing.Pacer
+	file      vfs.File
+	sizeBytes int64
+	// window holds the file's content from windowOffset on. Its capacity is scrubReadBytes, and Go aligns an
+	// allocation of that size to a page.
+	window       []byte
+	windowOffset int64
+}
+
+func (r *directReader) ReadAt(output []byte, offset int64) (byteCount int, err error) {
+	for byteCount < len(output) {
+		position := offset + int64(byteCount)
+		if position < 0 || position >= r.sizeBytes {
+			return byteCount, io.EOF
+		}
+		if position < r.windowOffset || position >= r.windowOffset+int64(len(r.window)) {
+			if err := r.fillWindow(position - position%directAlignmentBytes); err != nil {
+				return byteCount, err
+			}
+		}
+		byteCount += copy(output[byteCount:], r.window[position-r.windowOffset:])
+	}
+	return byteCount, nil
+}
+
+func (r *directReader) fillWindow(offset int64) error {
+	expectedBytes := int(min(scrubReadBytes, r.sizeBytes-offset))
+	if err := r.pacer.Wait(r.ctx, expectedBytes); err != nil {
+		return fmt.Errorf("%w: %w", errCheckInterrupted, err)
+	}
+	// A read that reaches the end of the file returns an error together with the last bytes.
+	byteCount, err := r.file.ReadAt(r.window[:scrubReadBytes], offset)
+	r.window, r.windowOffset = r.window[:byteCount], offset
+	switch {
+	case byteCount >= expectedBytes:
+		return nil
+	case errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO):
+		return err
+	default:
+		return fmt.Errorf("%w: %w", errCheckInterrupted, err)
+	}
+}
+
+// checkTableFile reads a table from the disk and verifies the checksum of each block. It decompresses no data block,
+// and adds nothing to the block cache or the page cache. window is a buffer of scrubReadBytes. Every error but
+// errCheckInterrupted means that the file is damaged or missing.
+func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte, pacer pacing.Pacer) error {
+	file, err := e.fs.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errCheckInterrupted, err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errCheckInterrupted, err)
+	}
+	_ = durablefs.SetDirectIO(file, true) // It fails on a file system in memory, which has no disk to read.
+	input := tableInput{
+		&directReader{ctx: ctx, pacer: pacer, file: file, sizeBytes: info.Size(), window: window[:0]},
+		info.Size(),
+	}
+	handles, err := e.listBlocks(input)
+	if err != nil {
+		return err
+	}
+	var content []byte
+	for _, handle := range handles {
+		blockBytes := int(handle.Length) + block.TrailerLen
+		content = slices.Grow(content[:0], blockBytes)[:blockBytes]
+		if err := input.ReadAt(ctx, content, int64(handle.Offset)); err != nil {
+			return err
+		}
+		if !hasValidChecksum(content) {
+			return fmt.Errorf(
+				"the block of %d bytes at offset %d does not match its checksum",
+				handle.Length,
+				handle.Offset,
+			)
+		}
+	}
+	return nil
+}
+
+// hasValidChecksum takes a block with its trailer, which ends with the masked CRC-32C of all the bytes before it.
+// Pebble's block.ValidateChecksum is not used: after a mismatch it searches for a flipped bit, for 0.1 s of CPU time.
+func hasValidChecksum(content []byte) bool {
+	const maskRotation, maskDelta = 17, 0xa282ead8
+	checksumOffset := len(content) - crc32.Size
+	checksum := crc32.Checksum(content[:checksumOffset], crc32.MakeTable(crc32.Castagnoli))
+	return bits.RotateLeft32(checksum, maskRotation)+maskDelta == binary.LittleEndian.Uint32(content[checksumOffset:])
+}
+
+// listBlocks verifies the footer, the properties and the indexes of a table, and returns its other blocks in the
+// order of the file.
+func (e *Engine) listBlocks(input tableInput) ([]block.Handle, error) {
+	if err := input.checkFormat(e.writerOptions.TableFormat); err != nil {
+		return nil, err
+	}
+	reader, err := sstable.NewReader(context.Background(), input, e.readerOptions)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	layout, err := reader.Layout()
+	if err != nil {
+		return nil, err
+	}
+	// A store has no range keys, value blocks or blob references.
+	handles := []block.Handle{layout.RangeDel}
+	for _, data := range layout.Data {
+		handles = append(handles, data.Handle)
+	}
+	for _, filter := range layout.Filter {
+		handles = append(handles, filter.Handle)
+	}
+	slices.SortFunc(handles, func(a, b block.Handle) int { return cmp.Compare(a.Offset, b.Offset) })
+	return slices.DeleteFunc(handles, func(handle block.Handle) bool { return handle.Length == 0 }), nil
+}

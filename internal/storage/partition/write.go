@@ -1,0 +1,184 @@
+package partition
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
+)
+
+// IndexedWrite is a client write with its log index.
+type IndexedWrite struct {
+	Index uint64
+	Write *clusterpb.Write
+}
+
+// WriteResult is the outcome of a write.
+type WriteResult = storemachine.WriteResult
+
+// ApplyWrites applies writes, whose indexes must ascend, in one atomic step. The results do not
+// depend on how a sequence of writes is divided into calls. On an error nothing is applied.
+func (s *Store) ApplyWrites(writes []IndexedWrite) ([]WriteResult, error) {
+	if len(writes) == 0 {
+		return nil, nil
+	}
+	results := make([]WriteResult, len(writes))
+	err := s.runMutation(func(state *clusterpb.StoreState) error {
+		writer, err := s.newRecordWriter(state, writes)
+		if err != nil {
+			return err
+		}
+		defer writer.close()
+		writer.results.committed = s.newResultFinder(writes)
+		writer.results.uncommitted = make(map[storemachine.WriteID]storemachine.Outcome, len(writes))
+		for position, write := range writes {
+			if results[position], err = writer.applyWrite(write); err != nil {
+				return err
+			}
+		}
+		return writer.commit()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// recordWriter builds one Pebble batch and keeps the summary of state in step with it.
+type recordWriter struct {
+	store   *Store
+	batch   *pebble.Batch
+	state   *clusterpb.StoreState
+	results resultWriter
+	// records has the record of each condition and mutation that has not been visited, in order.
+	records []*trackedRecord
+	// sortedRecords has each of those records once, in key order.
+	sortedRecords []trackedRecord
+	hasher        *recordHasher
+	scratch       []byte
+}
+
+// newRecordWriter reads the current record of every key of writes. The caller must then apply
+// exactly these writes, in order.
+func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWrite) (*recordWriter, error) {
+	useCount, writtenBytes, batchBytes := 0, 0, 1<<10
+	for _, write := range writes {
+		useCount += len(write.Write.GetMutations()) + 1
+		batchBytes += 64
+		for _, mutation := range write.Write.GetMutations() {
+			writtenBytes += len(mutation.GetKey()) + len(mutation.GetValue())
+			batchBytes += 2*len(mutation.GetKey()) + len(mutation.GetValue()) + 16
+		}
+	}
+	uses := make([]trackedRecord, 0, useCount)
+	for _, write := range writes {
+		if condition := write.Write.GetCondition(); condition != nil {
+			uses = append(uses, trackedRecord{key: condition.Key, position: len(uses), hasCondition: true})
+		}
+		for _, mutation := range write.Write.GetMutations() {
+			uses = append(uses, trackedRecord{key: mutation.GetKey(), position: len(uses)})
+		}
+	}
+	distinct, byPosition := mergeEqualKeys(uses)
+	// Only the summary needs the previous records of a repair's changes, and they may be in another damaged table.
+	if !state.IsSummaryUnknown {
+		if err := s.prefetchRecords(distinct, keyrange.IsFull(state.Coverage)); err != nil {
+			return nil, err
+		}
+	}
+	s.writeRate.addBytes(writtenBytes)
+	batch := s.database.NewBatchWithSize(batchBytes)
+	return &recordWriter{
+		store: s, batch: batch, state: state, results: resultWriter{batch: batch},
+		records: byPosition, sortedRecords: distinct, hasher: hasherPool.Get().(*recordHasher),
+	}, nil
+}
+
+// commitRecords commits the batch with the final content of each changed record. They are in key order, so that each
+// insertion into the memtable continues from the previous one instead of searching the whole skip list.
+func (w *recordWriter) commitRecords() error {
+	for index := range w.sortedRecords {
+		record := &w.sortedRecords[index]
+		if !record.isChanged {
+			continue
+		}
+		var err error
+		if w.scratch = appendDataKey(w.scratch[:0], record.key); record.digest.keyCount == 0 {
+			err = w.batch.Delete(w.scratch, nil)
+		} else {
+			err = w.batch.Set(w.scratch, record.value, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.store.commitBatch(w.batch, w.state)
+}
+
+// commit is commitRecords with the results of the writes.
+func (w *recordWriter) commit() error {
+	if err := w.results.writeSegment(); err != nil {
+		return err
+	}
+	if err := w.commitRecords(); err != nil {
+		return err
+	}
+	w.store.engine.results.addResults(&w.store.cachedResults, w.state.Summary.Results.GetEnd(), w.results.uncommitted)
+	return nil
+}
+
+func (w *recordWriter) takeRecords(recordCount int) []*trackedRecord {
+	records := w.records[:recordCount]
+	w.records = w.records[recordCount:]
+	return records
+}
+
+func (w *recordWriter) close() {
+	hasherPool.Put(w.hasher)
+	_ = w.batch.Close() // Fails only if the batch is already closed.
+}
+
+func (w *recordWriter) applyWrite(write IndexedWrite) (WriteResult, error) {
+	isConditionMet := w.isConditionMet(write.Write.GetCondition())
+	result, changesRecords, err := storemachine.ApplyWrite(w.state, write.Index, write.Write, isConditionMet, &w.results)
+	if err != nil || !changesRecords {
+		w.takeRecords(len(write.Write.GetMutations()))
+		return result, err
+	}
+	return result, w.applyMutations(write.Write.GetMutations())
+}
+
+func (w *recordWriter) isConditionMet(condition *clusterpb.Write_Condition) bool {
+	return condition == nil || w.takeRecords(1)[0].meetsCondition(condition)
+}
+
+func (r *trackedRecord) meetsCondition(condition *clusterpb.Write_Condition) bool {
+	if r.digest.keyCount == 0 {
+		return condition.ExpectedAbsent
+	}
+	return !condition.ExpectedAbsent && bytes.Equal(r.value, condition.ExpectedValue)
+}
+
+// applyMutations applies mutations to the tracked records, and lists them in the change index at the applied index unless
+// the store is under repair.
+func (w *recordWriter) applyMutations(mutations []*bulkmoverpb.Mutation) error {
+	for position, record := range w.takeRecords(len(mutations)) {
+		mutation := mutations[position]
+		record.digest.subtractFrom(w.state.Summary)
+		if record.isChanged = true; mutation.GetDelete() {
+			record.digest, record.value = recordDigest{}, nil
+		} else {
+			record.digest, record.value = w.hasher.computeDigest(record.key, mutation.GetValue()), mutation.GetValue()
+		}
+		record.digest.addTo(w.state.Summary)
+	}
+	if len(mutations) == 0 || w.state.Repair != nil {
+		return nil
+	}
+	w.scratch, w.state.ChangeIndexAddedBytes = encodeChangeRecord(w.scratch, w.state.ChangeIndexAddedBytes, mutations)
+	return w.batch.Set(encodeChangeKey(w.state.AppliedIndex), w.scratch, nil)
+}

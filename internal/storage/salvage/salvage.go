@@ -1,0 +1,197 @@
+// Package salvage reads the partitions in a stopped node's data directory, for a group that has lost
+// its majority permanently.
+//
+// It works on temporary copies, and changes no log or store of the node. It replays the whole log,
+// past the commit index: a follower learns of a commit after the client does, so those entries can
+// be acknowledged writes.
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/internal/server/replica"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/staging"
+)
+
+// Directory is a locked data directory whose log has been replayed into a catalog.
+type Directory struct {
+	// LastTerm and LastIndex identify the log's last entry. CommitIndex is the last that the node knew to be committed.
+	LastTerm, LastIndex, CommitIndex uint64
+
+	path, temporaryDirectory string
+	lock                     io.Closer
+	log                      *raftlog.Log
+	catalog                  *catalog.Catalog
+	// By store ID, requiredIndexes has the last command that the log no longer holds, and commandIndexes those that it holds.
+	requiredIndexes map[uint64]uint64
+	commandIndexes  map[uint64][]uint64
+}
+
+// Open locks the data directory at path. Its copies go into temporaryParent; "" selects the system's default.
+func Open(path, temporaryParent string) (_ *Directory, err error) {
+	if _, err := os.Stat(filepath.Join(path, "node.json")); err != nil {
+		return nil, fmt.Errorf("%s is not a node's data directory: %w", path, err)
+	}
+	d := &Directory{path: path, commandIndexes: map[uint64][]uint64{}}
+	if d.lock, err = vfs.Default.Lock(filepath.Join(path, "LOCK")); err != nil {
+		return nil, fmt.Errorf("cannot lock data directory %s; its node is running or it is not writable: %w", path, err)
+	}
+	if d.temporaryDirectory, err = os.MkdirTemp(temporaryParent, "bulkmover-salvage-"); err == nil {
+		err = d.replayLog()
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// Close removes the copies and unlocks the directory.
+func (d *Directory) Close() (err error) {
+	if d.log != nil {
+		err = d.log.Close()
+	}
+	return errors.Join(err, os.RemoveAll(d.temporaryDirectory), d.lock.Close())
+}
+
+// copySubdirectory returns the path of the copy, which does not exist if the original does not.
+func (d *Directory) copySubdirectory(elements ...string) (string, error) {
+	relative := filepath.Join(elements...)
+	original, copied := filepath.Join(d.path, relative), filepath.Join(d.temporaryDirectory, relative)
+	if _, err := os.Stat(original); errors.Is(err, fs.ErrNotExist) {
+		return copied, nil
+	}
+	return copied, os.CopyFS(copied, os.DirFS(original))
+}
+
+func (d *Directory) replayLog() error {
+	logDirectory, err := d.copySubdirectory("log")
+	if err != nil {
+		return err
+	}
+	if d.log, err = raftlog.Open(vfs.Default, logDirectory); err != nil {
+		return err
+	}
+	snapshot, snapshotErr := d.log.Snapshot()
+	hardState, _, stateErr := d.log.InitialState()
+	d.LastIndex, err = d.log.LastIndex()
+	if err := errors.Join(snapshotErr, stateErr, err); err != nil {
+		return err
+	}
+	if d.CommitIndex = hardState.GetCommit(); snapshot.GetMetadata().GetIndex() == 0 {
+		return fmt.Errorf("the log in %s is empty; the node has not joined its group", d.path)
+	}
+	if d.catalog, err = catalog.Decode(snapshot.GetData()); err != nil {
+		return err
+	}
+	d.requiredIndexes = d.catalog.GetLastIndexes()
+	for index := snapshot.GetMetadata().GetIndex() + 1; index <= d.LastIndex; index++ {
+		command, err := replica.ReadLogCommand(d.log, index)
+		if err != nil {
+			return err
+		}
+		if command == nil {
+			continue
+		}
+		// The catalog's error is the rejection of a command, which then has no effect.
+		if effect, err := d.catalog.Apply(index, command); err == nil && effect.IsStoreCommand {
+			d.commandIndexes[effect.StoreID] = append(d.commandIndexes[effect.StoreID], index)
+		}
+	}
+	d.LastTerm, err = d.log.Term(d.LastIndex)
+	return err
+}
+
+// Partition is a partition that the group owns, or may own.
+type Partition struct {
+	Name string `json:"name"`
+	// InCutover means that the other group of a move may own the partition, and have later writes.
+	InCutover bool `json:"in_cutover"`
+	// IsRevoked marks the copy of a move that was cancelled while its source was unavailable. It lacks the
+	// source's latest writes.
+	IsRevoked bool `json:"revoked"`
+}
+
+// ListPartitions returns the partitions in order of name. It omits one that a running move is copying here.
+func (d *Directory) ListPartitions() []Partition {
+	partitions := []Partition{}
+	for _, name := range d.catalog.ListPartitions(catalog.Serving, catalog.Frozen, catalog.Incoming) {
+		switch record := d.catalog.GetPartition(name); {
+		case record.Incoming.GetIsRevoked():
+			partitions = append(partitions, Partition{Name: name, IsRevoked: true})
+		case record.State != catalog.Incoming || record.Incoming.PreparedAttempt != 0:
+			partitions = append(partitions, Partition{Name: name, InCutover: record.State != catalog.Serving})
+		}
+	}
+	return partitions
+}
+
+// ReadPartition calls read with the partition as of LastIndex. It fails if the node's copy is incomplete.
+// It may be called once for each partition.
+func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read func(*partition.View) error) error {
+	storeID := d.catalog.GetPartition(selected.Name).GetStoreId()
+	storeDirectory, err := d.copySubdirectory("stores", strconv.FormatUint(storeID, 10))
+	if err != nil {
+		return err
+	}
+	engine := partition.NewEngine(partition.EngineConfig{Logger: slog.New(slog.DiscardHandler)})
+	defer engine.Close()
+	store, err := engine.Open(storeDirectory)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	if err := d.replayStore(ctx, storeID, store); err != nil {
+		return fmt.Errorf("cannot bring this node's copy of partition %q to log index %d: %w", selected.Name, d.LastIndex, err)
+	}
+	if selected.IsRevoked && !keyrange.IsFull(store.GetState().Coverage) {
+		return fmt.Errorf("the move of partition %q was cancelled before it had copied every key range", selected.Name)
+	}
+	view, err := store.NewView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	return read(view)
+}
+
+func (d *Directory) replayStore(ctx context.Context, storeID uint64, store *partition.Store) error {
+	if state := store.GetState(); state.Repair != nil || state.AppliedIndex < d.requiredIndexes[storeID] {
+		return fmt.Errorf("it is under repair or needs one; it has applied index %d and the log continues from %d", state.AppliedIndex, d.requiredIndexes[storeID])
+	}
+	stagedDirectory, err := d.copySubdirectory("staging", strconv.FormatUint(storeID, 10))
+	if err != nil {
+		return err
+	}
+	area, err := staging.Open(vfs.Default, filepath.Dir(stagedDirectory))
+	if err != nil {
+		return err
+	}
+	for _, index := range d.commandIndexes[storeID] {
+		if index <= store.GetState().AppliedIndex {
+			continue
+		}
+		command, err := replica.ReadLogCommand(d.log, index)
+		if err == nil {
+			err = store.ApplyCommand(index, command, func(file *clusterpb.File) string { return area.GetPath(storeID, file) })
+		}
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return fmt.Errorf("apply index %d: %w", index, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package deploymenttest
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+)
+
+// selectFreeAddresses returns addresses whose gRPC and HTTP ports are free. They are below the
+// ephemeral range, and reserved, so no connection or other test takes one before its node starts.
+func selectFreeAddresses(t *testing.T, count int) (addresses []string) {
+	for port := 10000 + rand.IntN(20000); len(addresses) < count; port++ {
+		var errs []error
+		for _, candidate := range []int{port, port + 1000} {
+			release, err := localcluster.ReservePort(candidate)
+			if err == nil {
+				t.Cleanup(release)
+			}
+			errs = append(errs, err)
+		}
+		if err := errors.Join(errs...); err == nil {
+			addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", port))
+		} else if port > 31000 {
+			t.Fatal(err)
+		}
+	}
+	return addresses
+}
+
+func TestInitializedClusterRegistersItsGroups(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "it's a #1 cluster")
+	topologyFile, addresses := filepath.Join(t.TempDir(), "topology.txt"), selectFreeAddresses(t, 7)
+	startedCount := 0
+	initializeAndStart := func(topology string) {
+		requireNoError(t, os.WriteFile(topologyFile, []byte(topology), 0o644))
+		var result struct {
+			Nodes []struct {
+				ConfigFile string `json:"config_file"`
+			}
+		}
+		output := requireSuccess(t, "cluster", "init", directory, "--cluster-id", "graph", "--topology", topologyFile, "--data-directory", filepath.Join(directory, "data"), "--json")
+		requireNoError(t, json.Unmarshal([]byte(output), &result))
+		for _, node := range result.Nodes[startedCount:] {
+			process := exec.CommandContext(t.Context(), binaryPath, "node", "--config", node.ConfigFile)
+			process.Stderr = t.Output()
+			requireNoError(t, process.Start())
+			t.Cleanup(func() { _ = process.Wait() })
+		}
+		startedCount = len(result.Nodes)
+	}
+	runWithEnvironment := func(arguments ...string) error {
+		script := append([]string{"-c", `. "$0" && exec "$@"`, filepath.Join(directory, "env.sh"), binaryPath}, arguments...)
+		if output, err := exec.CommandContext(newStepContext(t), "sh", script...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	}
+
+	topology := "0 " + addresses[0] + "\n1 " + strings.Join(addresses[1:4], " ") + "\n"
+	initializeAndStart(topology)
+	waitUntil(t, func() error { return runWithEnvironment("partition", "create", "p", "--group", "1") })
+	requireNoError(t, runWithEnvironment("put", "p", "key", "value", "--certs", filepath.Join(directory, "client")))
+
+	initializeAndStart(topology + "2 " + strings.Join(addresses[4:], " "))
+	waitUntil(t, func() error { return runWithEnvironment("move", "start", "p", "--to", "2") })
+	requireNoError(t, runWithEnvironment("get", "p", "key"))
+}

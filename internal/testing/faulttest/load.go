@@ -1,0 +1,199 @@
+package faulttest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/testing/history"
+)
+
+const (
+	// A row has about 1.5 kB.
+	movingRowCount = 2000
+	fixedRowCount  = 1000
+	rowsPerLoad    = 50
+	// maxScanRows keeps a scan within one page, which is one snapshot.
+	maxScanRows = 100
+
+	writerCount, readerCount = 2, 2
+	// maxRequestInterval is twice the mean pause between a worker's requests.
+	maxRequestInterval = 40 * time.Millisecond
+	historyKeyPrefix   = "history/"
+)
+
+// testPartition is a partition and what the clients know of it.
+type testPartition struct {
+	name  string
+	model *model
+	// group is the owner after the latest move that has ended, and move is the one in progress.
+	group atomic.Uint64
+	move  atomic.Pointer[bulkmoverpb.Move]
+	// latestRow is the row of the latest batch, which readers race with.
+	latestRow atomic.Int64
+	// history is set when runLoad returns.
+	history *history.History
+
+	mutex sync.Mutex
+	// version is the highest that a response has carried.
+	version uint64
+}
+
+// createPartitions loads the partitions that move, and then one for each group that stays.
+func (r *run) createPartitions() error {
+	for index := range movingPartitionCount + dataGroupCount {
+		partition := &testPartition{name: fmt.Sprint("moving-", index), model: newModel(movingRowCount)}
+		if index >= movingPartitionCount {
+			partition = &testPartition{name: fmt.Sprint("fixed-", index), model: newModel(fixedRowCount)}
+		}
+		partition.group.Store(uint64(index%dataGroupCount + 1))
+		if err := r.loadPartition(partition); err != nil {
+			return fmt.Errorf("load partition %s: %w", partition.name, err)
+		}
+		r.partitions = append(r.partitions, partition)
+	}
+	return nil
+}
+
+func (r *run) loadPartition(partition *testPartition) error {
+	ctx, cancel := context.WithTimeout(r.ctx, progressTimeout)
+	defer cancel()
+	if _, err := r.admin.CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: partition.name, Group: partition.group.Load()}); err != nil {
+		return err
+	}
+	random := r.newRandom("load " + partition.name)
+	for start := 0; start < len(partition.model.rows); start += rowsPerLoad {
+		var mutations []*bulkmoverpb.Mutation
+		for rowIndex := start; rowIndex < start+rowsPerLoad; rowIndex++ {
+			mutations = append(mutations, partition.model.beginWrite(random, rowIndex)...)
+			// Nothing reads the model yet, and a failed batch ends the run.
+			_ = partition.model.endWrite(rowIndex, history.OutcomeOK)
+		}
+		if err := r.operator.Batch(ctx, partition.name, mutations); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runLoad sends batches, scans and contended single-key operations until ctx ends.
+func (r *run) runLoad(ctx context.Context, partition *testPartition) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for worker := range writerCount + readerCount {
+		sendRequest := r.writeRow
+		if worker >= writerCount {
+			sendRequest = r.readRows
+		}
+		random := r.newRandom(fmt.Sprint(partition.name, " worker ", worker))
+		workers.Go(func() {
+			for notify.Sleep(ctx, drawDuration(random, maxRequestInterval)) == nil {
+				requestContext, cancel := context.WithTimeout(r.ctx, callTimeout)
+				if err := sendRequest(requestContext, random, partition); err != nil {
+					r.fail(fmt.Errorf("partition %s: %w", partition.name, err))
+				}
+				cancel()
+			}
+		})
+	}
+	partition.history = history.Record(ctx, r.loadClient, history.Config{
+		Partition: partition.name, KeyPrefix: historyKeyPrefix, Seed: r.config.Seed, KeyCount: 2, WorkerCount: 3,
+	})
+}
+
+// recordOutcome counts a request. Every request is valid, so a final refusal is a violation.
+func (r *run) recordOutcome(kind string, err error) (history.Outcome, error) {
+	outcome := history.ClassifyError(err)
+	r.addCount(sectionRequests, kind+" "+string(outcome), 1)
+	if outcome == history.OutcomeRefusedFinal {
+		return outcome, fmt.Errorf("a valid %s got a final refusal: %w", kind, err)
+	}
+	return outcome, nil
+}
+
+func (r *run) writeRow(ctx context.Context, random *rand.Rand, partition *testPartition) error {
+	rowIndex := random.IntN(len(partition.model.rows))
+	mutations := partition.model.beginWrite(random, rowIndex)
+	if mutations == nil {
+		return nil
+	}
+	partition.latestRow.Store(int64(rowIndex))
+	earlierVersion := partition.raiseVersion(0)
+	response, callError := bulkmoverpb.NewKVClient(r.loadClient).Batch(ctx, &bulkmoverpb.BatchRequest{Partition: partition.name, Mutations: mutations})
+	if bulkmoverpb.GetRefusal(callError).GetReason() == bulkmoverpb.Refusal_REASON_CUTOVER {
+		r.triggers.fire(triggerCutover, partition.move.Load())
+	}
+	outcome, err := r.recordOutcome("batch", callError)
+	if err == nil && callError == nil {
+		err = partition.checkVersion(response.Version, earlierVersion+1)
+	}
+	if err != nil {
+		return err
+	}
+	return partition.model.endWrite(rowIndex, outcome)
+}
+
+func (r *run) readRows(ctx context.Context, random *rand.Rand, partition *testPartition) error {
+	start := int(partition.latestRow.Load())
+	switch random.IntN(4) {
+	case 0:
+		start = random.IntN(len(partition.model.rows))
+		return r.scanRows(ctx, partition, start, min(start+1+random.IntN(maxScanRows), len(partition.model.rows)))
+	case 1:
+		return r.getRow(ctx, partition, start)
+	default:
+		return r.scanRows(ctx, partition, start, start+1)
+	}
+}
+
+func (r *run) scanRows(ctx context.Context, partition *testPartition, start, end int) error {
+	checkRecords, earlierVersion := partition.model.beginRead(start, end), partition.raiseVersion(0)
+	page, err := r.loadClient.Scan(ctx, &bulkmoverpb.ScanRequest{Partition: partition.name, StartKey: formatKey(start, 0), EndKey: formatKey(end, 0)})
+	if outcome, err := r.recordOutcome("scan", err); outcome != history.OutcomeOK {
+		return err
+	}
+	if err := partition.checkVersion(page.Version, earlierVersion); err != nil {
+		return err
+	}
+	return checkRecords(page.Records)
+}
+
+func (r *run) getRow(ctx context.Context, partition *testPartition, rowIndex int) error {
+	var keys [][]byte
+	for column := range columnCount {
+		keys = append(keys, formatKey(rowIndex, column))
+	}
+	checkRecords := partition.model.beginRead(rowIndex, rowIndex+1)
+	results, err := r.loadClient.MultiGet(ctx, partition.name, keys)
+	if outcome, err := r.recordOutcome("multi-get", err); outcome != history.OutcomeOK {
+		return err
+	}
+	var records []*bulkmoverpb.Record
+	for column, result := range results {
+		if result.Found {
+			records = append(records, &bulkmoverpb.Record{Key: keys[column], Value: result.Value})
+		}
+	}
+	return checkRecords(records)
+}
+
+// raiseVersion records version and returns the highest so far.
+func (p *testPartition) raiseVersion(version uint64) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.version = max(p.version, version)
+	return p.version
+}
+
+// checkVersion extends the order of requests across keys: the version counts all of a partition's writes.
+func (p *testPartition) checkVersion(version, minVersion uint64) error {
+	if p.raiseVersion(version); version < minVersion {
+		return fmt.Errorf("a response has version %d; the responses before its request require at least %d", version, minVersion)
+	}
+	return nil
+}

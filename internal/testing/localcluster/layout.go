@@ -1,0 +1,136 @@
+package localcluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/internal/base/strictjson"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+)
+
+const (
+	formatVersion = 1
+	layoutFile    = "layout.json"
+
+	nodesPerGroup = 3
+	maxGroupCount = 3000
+	// firstExtraNodeID is above the ID of any founder, so that groups can be added after AddNode.
+	firstExtraNodeID = 10001
+
+	portsPerGroup  = 10
+	httpPortOffset = 5
+)
+
+// layout is what must not change between runs: nodes store their cluster ID and their peers' addresses.
+type layout struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	BasePort      int    `json:"base_port"`
+	// Nodes is in order of ID.
+	Nodes []layoutNode `json:"nodes"`
+}
+
+type layoutNode struct {
+	ID       uint64 `json:"id"`
+	Group    uint64 `json:"group"`
+	Port     int    `json:"port"`
+	HTTPPort int    `json:"http_port"`
+}
+
+// isFounder reports whether the node was a member of its group from the start.
+func isFounder(id uint64) bool { return id < firstExtraNodeID }
+
+func (l *layout) listEndpoints() []string {
+	var addresses []string
+	for _, node := range l.Nodes {
+		if node.Group == 0 {
+			addresses = append(addresses, formatAddress(node.Port))
+		}
+	}
+	return addresses
+}
+
+// formatPeers returns the --peers value of self: the founders, and the extra nodes up to self.
+func (l *layout) formatPeers(self layoutNode) string {
+	var peers []string
+	for _, node := range l.Nodes {
+		if node.Group == self.Group && (isFounder(node.ID) || node.ID <= self.ID) {
+			peers = append(peers, fmt.Sprintf("%d=%s", node.ID, formatAddress(node.Port)))
+		}
+	}
+	return strings.Join(peers, ",")
+}
+
+// prepareLayout loads or creates the layout, adds the missing groups and reserves every port. It
+// saves the layout only if all ports are free.
+func (c *Cluster) prepareLayout() error {
+	if err := c.loadLayout(); err != nil {
+		return err
+	}
+	for _, node := range c.layout.Nodes {
+		if err := c.ports.reserveNodePorts(&node); err != nil {
+			return fmt.Errorf("%w; the ports of the cluster in %s cannot change", err, c.config.Directory)
+		}
+	}
+	return c.addGroupsThrough(c.config.GroupCount)
+}
+
+// countFounders returns nodesPerGroup times the number of groups, the control group included.
+func (l *layout) countFounders() (count int) {
+	for _, node := range l.Nodes {
+		if isFounder(node.ID) {
+			count++
+		}
+	}
+	return count
+}
+
+// addGroupsThrough adds the missing groups up to lastGroup, reserves their ports and saves the layout.
+func (c *Cluster) addGroupsThrough(lastGroup int) error {
+	for index := c.layout.countFounders(); index < nodesPerGroup*(lastGroup+1); index++ {
+		group := index / nodesPerGroup
+		node := layoutNode{ID: uint64(index + 1), Group: uint64(group)}
+		if c.layout.BasePort != 0 {
+			node.Port = c.layout.BasePort + portsPerGroup*group + index%nodesPerGroup + 1
+			node.HTTPPort = node.Port + httpPortOffset
+		}
+		if err := c.ports.reserveNodePorts(&node); err != nil {
+			return fmt.Errorf("%w; free the port or select another base port than %d", err, c.layout.BasePort)
+		}
+		c.layout.Nodes = append(c.layout.Nodes, node)
+	}
+	return c.saveLayout()
+}
+
+func (c *Cluster) loadLayout() error {
+	path := filepath.Join(c.config.Directory, layoutFile)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		c.layout = layout{FormatVersion: formatVersion, ClusterID: "local-" + strings.ToLower(rand.Text()[:10]), BasePort: c.config.BasePort}
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := strictjson.Unmarshal(content, &c.layout); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	if c.layout.FormatVersion != formatVersion {
+		return fmt.Errorf("%s has format version %d; expected %d", path, c.layout.FormatVersion, formatVersion)
+	}
+	return nil
+}
+
+func (c *Cluster) saveLayout() error {
+	slices.SortFunc(c.layout.Nodes, func(a, b layoutNode) int { return cmp.Compare(a.ID, b.ID) })
+	return durablefs.WriteJSON(vfs.Default, filepath.Join(c.config.Directory, layoutFile), c.layout)
+}

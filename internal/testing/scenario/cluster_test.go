@@ -1,0 +1,298 @@
+// Package scenario holds directed tests of real node processes. Each test injects one planned fault or
+// operator action, and checks every answer that the public client receives against a model.
+//
+// The harness is in cluster_test.go, partition_test.go and move_test.go. Tests read a node's own view
+// through the peer protocol only to time a fault or to measure.
+package scenario
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+)
+
+const (
+	controlGroup, sourceGroup, destinationGroup uint64 = 0, 1, 2
+
+	chunkBytes        = 64 << 10
+	logRetentionBytes = 2 << 20
+
+	maxConcurrentClusters = 6
+	pollInterval          = 20 * time.Millisecond
+	statusTimeout         = 2 * time.Second
+	logTailLineCount      = 25
+)
+
+var (
+	stepTimeout = flag.Duration("step-timeout", 90*time.Second, "the longest wait for one condition or command")
+
+	binaryPath   string
+	clusterSlots = make(chan struct{}, maxConcurrentClusters)
+)
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "bulkmover-scenario-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		binaryPath, err = localcluster.BuildBinary(context.Background(), directory)
+	}
+	if err == nil && os.Getenv("GOMAXPROCS") == "" {
+		// Dozens of nodes that each schedule on every core spend most of their time in the kernel.
+		err = os.Setenv("GOMAXPROCS", "2")
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+// testCluster is a control group and two data groups. Its methods end the test on an error.
+type testCluster struct {
+	*localcluster.Cluster
+	t      *testing.T
+	client *client.Client
+	admin  bulkmoverpb.AdminClient
+	pool   *transport.Pool
+	// allowedExits holds the IDs of the nodes that may exit by themselves.
+	allowedExits sync.Map
+}
+
+// startCluster makes t parallel. nodeArguments override the small chunk size and log retention.
+func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
+	t.Parallel()
+	return startClusterIn(t, t.TempDir(), nodeArguments...)
+}
+
+// startClusterIn starts the cluster that directory holds, or a new one if it is empty.
+func startClusterIn(t *testing.T, directory string, nodeArguments ...string) *testCluster {
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+	c := &testCluster{t: t}
+	var err error
+	c.Cluster, err = localcluster.Start(t.Context(), localcluster.Config{
+		Binary: binaryPath, Directory: directory, GroupCount: 2, EnableFaults: true,
+		NodeArguments: append([]string{"--chunk-size", strconv.Itoa(chunkBytes), "--log-retention", strconv.Itoa(logRetentionBytes)}, nodeArguments...),
+		OnNodeExit: func(id uint64, err error) {
+			if _, isAllowed := c.allowedExits.Load(id); !isAllowed {
+				t.Errorf("unexpected exit: %v", err)
+			}
+		},
+	})
+	c.requireNoError(err)
+	t.Cleanup(c.stopNodes)
+	c.pool = transport.NewPool(transport.Config{ClusterID: c.GetClusterID()})
+	t.Cleanup(c.pool.Close)
+	c.client = c.newClient()
+	c.admin = c.client.Admin()
+	return c
+}
+
+func (c *testCluster) stopNodes() {
+	if c.t.Failed() {
+		for _, node := range c.GetNodes() {
+			lines := strings.Split(c.readNodeLog(node.ID), "\n")
+			c.t.Logf("the log of node %d ends with:\n%s", node.ID, strings.Join(lines[max(0, len(lines)-logTailLineCount):], "\n"))
+		}
+	}
+	for _, node := range c.GetNodes() {
+		if node.PID != 0 {
+			_ = c.KillNode(node.ID) // Faster than the leadership handover of Stop.
+		}
+	}
+	c.requireNoError(c.Stop())
+}
+
+func (c *testCluster) readNodeLog(id uint64) string {
+	content, err := os.ReadFile(c.getNode(id).LogFile)
+	c.requireNoError(err)
+	return string(content)
+}
+
+func (c *testCluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// newContext returns the context of one step.
+func (c *testCluster) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), *stepTimeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+func (c *testCluster) newClient(options ...client.Option) *client.Client {
+	created, err := client.New(c.GetEndpoints(), append(options, client.WithConnections(1))...)
+	c.requireNoError(err)
+	c.t.Cleanup(created.Close)
+	return created
+}
+
+// waitUntil polls check until it returns nil.
+func (c *testCluster) waitUntil(check func() error) {
+	c.t.Helper()
+	deadline := time.Now().Add(*stepTimeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("after %v: %v", *stepTimeout, err)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// checkCondition returns nil if isMet, and otherwise the formatted error.
+func checkCondition(isMet bool, format string, arguments ...any) error {
+	if isMet {
+		return nil
+	}
+	return fmt.Errorf(format, arguments...)
+}
+
+// runCommand runs a client command of the binary, which must exit with 0.
+func (c *testCluster) runCommand(format string, arguments ...any) {
+	c.t.Helper()
+	words := strings.Fields(fmt.Sprintf(format, arguments...))
+	command := exec.CommandContext(c.newContext(), binaryPath, append(words, "--endpoints", strings.Join(c.GetEndpoints(), ","))...)
+	if output, err := command.CombinedOutput(); err != nil {
+		c.t.Fatalf("bulkmover %s: %v\n%s", strings.Join(words, " "), err, output)
+	}
+}
+
+// applyToNodes calls a method such as KillNode for each node.
+func (c *testCluster) applyToNodes(action func(uint64) error, ids ...uint64) {
+	c.t.Helper()
+	for _, id := range ids {
+		c.requireNoError(action(id))
+	}
+}
+
+func (c *testCluster) setFaults(faults faultinject.Faults, ids ...uint64) {
+	c.t.Helper()
+	c.applyToNodes(func(id uint64) error { return c.SetFaults(id, faults) }, ids...)
+}
+
+func (c *testCluster) getFaultStatus(id uint64) faultinject.Status {
+	status, err := c.GetFaultStatus(id)
+	c.requireNoError(err)
+	return status
+}
+
+// isolateNode blocks both directions between a node and otherIDs.
+func (c *testCluster) isolateNode(id uint64, otherIDs []uint64) {
+	c.setFaults(faultinject.Faults{BlockInbound: otherIDs, BlockOutbound: otherIDs}, id)
+}
+
+// destroyNode kills a node and deletes its data directory.
+func (c *testCluster) destroyNode(id uint64) error {
+	return errors.Join(c.KillNode(id), os.RemoveAll(c.getNode(id).DataDirectory))
+}
+
+func (c *testCluster) getNode(id uint64) localcluster.Node {
+	node, err := c.GetNode(id)
+	c.requireNoError(err)
+	return node
+}
+
+// listFounders returns the IDs of the three nodes that a group began with.
+func listFounders(group uint64) []uint64 { return []uint64{3*group + 1, 3*group + 2, 3*group + 3} }
+
+// listPeers returns the other founders of a founder's group.
+func listPeers(id uint64) []uint64 {
+	return slices.DeleteFunc(listFounders((id-1)/3), func(other uint64) bool { return other == id })
+}
+
+func (c *testCluster) getConnection(id uint64) *grpc.ClientConn {
+	connection, err := c.pool.Get(clusterpb.NewPeerAddress(c.getNode(id).Group, id, c.getNode(id).Address), transport.ClassControl)
+	c.requireNoError(err)
+	return connection
+}
+
+// getReplicaStatus returns a running node's own status, without the delay of the control group's polls.
+func (c *testCluster) getReplicaStatus(id uint64) (status *clusterpb.ReplicaStatus) {
+	c.t.Helper()
+	c.waitUntil(func() (err error) {
+		ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
+		defer cancel()
+		status, err = clusterpb.NewPeerClient(c.getConnection(id)).ExchangeStatus(ctx, &clusterpb.ReplicaStatus{Group: c.getNode(id).Group})
+		return err
+	})
+	return status
+}
+
+// getReceivedBytes returns the file bytes that a node has downloaded since it started.
+func (c *testCluster) getReceivedBytes(id uint64) uint64 {
+	status := c.getReplicaStatus(id).Node
+	return status.ReceivedMoveBytes + status.ReceivedRepairBytes
+}
+
+// getGroupStatus waits for a leader of group and returns its report.
+func (c *testCluster) getGroupStatus(group uint64) *bulkmoverpb.GroupStatus {
+	c.t.Helper()
+	var addresses []clusterpb.PeerAddress
+	for _, node := range c.GetNodes() {
+		if node.Group == group && node.PID != 0 {
+			addresses = append(addresses, clusterpb.NewPeerAddress(group, node.ID, node.Address))
+		}
+	}
+	status, err := clusterpb.NewPeerClient(c.pool.NewGroupCaller(addresses)).GetGroupStatus(c.newContext(), &clusterpb.GetGroupStatusRequest{})
+	if err != nil {
+		c.t.Fatalf("get the status of group %d: %v", group, err)
+	}
+	return status
+}
+
+func (c *testCluster) getLeader(group uint64) uint64 {
+	c.t.Helper()
+	return c.getGroupStatus(group).LeaderNodeId
+}
+
+func (c *testCluster) getFollower(group uint64) uint64 {
+	c.t.Helper()
+	return listPeers(c.getLeader(group))[0]
+}
+
+// checkReadiness returns nil if a node's health service reports that it has caught up.
+func (c *testCluster) checkReadiness(id uint64) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
+	defer cancel()
+	response, err := grpc_health_v1.NewHealthClient(c.getConnection(id)).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return checkCondition(response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING, "node %d is %v (error: %v)", id, response.GetStatus(), err)
+}
+
+// waitUntilCurrent waits until every member of group is a ready voter that holds every partition.
+func (c *testCluster) waitUntilCurrent(group uint64) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		for _, node := range c.getGroupStatus(group).Nodes {
+			if err := errors.Join(checkCondition(node.Voter && node.Current, "not a current voter: %v", node), c.checkReadiness(node.Id)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (c *testCluster) waitUntilExited(id uint64) {
+	c.t.Helper()
+	c.waitUntil(func() error { return checkCondition(c.getNode(id).PID == 0, "node %d is still running", id) })
+}

@@ -1,0 +1,67 @@
+package scenario
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+)
+
+func TestMoveNeedsNoConnectionToANodesOwnAddress(t *testing.T) {
+	c := startCluster(t)
+	model := c.loadPartition("moving", sourceGroup, partitionBytes/24)
+	for _, node := range c.GetNodes() {
+		c.isolateNode(node.ID, []uint64{node.ID})
+	}
+	c.runMove(model.Partition, destinationGroup)
+	c.checkPartition(model, destinationGroup)
+}
+
+func TestMoveIsCancelledWhileControlCannotReachTheSourceLeader(t *testing.T) {
+	c := startCluster(t)
+	model := c.loadPartition("moving", sourceGroup, partitionBytes/24)
+	id := c.startReadyMove(model.Partition, destinationGroup)
+	sourceLeader := c.getLeader(sourceGroup)
+	c.isolateNode(sourceLeader, listFounders(controlGroup))
+	c.cancelMove(id)
+	c.waitForState(id, bulkmoverpb.MoveState_MOVE_STATE_ABORTED)
+	c.checkModel(model, sourceGroup)
+	if c.getFaultStatus(sourceLeader).StalledTransferCount == 0 {
+		t.Error("the blocked link stalled no call")
+	}
+}
+
+// The link is cut after the destination has reported its digest, and before the source has committed. The decision
+// must then arrive through a follower. The alternative, a new leader of the destination, takes over 5 s.
+func TestCommitReachesACutOffDestinationLeaderThroughAFollower(t *testing.T) {
+	// The election timeout also extends the freeze timeout, which has to cover the slow syncs.
+	const sourceSyncDelay = 600 * time.Millisecond
+	c := startCluster(t, "--election-timeout", "2s")
+	model := c.loadPartition("moving", sourceGroup, partitionBytes/24)
+	from, to := sourceGroup, destinationGroup
+	c.repeatCutover(func() bool {
+		id := c.startReadyMove(model.Partition, to)
+		sourceLeader, destinationLeader := c.getLeader(from), c.getLeader(to)
+		getStep := func() cutoverStep { return c.getCutoverStep(model.Partition, sourceLeader, destinationLeader) }
+		c.setFaults(faultinject.Faults{SyncDelay: sourceSyncDelay}, listFounders(from)...)
+		var release sync.WaitGroup
+		defer release.Wait()
+		release.Go(func() {
+			if _, err := c.admin.UpdateMove(t.Context(), &bulkmoverpb.UpdateMoveRequest{Id: id, HoldCutover: new(false)}); err != nil {
+				t.Error(err)
+			}
+		})
+		c.waitForCutoverStep(stepPrepared, getStep)
+		time.Sleep(sourceSyncDelay / 4)
+		c.isolateNode(destinationLeader, listFounders(from))
+		wasCutBeforeCommit := getStep() == stepPrepared
+		c.waitForCompletion(id)
+		hasSameLeader := c.getLeader(to) == destinationLeader
+		c.setFaults(faultinject.Faults{}, append(listFounders(from), destinationLeader)...)
+		c.checkPartition(model, to)
+		from, to = to, from
+		return wasCutBeforeCommit && hasSameLeader
+	})
+}

@@ -1,0 +1,91 @@
+package bulk
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/staging"
+)
+
+// These divide Config.MemoryBytes. More than the maximums would stay unused by the transfers' windows.
+const (
+	chunkMemoryEighths, maxChunkMemoryBytes     = 6, 384 << 20
+	changeMemoryEighths, maxChangeMemoryBytes   = 1, 64 << 20
+	receiveMemoryEighths, maxReceiveMemoryBytes = 1, 64 << 20
+)
+
+// Config holds the node's resources.
+type Config struct {
+	// Transport's Dial must come from transport.AddBulkMarker.
+	Transport transport.Config
+	Staging   *staging.Area
+	Budget    *pacing.Budget
+	// MemoryBytes bounds the files that are held for other nodes, and the blocks that are not yet written.
+	MemoryBytes int64
+	// Descriptors bounds the open sockets and files.
+	Descriptors *semaphore.Weighted
+}
+
+// Counters are the bytes of files that a node has carried since the service was created.
+type Counters struct{ ReceivedMoveBytes, ReceivedRepairBytes, SentBytes uint64 }
+
+// Service is one node's end of all file transfers. It is safe for concurrent use.
+type Service struct {
+	// Exports holds the files that this node has built.
+	*Exports
+	config      Config
+	connections *connectionPool
+	forwarding  *forwardedFiles
+	rateLimits  rateLimits
+	links       links
+	// receiveMemoryBytes is divided among the downloadCount downloads in progress.
+	receiveMemoryBytes int64
+	downloadCount      atomic.Int64
+
+	receivedMoveBytes, receivedRepairBytes, sentBytes atomic.Uint64
+}
+
+// NewService returns a service that holds no file. It sends files only while Serve runs.
+func NewService(config Config) *Service {
+	eighthBytes := config.MemoryBytes / 8
+	exports := newExports(min(chunkMemoryEighths*eighthBytes, maxChunkMemoryBytes), min(changeMemoryEighths*eighthBytes, maxChangeMemoryBytes))
+	return &Service{
+		Exports: exports, config: config, forwarding: newForwardedFiles(exports),
+		connections:        &connectionPool{config: config.Transport, descriptors: config.Descriptors},
+		receiveMemoryBytes: min(receiveMemoryEighths*eighthBytes, maxReceiveMemoryBytes),
+	}
+}
+
+// Close releases the exports and the idle connections.
+func (s *Service) Close() {
+	s.Exports.Close()
+	s.connections.close()
+}
+
+// StageFile downloads a file into staging, unless it is there already. When it returns nil, the file has the
+// expected checksum and is durable. It counts the download in arrivedBytes.
+func (s *Service) StageFile(ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64) error {
+	open := func() (io.ReadCloser, error) { return s.startDownload(ctx, request, arrivedBytes), nil }
+	err := s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request))
+	if err != nil {
+		slog.Debug("download failed", "priority", request.Priority, "arrived_bytes", arrivedBytes.Load(), "error", err)
+	}
+	return err
+}
+
+// LimitStagingRate changes the operator's limit on a store's downloads in progress.
+func (s *Service) LimitStagingRate(request *clusterpb.LimitStagingRateRequest) {
+	s.rateLimits.setRate(request.StoreId, request.MaxBytesPerSecond)
+}
+
+// GetCounters returns the totals so far.
+func (s *Service) GetCounters() Counters {
+	return Counters{s.receivedMoveBytes.Load(), s.receivedRepairBytes.Load(), s.sentBytes.Load()}
+}
