@@ -11,8 +11,8 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
 	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 var errExportsClosed = errors.New("the node's exports are closed")

@@ -10,7 +10,6 @@ import (
 	"net"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/mover"
 	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
@@ -22,10 +21,11 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
 	"github.com/porchester-graph/bulkmover/move/bulk"
+	"github.com/porchester-graph/bulkmover/move/mover"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const controlGroupID = 0

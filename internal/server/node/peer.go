@@ -5,8 +5,8 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/mover"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/mover"
 )
 
 const maxHotPartitions = 32

@@ -10,11 +10,11 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
 	"github.com/porchester-graph/bulkmover/internal/server/storecopy"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (

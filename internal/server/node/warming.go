@@ -8,9 +8,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 	"github.com/porchester-graph/bulkmover/internal/server/warming"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 const (

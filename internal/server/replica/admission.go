@@ -14,7 +14,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 const (

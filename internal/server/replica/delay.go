@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // ordinaryReadDelay is the part of a disk read's duration that is ignored. A leader reads far more than a

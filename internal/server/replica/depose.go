@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // leaderRejection is a follower's part in deposing a leader that still sends heartbeats, but can neither serve

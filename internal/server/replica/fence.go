@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // AdvanceFence gives partition name a new fence, and returns that fence or a later one.

@@ -10,8 +10,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // GetStatus returns what the replica tells its peers.

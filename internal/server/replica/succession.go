@@ -9,8 +9,8 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // warmingTimeout bounds the warming of a successor's cache before a planned handover.

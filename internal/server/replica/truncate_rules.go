@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // StatusGetter returns the status of a member's replica, or nil if it is not live.

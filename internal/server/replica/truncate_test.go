@@ -9,7 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 func TestTruncationRule(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // releaseDurableFiles gives up the staged files of the commands that store has made durable.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (

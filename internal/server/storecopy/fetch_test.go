@@ -11,8 +11,8 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // singlePeerGroup has one other member.

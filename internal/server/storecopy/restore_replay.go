@@ -7,7 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 const (

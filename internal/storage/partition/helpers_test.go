@@ -19,9 +19,9 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 var unpaced = pacing.Unlimited{}

@@ -2,7 +2,7 @@ package partition
 
 import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // ApplyCommand applies the store command at index. It waits for no file and discards a write's result.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // A write reads the previous record of its key, so damage can stop a store below the index of the chunks that replace

@@ -3,7 +3,7 @@ package partition
 import (
 	"sync"
 
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // resultCacheEpochSize nearly fills a map of 2^17 slots, so a node's cache takes about 13 MB.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // resendingClient makes writes with IDs, repeats earlier ones, and checks each result against its model.

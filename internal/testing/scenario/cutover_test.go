@@ -17,8 +17,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/client"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // The bound holds only if the machine runs every node on time, so it is off by default. Set it to 2s on

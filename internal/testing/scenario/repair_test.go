@@ -16,7 +16,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 var repairMegabytes = flag.Uint64("repair-megabytes", 20, "how much of a move the follower misses in TestFollowerReceivesOnlyWhatItMissed")

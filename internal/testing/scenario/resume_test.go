@@ -8,7 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // windowBytes allows each file 5% above the chunk size for its last record and its index.

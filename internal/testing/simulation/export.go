@@ -7,9 +7,9 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const maxSplitRanges = 256

@@ -7,9 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/mover"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/mover"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const freezeTimeout = 500 * time.Millisecond

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // partitionShape sets the modelled sizes. Even keys are large and odd keys are small.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // An election timeout is drawn from electionTimeout to twice that.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/mover"
+	"github.com/porchester-graph/bulkmover/move/mover"
 )
 
 func TestCompletedMoveReportsTheDigestOfEachSide(t *testing.T) {

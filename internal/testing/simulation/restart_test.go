@@ -8,7 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // pauseAndRepairFollowers returns a paused move whose older changes only the returned leader lists.

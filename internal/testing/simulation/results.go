@@ -3,7 +3,7 @@ package simulation
 import (
 	"slices"
 
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // modelledResultBytes is the size of one write result in a change batch's file.

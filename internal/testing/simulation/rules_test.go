@@ -9,10 +9,10 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const requestInterval = 10 * time.Millisecond

@@ -8,9 +8,9 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/repair"
-	"github.com/porchester-graph/bulkmover/internal/storemachine"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/repair"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (

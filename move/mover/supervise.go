@@ -8,10 +8,10 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
 	"github.com/porchester-graph/bulkmover/internal/server/warming"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // Supervisor runs the movers and resolvers of a replica while it leads.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 func TestCutoverWaitsForTheLeadersCacheUntilTheTimeout(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/internal/server/catalog"
 	"github.com/porchester-graph/bulkmover/internal/server/warming"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // warmingTimeout is how long a cutover waits for the cache of the destination's leader, once a majority is current.

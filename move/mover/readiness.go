@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/internal/transfer"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // minorityTimeout is how long a cutover waits for the other destination replicas once a majority is current.

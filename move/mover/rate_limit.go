@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
-	"github.com/porchester-graph/bulkmover/internal/transfer"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
