@@ -380,8 +380,10 @@ type GroupStatus struct {
 	RestoreCount uint64 `protobuf:"varint,9,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// A committed log index at which the group has these nodes.
 	CommittedIndex uint64 `protobuf:"varint,10,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of cores that the leader may use.
+	LeaderCoreCount uint32 `protobuf:"varint,12,opt,name=leader_core_count,json=leaderCoreCount,proto3" json:"leader_core_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -480,6 +482,13 @@ func (x *GroupStatus) GetRestoreCount() uint64 {
 func (x *GroupStatus) GetCommittedIndex() uint64 {
 	if x != nil {
 		return x.CommittedIndex
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetLeaderCoreCount() uint32 {
+	if x != nil {
+		return x.LeaderCoreCount
 	}
 	return 0
 }
@@ -853,8 +862,10 @@ type Load struct {
 	WriteBytesPerSecond float64                `protobuf:"fixed64,4,opt,name=write_bytes_per_second,json=writeBytesPerSecond,proto3" json:"write_bytes_per_second,omitempty"`
 	ReadP99Ms           float64                `protobuf:"fixed64,5,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"`
 	WriteP99Ms          float64                `protobuf:"fixed64,6,opt,name=write_p99_ms,json=writeP99Ms,proto3" json:"write_p99_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The CPU seconds per second that the serving node used. A partition has its share by request count.
+	UsedCores     float64 `protobuf:"fixed64,7,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -925,6 +936,13 @@ func (x *Load) GetReadP99Ms() float64 {
 func (x *Load) GetWriteP99Ms() float64 {
 	if x != nil {
 		return x.WriteP99Ms
+	}
+	return 0
+}
+
+func (x *Load) GetUsedCores() float64 {
+	if x != nil {
+		return x.UsedCores
 	}
 	return 0
 }
@@ -1561,8 +1579,12 @@ type Move struct {
 	// A reverse move sends only changes, unless the kept copy is gone or they are no longer listed.
 	EstimatedTransferBytes uint64 `protobuf:"varint,16,opt,name=estimated_transfer_bytes,json=estimatedTransferBytes,proto3" json:"estimated_transfer_bytes,omitempty"`
 	IsFullCopy             bool   `protobuf:"varint,17,opt,name=is_full_copy,json=isFullCopy,proto3" json:"is_full_copy,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// For a dry run: the cores that the destination's leader would use after this move and the open moves into
+	// its group, and the number that it has.
+	ProjectedDestinationCores float64 `protobuf:"fixed64,20,opt,name=projected_destination_cores,json=projectedDestinationCores,proto3" json:"projected_destination_cores,omitempty"`
+	DestinationCoreCount      uint32  `protobuf:"varint,21,opt,name=destination_core_count,json=destinationCoreCount,proto3" json:"destination_core_count,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -1712,6 +1734,20 @@ func (x *Move) GetIsFullCopy() bool {
 		return x.IsFullCopy
 	}
 	return false
+}
+
+func (x *Move) GetProjectedDestinationCores() float64 {
+	if x != nil {
+		return x.ProjectedDestinationCores
+	}
+	return 0
+}
+
+func (x *Move) GetDestinationCoreCount() uint32 {
+	if x != nil {
+		return x.DestinationCoreCount
+	}
+	return 0
 }
 
 type StartMoveRequest struct {
@@ -2590,7 +2626,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x03 \x01(\x02R\n" +
 	"writeP99Ms\x12#\n" +
 	"\rincoming_rate\x18\x04 \x01(\x02R\fincomingRate\x12#\n" +
-	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\x99\x03\n" +
+	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xc5\x03\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12.\n" +
@@ -2602,7 +2638,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12#\n" +
 	"\rrestore_count\x18\t \x01(\x04R\frestoreCount\x12'\n" +
 	"\x0fcommitted_index\x18\n" +
-	" \x01(\x04R\x0ecommittedIndex\"\x9f\b\n" +
+	" \x01(\x04R\x0ecommittedIndex\x12*\n" +
+	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\"\x9f\b\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2643,7 +2680,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\rchecked_bytes\x18\x02 \x01(\x04R\fcheckedBytes\x12/\n" +
 	"\x14oldest_check_unix_ms\x18\x03 \x01(\x03R\x11oldestCheckUnixMs\x12.\n" +
 	"\x13damaged_table_count\x18\x04 \x01(\x04R\x11damagedTableCount\x120\n" +
-	"\x14restored_range_count\x18\x05 \x01(\x04R\x12restoredRangeCount\"\x86\x02\n" +
+	"\x14restored_range_count\x18\x05 \x01(\x04R\x12restoredRangeCount\"\xa5\x02\n" +
 	"\x04Load\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x121\n" +
@@ -2651,7 +2688,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x16write_bytes_per_second\x18\x04 \x01(\x01R\x13writeBytesPerSecond\x12\x1e\n" +
 	"\vread_p99_ms\x18\x05 \x01(\x01R\treadP99Ms\x12 \n" +
 	"\fwrite_p99_ms\x18\x06 \x01(\x01R\n" +
-	"writeP99Ms\"\xab\x02\n" +
+	"writeP99Ms\x12\x1d\n" +
+	"\n" +
+	"used_cores\x18\a \x01(\x01R\tusedCores\"\xab\x02\n" +
 	"\tPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -2717,7 +2756,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xce\x05\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xc4\x06\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12!\n" +
@@ -2738,7 +2777,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"wouldQueue\x128\n" +
 	"\x18estimated_transfer_bytes\x18\x10 \x01(\x04R\x16estimatedTransferBytes\x12 \n" +
 	"\fis_full_copy\x18\x11 \x01(\bR\n" +
-	"isFullCopy\"\xda\x02\n" +
+	"isFullCopy\x12>\n" +
+	"\x1bprojected_destination_cores\x18\x14 \x01(\x01R\x19projectedDestinationCores\x124\n" +
+	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\"\xda\x02\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
