@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/lockfree"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
@@ -64,14 +65,13 @@ type stallWatcher struct {
 	nextProbeAt time.Time
 	// minPathAge is the age before which the attempt keeps its connection, even if that seems to have stalled.
 	minPathAge time.Duration
-	next       *stallWatcher // in the monitor's added stack
 }
 
 // stallMonitor watches all of a client's stalled attempts on one goroutine. An overloaded node stalls
 // thousands, and a goroutine and timer for each would overload the client too.
 type stallMonitor struct {
-	// added is a stack of the watchers that run has not taken yet.
-	added atomic.Pointer[stallWatcher]
+	// added holds the watchers that run has not taken yet.
+	added lockfree.Queue[*stallWatcher]
 	// watcherCount rises before a watcher is added, and falls when run drops it. The rise from 0 starts run.
 	watcherCount atomic.Int64
 }
@@ -111,11 +111,7 @@ func (m *stallMonitor) addWatcher(w *stallWatcher) {
 	if m.watcherCount.Add(1) == 1 {
 		go m.run()
 	}
-	for {
-		if w.next = m.added.Load(); m.added.CompareAndSwap(w.next, w) {
-			return
-		}
-	}
+	m.added.Push(w)
 }
 
 // run returns once no attempt is stalled.
@@ -123,9 +119,7 @@ func (m *stallMonitor) run() {
 	var watchers []*stallWatcher
 	for isRunning := true; isRunning; {
 		time.Sleep(minProbeInterval)
-		for w := m.added.Swap(nil); w != nil; w.next, w = nil, w.next {
-			watchers = append(watchers, w)
-		}
+		watchers = slices.AppendSeq(watchers, m.added.PopAll())
 		now, previousCount := time.Now(), len(watchers)
 		watchers = slices.DeleteFunc(watchers, func(w *stallWatcher) bool {
 			switch age := now.Sub(w.startedAt); {

@@ -18,7 +18,6 @@ type Call struct {
 	stream   *clientStream
 	message  bulkmoverpb.CallBatch_Call
 	deadline time.Time // zero if there is none
-	next     *Call     // in the stream's incoming stack
 
 	// The stream's mutex guards the rest. done is closed once result or err is set.
 	isSent bool

@@ -3,6 +3,7 @@ package multiplex
 import (
 	"context"
 	"errors"
+	"iter"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/lockfree"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
@@ -105,9 +107,8 @@ func (c *Client) runStream() {
 type clientStream struct {
 	stream bulkmoverpb.KV_MultiplexClient
 	wake   chan struct{}
-	// incoming is a stack of the calls that are not yet pending, or closedMarker. Callers take no mutex:
-	// after a pause, thousands would hand it over one thread wake-up at a time, slower than calls arrive.
-	incoming atomic.Pointer[Call]
+	// incoming holds the calls that are not yet pending, so that starting a call does not take the mutex.
+	incoming lockfree.Queue[*Call]
 	// queuedBytes counts incoming and unsent.
 	queuedBytes atomic.Int64
 
@@ -123,35 +124,21 @@ type clientStream struct {
 	unsent queue[*Call]
 }
 
-var closedMarker = &Call{}
-
 func (s *clientStream) enqueueCall(call *Call) error {
 	if s.queuedBytes.Load() >= maxQueuedCallBytes {
 		return ErrQueueFull
 	}
 	s.queuedBytes.Add(int64(len(call.message.Request) + itemOverheadBytes))
-	for {
-		previous := s.incoming.Load()
-		if previous == closedMarker {
-			return ErrRequiresUnary
-		}
-		if call.next = previous; s.incoming.CompareAndSwap(previous, call) {
-			notify.Wake(s.wake)
-			return nil
-		}
+	if !s.incoming.Push(call) {
+		return ErrRequiresUnary
 	}
+	notify.Wake(s.wake)
+	return nil
 }
 
-// admitCallsLocked makes the incoming calls pending, oldest first, and replaces them with nil or closedMarker.
-func (s *clientStream) admitCallsLocked(replacement *Call) {
-	if s.pending == nil {
-		return
-	}
-	var oldest *Call
-	for call := s.incoming.Swap(replacement); call != nil; {
-		call.next, oldest, call = oldest, call, call.next
-	}
-	for call := oldest; call != nil; call.next, call = nil, call.next {
+// admitCallsLocked gives each of calls an ID, and makes it pending and unsent.
+func (s *clientStream) admitCallsLocked(calls iter.Seq[*Call]) {
+	for call := range calls {
 		s.lastID++
 		call.message.Id, s.pending[s.lastID] = s.lastID, call
 		s.unsent.push(call, len(call.message.Request))
@@ -162,7 +149,7 @@ func (s *clientStream) admitCallsLocked(replacement *Call) {
 func (s *clientStream) failCall(call *Call, errIfSent error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.admitCallsLocked(nil)
+	s.admitCallsLocked(s.incoming.PopAll())
 	s.failCallLocked(call, errIfSent)
 }
 
@@ -182,7 +169,7 @@ func (s *clientStream) failCallLocked(call *Call, errIfSent error) {
 func (s *clientStream) close(errIfSent error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.admitCallsLocked(closedMarker)
+	s.admitCallsLocked(s.incoming.Close())
 	for _, call := range s.pending {
 		s.failCallLocked(call, errIfSent)
 	}
@@ -194,7 +181,7 @@ func (s *clientStream) sendCalls(ctx context.Context) {
 	var calls []*Call
 	for {
 		s.mutex.Lock()
-		s.admitCallsLocked(nil)
+		s.admitCallsLocked(s.incoming.PopAll())
 		if calls = calls[:0]; s.canSendLocked() {
 			previousBytes := s.unsent.byteCount
 			calls = s.unsent.popBatch(calls)

@@ -3,20 +3,15 @@ package writelimit
 import (
 	"runtime"
 	"sync/atomic"
+
+	"github.com/porchester-graph/bulkmover/internal/base/lockfree"
 )
 
-// serialExecutor runs functions one at a time, each caller's in order, and never blocks a caller. In a
-// saturated process, thousands of goroutines would hand a mutex over more slowly than writes arrive.
+// serialExecutor runs functions one at a time, each caller's in order, and never blocks a caller.
 type serialExecutor struct {
 	// taskCount rises before a task is queued, and falls after it has run.
 	taskCount atomic.Int64
-	// queued is a stack, newest first.
-	queued atomic.Pointer[task]
-}
-
-type task struct {
-	run  func()
-	next *task
+	queued    lockfree.Queue[func()]
 }
 
 // submitTask calls run before it returns if the executor is idle, and otherwise queues it.
@@ -28,27 +23,21 @@ func (e *serialExecutor) submitTask(run func()) {
 		}
 		return
 	}
-	for added := (&task{run: run}); ; {
-		if added.next = e.queued.Load(); e.queued.CompareAndSwap(added.next, added) {
-			return
-		}
-	}
+	e.queued.Push(run)
 }
 
 func (e *serialExecutor) runQueuedTasks() {
 	for {
-		var oldest *task
-		for current := e.queued.Swap(nil); current != nil; {
-			current.next, oldest, current = oldest, current, current.next
-		}
-		if oldest == nil {
-			runtime.Gosched() // A task has been counted, and is about to be queued.
-		}
-		for ; oldest != nil; oldest = oldest.next {
-			oldest.run()
+		isEmpty := true
+		for run := range e.queued.PopAll() {
+			isEmpty = false
+			run()
 			if e.taskCount.Add(-1) == 0 {
 				return
 			}
+		}
+		if isEmpty {
+			runtime.Gosched() // A task has been counted, and is about to be queued.
 		}
 	}
 }
