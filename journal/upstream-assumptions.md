@@ -67,6 +67,21 @@ leader therefore also hands over when an owned store leaves a command unapplied 
 | A file frame's buffers outlive `Unmarshal`. | `mem.Reader.Reset` |
 | `Stop` waits for the handlers, so the stores close after them. | `Server.stop` |
 
+## The update to grpc-go 1.86.0 and xxh3 1.2.1
+
+raft and Pebble had no newer release. The libraries that only Pebble uses stay at the versions that it requires, since it is tested with those.
+The changes to gRPC's `stream.go`, `server.go`, `clientconn.go`, `mem` and HTTP/2 transport were read:
+
+| Change | Effect here |
+| --- | --- |
+| A stream's cancellation uses `context.AfterFunc`, not a goroutine. | None: `shouldRetry`, the `after` options in `finish`, `writeStatus` and `Server.stop` are unchanged. |
+| A stream that the tap handle refuses has its context cancelled. | Such refusals no longer keep a timer until their deadline. |
+| The default buffer pool drops buffers over 2 MiB. | None for nodes, which have their own pool. The Go client allocates for each larger message. |
+| Queued frames are a linked list, and trailers wait behind it. | None: the order on the wire is the same. |
+
+xxh3 has new assembly and a new `Hasher.Write`, and its hashes are stored. Versions 1.1.0 and 1.2.1 gave equal 64-bit and 128-bit results,
+seeded and streamed in random pieces, for 20,000 inputs: every length to 6,000 bytes, and random ones to 256 KiB (amd64 only).
+
 ## Limits that remain
 
 - [request-memory.md](request-memory.md) lists the memory of calls that is not bounded.
