@@ -129,6 +129,10 @@ type dryRunView struct {
 	EstimatedDurationMs    uint64   `json:"estimated_duration_ms"`
 	ConcurrentMoveIDs      []uint64 `json:"concurrent_move_ids"`
 	WouldQueue             bool     `json:"would_queue"`
+
+	ProjectedDestinationCores float64 `json:"projected_destination_cores"`
+	DestinationCoreCount      uint32  `json:"destination_core_count"`
+	WouldOverloadDestination  bool    `json:"would_overload_destination"`
 }
 
 func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
@@ -141,10 +145,17 @@ func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
 		moveView: newMoveView(move), DryRun: true, EstimatedTransferBytes: move.EstimatedTransferBytes, IsFullCopy: move.IsFullCopy,
 		EstimatedRate: rate, EstimatedDurationMs: uint64(float64(move.EstimatedTransferBytes) / rate * 1000),
 		ConcurrentMoveIDs: append([]uint64{}, move.ConcurrentMoveIds...), WouldQueue: move.WouldQueue,
+		ProjectedDestinationCores: move.ProjectedDestinationCores, DestinationCoreCount: move.DestinationCoreCount,
+		WouldOverloadDestination: bulkmoverpb.ExceedsCPUCapacity(move.ProjectedDestinationCores, move.DestinationCoreCount),
 	}
 	estimate := fmt.Sprintf("%s at %s (%s)", textformat.FormatMilliseconds(view.EstimatedDurationMs), textformat.FormatByteRate(rate), basis)
 	return in.printResult(view, func(table *textTable) {
-		table.addLine("Dry run: the move passes every check. Nothing was changed.")
+		if view.WouldOverloadDestination {
+			table.addLine("Dry run: the move can start, but group %d may lack the CPU capacity for the partition's traffic. "+
+				"Nothing was changed.", view.DestinationGroup)
+		} else {
+			table.addLine("Dry run: the move passes every check. Nothing was changed.")
+		}
 		table.addRow("Partition:", view.Partition)
 		table.addRow("Groups:", fmt.Sprintf("%d -> %d", view.SourceGroup, view.DestinationGroup))
 		table.addRow("Size:", formatByteCount(view.TotalBytes))
@@ -153,6 +164,8 @@ func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
 		}
 		table.addRow("Disk space:", fmt.Sprintf("%s required on each destination replica, %s available",
 			formatByteCount(view.RequiredDiskBytes), formatByteCount(view.AvailableDiskBytes)))
+		table.addRow("CPU:", fmt.Sprintf("the destination's leader would use about %.1f of its %d cores",
+			view.ProjectedDestinationCores, view.DestinationCoreCount))
 		table.addRow("Conflicts:", view.describeConflicts())
 		table.addRow("Estimated time:", estimate)
 	})

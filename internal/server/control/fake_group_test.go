@@ -20,6 +20,9 @@ import (
 const (
 	fakeStoredBytes  = 1000
 	fakeLogicalBytes = 2000
+	// A leader has fakeCoreCount cores, and each of its partitions uses fakePartitionCores.
+	fakeCoreCount      = 4
+	fakePartitionCores = 1.5
 )
 
 func newFakeSummary() *clusterpb.Summary {
@@ -149,7 +152,12 @@ func (n *fakeNode) GetGroupStatus(_ context.Context, request *clusterpb.GetGroup
 	}
 	n.control = request.Control
 	n.statusPollCount++
-	groupStatus := &bulkmoverpb.GroupStatus{Id: n.id, LeaderNodeId: n.nodeID}
+	groupStatus := &bulkmoverpb.GroupStatus{Id: n.id, LeaderNodeId: n.nodeID, LeaderCoreCount: fakeCoreCount, Load: &bulkmoverpb.Load{}}
+	for _, name := range n.catalog.ListPartitions(catalog.Serving, catalog.Frozen) {
+		hot := &bulkmoverpb.Partition{Name: name, Load: &bulkmoverpb.Load{UsedCores: fakePartitionCores}}
+		groupStatus.HotPartitions = append(groupStatus.HotPartitions, hot)
+		groupStatus.Load.UsedCores += fakePartitionCores
+	}
 	for _, member := range n.catalog.GetMembers() {
 		availableBytes, isSet := n.availableBytes[member.NodeId]
 		if !isSet {
@@ -181,6 +189,7 @@ func (n *fakeNode) DescribePartitions(_ context.Context, request *clusterpb.Desc
 		}
 		response.Partitions = append(response.Partitions, &bulkmoverpb.Partition{
 			Name: name, Group: n.id, Epoch: owned.Epoch, LogicalBytes: fakeLogicalBytes, StoredBytes: fakeStoredBytes,
+			Load: &bulkmoverpb.Load{UsedCores: fakePartitionCores},
 		})
 	}
 	return response, nil

@@ -79,6 +79,7 @@ func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMove
 				move.EstimatedTransferBytes = changed.WrittenBytes
 			}
 			s.fillConflicts(move)
+			s.fillProjectedCores(move, partition, poll.status)
 			return nil
 		}
 		move.Id, move.CreatedUnixMs = changes.allocateID(), time.Now().UnixMilli()
@@ -174,6 +175,28 @@ func (s *session) fillConflicts(move *bulkmoverpb.Move) {
 	}
 	planned := &clusterpb.MoveRecord{Move: move}
 	move.WouldQueue = !slices.Contains(selectAdmissibleMoves(append(records, planned), s.Config, s.outages), planned)
+}
+
+// fillProjectedCores adds the CPU use of partition, and of the partitions of the open moves into the same group, to
+// that of the destination's leader. The sum errs high, because a busier leader handles more requests per message.
+// It requires mutex.
+func (s *session) fillProjectedCores(
+	move *bulkmoverpb.Move, partition *bulkmoverpb.Partition, destination *bulkmoverpb.GroupStatus,
+) {
+	move.DestinationCoreCount = destination.LeaderCoreCount
+	move.ProjectedDestinationCores = destination.Load.GetUsedCores() + partition.Load.GetUsedCores()
+	for _, id := range s.openMoveIDs {
+		open := s.moves[id].Move
+		if open.DestinationGroup != move.DestinationGroup {
+			continue
+		}
+		source, _ := s.groups[open.SourceGroup].requestPoll(time.Time{})
+		for _, hot := range source.status.GetHotPartitions() {
+			if hot.Name == open.Partition {
+				move.ProjectedDestinationCores += hot.Load.GetUsedCores()
+			}
+		}
+	}
 }
 
 // countQueuedMoves requires mutex.

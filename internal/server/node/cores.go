@@ -4,9 +4,9 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"syscall"
 	"time"
 
+	"github.com/porchester-graph/bulkmover/internal/base/cputime"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
@@ -25,11 +25,7 @@ func tuneCores(ctx context.Context) {
 	defer runtime.GOMAXPROCS(availableCount)
 	var previousCPUTime time.Duration
 	_ = notify.RunPeriodically(ctx, coreTuningInterval, func() error {
-		var usage syscall.Rusage
-		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-			return err
-		}
-		cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		cpuTime := cputime.GetProcessTime()
 		usedCount := float64(cpuTime-previousCPUTime) / float64(coreTuningInterval)
 		previousCPUTime = cpuTime
 		runtime.GOMAXPROCS(selectProcessorCount(runtime.GOMAXPROCS(0), availableCount, usedCount))

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/cputime"
 	"github.com/porchester-graph/bulkmover/internal/base/histogram"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/pacing"
@@ -40,6 +42,9 @@ func (c *requestCounts) computeLoad(duration time.Duration) *bulkmoverpb.Load {
 
 // loadTracker measures the requests that this node serves, for each partition and in total.
 type loadTracker struct {
+	// coreCount is the number of cores that the node may use. tuneCores later varies GOMAXPROCS below it.
+	coreCount int
+
 	mutex sync.Mutex
 	// current has the partitions that were served in this interval, so only ones that exist.
 	current map[string]*requestCounts
@@ -49,7 +54,11 @@ type loadTracker struct {
 }
 
 func newLoadTracker() *loadTracker {
-	return &loadTracker{current: map[string]*requestCounts{}, total: &bulkmoverpb.Load{}}
+	return &loadTracker{
+		coreCount: min(runtime.NumCPU(), runtime.GOMAXPROCS(0)),
+		current:   map[string]*requestCounts{},
+		total:     &bulkmoverpb.Load{},
+	}
 }
 
 func (t *loadTracker) record(name string, signal pacing.Signal, latency time.Duration, byteCount int) {
@@ -72,21 +81,33 @@ func (t *loadTracker) getLoads() (total *bulkmoverpb.Load, partitions map[string
 }
 
 func (t *loadTracker) run(ctx context.Context) {
-	for startedAt := time.Now(); notify.Sleep(ctx, bulkmoverpb.LoadInterval) == nil; {
-		t.mutex.Lock()
-		ended, duration := t.current, time.Since(startedAt)
-		t.current, startedAt = map[string]*requestCounts{}, time.Now()
-		t.mutex.Unlock()
-
-		var sum requestCounts
-		partitions := make(map[string]*bulkmoverpb.Load, len(ended))
-		for name, counts := range ended {
-			partitions[name] = counts.computeLoad(duration)
-			sum.merge(counts)
-		}
-		total := sum.computeLoad(duration)
-		t.mutex.Lock()
-		t.partitions, t.total = partitions, total
-		t.mutex.Unlock()
+	startedAt, startCPUTime := time.Now(), cputime.GetProcessTime()
+	for notify.Sleep(ctx, bulkmoverpb.LoadInterval) == nil {
+		endedAt, endCPUTime := time.Now(), cputime.GetProcessTime()
+		t.endInterval(endedAt.Sub(startedAt), endCPUTime-startCPUTime)
+		startedAt, startCPUTime = endedAt, endCPUTime
 	}
+}
+
+// endInterval publishes the loads of an interval of duration, in which the process used cpuTime.
+func (t *loadTracker) endInterval(duration, cpuTime time.Duration) {
+	t.mutex.Lock()
+	ended := t.current
+	t.current = map[string]*requestCounts{}
+	t.mutex.Unlock()
+
+	var sum requestCounts
+	partitions := make(map[string]*bulkmoverpb.Load, len(ended))
+	for name, counts := range ended {
+		partitions[name] = counts.computeLoad(duration)
+		sum.merge(counts)
+	}
+	total := sum.computeLoad(duration)
+	total.UsedCores = float64(cpuTime) / float64(duration)
+	for _, load := range partitions {
+		load.UsedCores = total.UsedCores * getRequestRate(load) / getRequestRate(total)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.partitions, t.total = partitions, total
 }

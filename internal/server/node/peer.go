@@ -51,7 +51,7 @@ func (s peerServer) GetGroupStatus(ctx context.Context, request *clusterpb.GetGr
 	}
 	total, loads := s.load.getLoads()
 	status := s.replica.DescribeGroup()
-	status.LeaderNodeId, status.Load = s.config.ID, total
+	status.LeaderNodeId, status.Load, status.LeaderCoreCount = s.config.ID, total, uint32(s.load.coreCount)
 	partitions := s.listOwnedPartitions()
 	status.PartitionCount, status.LogicalBytes = uint64(len(partitions)), s.sumLogicalBytes(partitions)
 	for _, name := range sortByRequestRate(loads) {

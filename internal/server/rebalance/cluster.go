@@ -22,13 +22,17 @@ type Cluster struct {
 	moves     []Move
 	// space is not raised by an outgoing move, since a source frees its copy only after the cutover.
 	space *diskspace.Ledger
+	// usedCores has the CPU use of each partition at its present leader, by name.
+	usedCores map[string]float64
 }
 
 type group struct {
 	id uint64
 	// isDestination is false for a group that is excluded, or lacks a leader or a live node.
 	isDestination bool
-	partitions    []*partition
+	// coreCount is that of the leader.
+	coreCount  uint32
+	partitions []*partition
 	// load and logicalBytes are the sums over partitions.
 	load         float64
 	logicalBytes uint64
@@ -54,7 +58,7 @@ func newCluster(metric Metric, status *bulkmoverpb.ClusterStatus, partitions []*
 		if reported.Id == 0 {
 			continue
 		}
-		added := &group{id: reported.Id, isDestination: reported.LeaderNodeId != 0}
+		added := &group{id: reported.Id, isDestination: reported.LeaderNodeId != 0, coreCount: reported.LeaderCoreCount}
 		for _, node := range reported.Nodes {
 			added.isDestination = added.isDestination && node.Live
 		}
@@ -145,6 +149,26 @@ func (c *Cluster) buildPlan(notes []string) *Plan {
 	plan := &Plan{FormatVersion: planFormatVersion, ID: rand.Text(), Metric: c.metric, Moves: c.moves, Notes: append([]string{}, notes...)}
 	for _, each := range c.groups {
 		plan.Groups = append(plan.Groups, GroupProjection{ID: each.id, Before: each.initial, After: each.getState()})
+		if note := c.describeCPUShortage(each); note != "" {
+			plan.Notes = append(plan.Notes, note)
+		}
 	}
 	return plan
+}
+
+// describeCPUShortage returns a note if the plan moves traffic into a group whose leader would then have too few cores.
+func (c *Cluster) describeCPUShortage(destination *group) (note string) {
+	receivesTraffic := slices.ContainsFunc(c.moves, func(move Move) bool {
+		return move.DestinationGroup == destination.id && c.usedCores[move.Partition] > 0
+	})
+	projectedCores := 0.0
+	for _, each := range destination.partitions {
+		projectedCores += c.usedCores[each.Name]
+	}
+	if !receivesTraffic || !bulkmoverpb.ExceedsCPUCapacity(projectedCores, destination.coreCount) {
+		return ""
+	}
+	return fmt.Sprintf("Group %d may lack the CPU capacity for the traffic that it receives: "+
+		"its leader would use about %.1f of its %d cores. Add a group, or exclude this one.",
+		destination.id, projectedCores, destination.coreCount)
 }

@@ -73,7 +73,7 @@ func (m Metric) FormatValue(value float64) string {
 // mean load. It fails if a group that owns a partition is unavailable.
 func Measure(ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, window time.Duration) (*Cluster, error) {
 	sampleCount := 1 + int(window/bulkmoverpb.LoadInterval)
-	meanLoads := map[string]float64{}
+	meanLoads, meanCores := map[string]float64{}, map[string]float64{}
 	for index := 1; ; index++ {
 		// A move that ends between these calls is in status, so its partition is never planned twice.
 		status, err := admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
@@ -86,9 +86,12 @@ func Measure(ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, 
 		}
 		for _, partition := range listed.Partitions {
 			meanLoads[partition.Name] += metric.GetValue(partition) / float64(sampleCount)
+			meanCores[partition.Name] += partition.Load.GetUsedCores() / float64(sampleCount)
 		}
 		if index >= sampleCount {
-			return newCluster(metric, status, listed.Partitions, meanLoads), nil
+			cluster := newCluster(metric, status, listed.Partitions, meanLoads)
+			cluster.usedCores = meanCores
+			return cluster, nil
 		}
 		if err := notify.Sleep(ctx, bulkmoverpb.LoadInterval); err != nil {
 			return nil, err
