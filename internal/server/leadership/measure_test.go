@@ -46,20 +46,20 @@ func TestStopwatchReportsSlowAndUnfinishedOperations(t *testing.T) {
 
 func TestLargeReadHasAnAllowance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var stopwatch Stopwatch
+		var probe DiskProbe
 		memory := vfs.NewMem()
 		if _, err := memory.Create("table", vfs.WriteCategoryUnspecified); err != nil {
 			t.Fatal(err)
 		}
 		slow := errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error { time.Sleep(time.Second); return nil }))
-		file, err := TimeReads(slow, &stopwatch).Open("table")
+		file, err := TimeReads(slow, &probe).Open("table")
 		if err != nil {
 			t.Fatal(err)
 		}
 		_, _ = file.ReadAt(make([]byte, 4096), 0)
-		requireDelay(t, "a block", stopwatch.TakeDelay(), time.Second)
+		requireDelay(t, "a block", probe.stopwatch.TakeDelay(), time.Second)
 		_, _ = file.ReadAt(make([]byte, minReadBytesPerSecond/4), 0)
-		requireDelay(t, "a large read", stopwatch.TakeDelay(), 750*time.Millisecond)
+		requireDelay(t, "a large read", probe.stopwatch.TakeDelay(), 750*time.Millisecond)
 	})
 }
 

@@ -4,17 +4,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// idleValidity is how long the durations of a stopwatch's last operations describe its device.
-	idleValidity = 10 * time.Second
-	// A read may take the time of its bytes at minReadBytesPerSecond without counting as a delay, so that the
-	// large reads of an export or a scrub do not make their replica look slow.
-	minReadBytesPerSecond = 16 << 20
-)
+// idleValidity is how long the durations of a stopwatch's last operations describe its device.
+const idleValidity = 10 * time.Second
 
 // weightedMean is a mean of durations, each weighted by itself. It is what a request that arrives at a random
 // time meets, and depends neither on the number of operations nor on the share that a cache answers.
@@ -84,34 +77,4 @@ func (s *Stopwatch) TakeDelay() time.Duration {
 		return completed
 	}
 	return max(completed, time.Since(s.startedAt))
-}
-
-// TimeReads returns fs with the reads of its tables timed by stopwatch.
-func TimeReads(fs vfs.FS, stopwatch *Stopwatch) vfs.FS { return &timedFS{fs, stopwatch} }
-
-type timedFS struct {
-	vfs.FS
-	stopwatch *Stopwatch
-}
-
-func (t *timedFS) Unwrap() vfs.FS { return t.FS }
-
-func (t *timedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := t.FS.Open(name, options...)
-	if err != nil {
-		return nil, err
-	}
-	return &timedFile{file, t.stopwatch}, nil
-}
-
-type timedFile struct {
-	vfs.File
-	stopwatch *Stopwatch
-}
-
-func (t *timedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if t.stopwatch.Start(time.Duration(len(buffer)) * time.Second / minReadBytesPerSecond) {
-		defer t.stopwatch.Stop()
-	}
-	return t.File.ReadAt(buffer, offset)
 }

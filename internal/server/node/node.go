@@ -147,10 +147,10 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors,
 	})
 	defer n.bulk.Close()
-	readTimer := &leadership.Stopwatch{}
+	diskProbe := &leadership.DiskProbe{}
 	n.engine = partition.NewEngine(partition.EngineConfig{
 		RetainedChangeIndexBytes: config.ChangeIndexBytes,
-		FS:                       leadership.TimeReads(fs, readTimer),
+		FS:                       leadership.TimeReads(fs, diskProbe),
 		Logger:                   n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
 		OpenTableCount: resourceBudget.OpenTableCount, ReadCount: resourceBudget.ReadCount, StoreCount: resourceBudget.StoreCount,
 		CompactionCount: resourceBudget.CompactionCount,
@@ -165,7 +165,7 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		Resources:       resourceBudget,
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes, MaxChunkBytes: config.MaxChunkBytes,
 		ScrubInterval: config.ScrubInterval,
-		ReadTimer:     readTimer, WarmSuccessor: n.warmSuccessor,
+		DiskProbe:     diskProbe, WarmSuccessor: n.warmSuccessor,
 	}
 	if config.Group != controlGroupID {
 		replicaConfig.GetGroupProgress = n.getGroupProgress

@@ -8,10 +8,6 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// ordinaryReadDelay is the part of a disk read's duration that is ignored. A leader reads far more than a
-// follower, so the ordinary cost of a cache miss would count against whichever replica leads.
-const ordinaryReadDelay = 10 * time.Millisecond
-
 // stalledIndex is an applied index that has been behind its log since a time.
 type stalledIndex struct {
 	index uint64
@@ -38,11 +34,11 @@ type delayMeter struct {
 
 func (m *delayMeter) takeSample(now time.Time) (sample leadership.Sample) {
 	sample[leadership.LogSync] = m.syncTimer.TakeDelay()
-	sample[leadership.DiskRead] = max(0, m.config.ReadTimer.TakeDelay()-ordinaryReadDelay)
 	sample[leadership.Network] = m.getQuorumRoundTrip(now)
-	// A commit waits for the log's sync, and a store for its reads.
+	// A commit waits for the log's sync, which must not count twice.
 	sample[leadership.Commit] = max(0, m.measureCommitStall(now)-sample[leadership.LogSync])
-	sample[leadership.Apply] = max(0, m.measureApplyStall(now)-sample[leadership.DiskRead])
+	sample[leadership.Apply] = m.measureApplyStall(now)
+	m.config.DiskProbe.TakeDelays(&sample)
 	m.cpu.TakeDelays(&sample)
 	// An overloaded process's round trips measure its own backlog. A link that fails still stalls its commits.
 	if leadership.ComputeTimeoutFactor(m.cpu.GetPeakQueueing(), m.config.ElectionTimeout) > 1 {

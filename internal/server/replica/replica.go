@@ -63,8 +63,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// GetGroupProgress calls the control group. It is nil in that group, whose replicas have only each other as witnesses.
 	GetGroupProgress func(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
-	// ReadTimer times the Engine's reads from the disk. It is nil if nothing does.
-	ReadTimer *leadership.Stopwatch
+	// DiskProbe times the Engine's reads from the disk. It is nil if nothing does.
+	DiskProbe *leadership.DiskProbe
 	// WarmSuccessor returns once the cache of node nodeID is warm, or after timeout. It may be nil.
 	WarmSuccessor func(ctx context.Context, nodeID uint64, timeout time.Duration)
 	// An election starts after a time drawn from [ElectionTimeout, 2*ElectionTimeout).
@@ -146,8 +146,8 @@ func Open(config Config) (*Replica, error) {
 	if config.Resources == nil {
 		config.Resources = resources.NewBudget(defaultLimits)
 	}
-	if config.ReadTimer == nil {
-		config.ReadTimer = &leadership.Stopwatch{}
+	if config.DiskProbe == nil {
+		config.DiskProbe = &leadership.DiskProbe{}
 	}
 	r := &Replica{
 		heartbeats: make(chan *raftpb.Message, inboxLength),
