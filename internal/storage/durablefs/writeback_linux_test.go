@@ -20,7 +20,8 @@ func TestSyncToIsNoFullSyncOutsideExt4(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	if err := unix.SyncFileRange(int(file.Fd()), 0, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE); err != nil {
+	if err := unix.SyncFileRange(int(file.Fd()), 0, 1,
+		unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE); err != nil {
 		t.Skipf("the kernel does not support sync_file_range: %v", err)
 	}
 	if isFullSync, err := file.SyncTo(1); isFullSync || err != nil {

@@ -26,7 +26,8 @@ import (
 
 var (
 	benchmarkStoreBytes = flag.Uint64("store-bytes", 1e9, "logical size of the stores that benchmarks load")
-	benchmarkDirectory  = flag.String("store-directory", "", "directory that keeps the loaded stores between benchmark runs")
+	benchmarkDirectory  = flag.String("store-directory", "",
+		"directory that keeps the loaded stores between benchmark runs")
 )
 
 func runForShapes(b *testing.B, run func(b *testing.B, shape workload.Shape)) {
@@ -36,7 +37,9 @@ func runForShapes(b *testing.B, run func(b *testing.B, shape workload.Shape)) {
 }
 
 func openDiskStore(b *testing.B, fs vfs.FS, directory string) *testStore {
-	engine := NewEngine(EngineConfig{FS: fs, CacheBytes: 64 << 20, MemtableBytes: 256 << 20, Logger: slog.New(slog.DiscardHandler)})
+	engine := NewEngine(EngineConfig{
+		FS: fs, CacheBytes: 64 << 20, MemtableBytes: 256 << 20, Logger: slog.New(slog.DiscardHandler),
+	})
 	b.Cleanup(engine.Close)
 	store, err := engine.Open(directory)
 	requireNoError(b, err)
@@ -56,7 +59,9 @@ func (l *loadTarget) Batch(_ context.Context, _ string, mutations []*bulkmoverpb
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	keyCount := l.store.GetState().Summary.KeyCount
-	_, err := l.store.ApplyWrites([]IndexedWrite{{Index: l.store.getIndex() + 1, Write: &clusterpb.Write{Mutations: mutations}}})
+	_, err := l.store.ApplyWrites([]IndexedWrite{
+		{Index: l.store.getIndex() + 1, Write: &clusterpb.Write{Mutations: mutations}},
+	})
 	if l.store.GetState().Summary.KeyCount > keyCount {
 		l.lastInsertAt = time.Now()
 	}
@@ -220,7 +225,8 @@ func BenchmarkOverwrite(b *testing.B) {
 	store := openLoadedStore(b, workload.ShapeEdges)
 	keys := store.sampleKeys(500_000)
 	for _, hasIDs := range []bool{false, true} {
-		b.Run(fmt.Sprint("cached/hasIDs=", hasIDs), func(b *testing.B) { measureOverwrites(b, store, keys[:1000], hasIDs) })
+		b.Run(fmt.Sprint("cached/hasIDs=", hasIDs),
+			func(b *testing.B) { measureOverwrites(b, store, keys[:1000], hasIDs) })
 		b.Run(fmt.Sprint("uniform/hasIDs=", hasIDs), func(b *testing.B) { measureOverwrites(b, store, keys, hasIDs) })
 	}
 }
@@ -231,11 +237,15 @@ func measureOverwrites(b *testing.B, store *testStore, keys [][]byte, hasIDs boo
 	for b.Loop() {
 		for index := range writes {
 			put := &bulkmoverpb.Mutation{Key: keys[random.IntN(len(keys))], Value: generateBytes(random, 44)}
-			writes[index] = IndexedWrite{store.getIndex() + 1 + uint64(index), &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{put}}}
+			writes[index] = IndexedWrite{
+				store.getIndex() + 1 + uint64(index), &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{put}},
+			}
 			if write, table := writes[index].Write, store.GetState().Summary.Results; hasIDs {
 				// The position lags by the writes that a busy client has in flight.
 				position := table.GetEnd() - min(table.GetEnd(), 100)
-				write.Id = &bulkmoverpb.WriteID{Position: position, Nonce: generateBytes(random, bulkmoverpb.NonceBytes)}
+				write.Id = &bulkmoverpb.WriteID{
+					Position: position, Nonce: generateBytes(random, bulkmoverpb.NonceBytes),
+				}
 				write.GenerationSize = storemachine.GenerationSize
 			}
 		}
@@ -290,13 +300,16 @@ func measureIncomingStore(b *testing.B, source *testStore, keys [][]byte, change
 		if changedKeyCount > 0 && step%chunksPerChangeBatch == chunksPerChangeBatch-1 {
 			mutations := make([]*bulkmoverpb.Mutation, changedKeyCount)
 			for index := range mutations {
-				mutations[index] = &bulkmoverpb.Mutation{Key: keys[random.IntN(len(keys))], Value: generateBytes(random, 1<<10)}
+				mutations[index] = &bulkmoverpb.Mutation{
+					Key: keys[random.IntN(len(keys))], Value: generateBytes(random, 1<<10),
+				}
 			}
 			requireNoError(b, (&loadTarget{store: source}).Batch(b.Context(), "", mutations))
 			applyTransfer(source.exportChanges(destination.GetState().Move.ChangesThrough, 0, 64<<20))
 		}
 	}
 	destination.waitForCompactions()
-	b.ReportMetric(float64(stagedBytes+destination.getRewrittenBytes())/float64(destination.GetStoredBytes()), "disk/stored")
+	b.ReportMetric(float64(stagedBytes+destination.getRewrittenBytes())/float64(destination.GetStoredBytes()),
+		"disk/stored")
 	b.ReportMetric(longestIngest.Seconds()*1e3, "longest-ingest-ms")
 }

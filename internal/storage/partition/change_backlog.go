@@ -42,7 +42,8 @@ func (s *Store) MeasureChangeBacklog(from uint64, estimatesWrittenBytes bool) (*
 		intervalBytes := endBytes - sample.startBytes
 		backlog.IndexBytes += intervalBytes
 		if estimatesWrittenBytes {
-			backlog.WrittenBytes += uint64(float64(intervalBytes) * float64(sample.writtenBytes) / float64(sample.indexBytes))
+			backlog.WrittenBytes += uint64(
+				float64(intervalBytes) * float64(sample.writtenBytes) / float64(sample.indexBytes))
 		}
 		endBytes = sample.startBytes
 	}
@@ -70,7 +71,9 @@ func (v *View) sampleChangeRecords(from, endBytes, sampleBytes uint64) (sample c
 			sample.startBytes = record.addedBytes - recordBytes
 		}
 		sample.indexBytes += recordBytes
-		visitError := record.visitKeys(func(key []byte, valueBytes int) { sample.writtenBytes += uint64(len(key) + valueBytes) })
+		visitError := record.visitKeys(func(key []byte, valueBytes int) {
+			sample.writtenBytes += uint64(len(key) + valueBytes)
+		})
 		return sample.indexBytes <= sampleBytes, visitError
 	})
 	return sample, err

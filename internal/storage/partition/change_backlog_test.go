@@ -21,11 +21,14 @@ func TestChangeBacklogMatchesTheWrites(t *testing.T) {
 		// The values grow, so that one sample would misjudge them.
 		mutation := &bulkmoverpb.Mutation{Key: fmt.Appendf(nil, "%01000d", count%500), Value: make([]byte, count/2)}
 		index := indexes[count] + 1 + uint64(count%7)
-		if _, err := store.ApplyWrites([]IndexedWrite{{Index: index, Write: &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{mutation}}}}); err != nil {
+		if _, err := store.ApplyWrites([]IndexedWrite{
+			{Index: index, Write: &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{mutation}}},
+		}); err != nil {
 			t.Fatal(err)
 		}
 		indexes, totals = append(indexes, index), append(totals, &clusterpb.ChangeBacklog{
-			IndexBytes: store.GetState().ChangeIndexAddedBytes, WrittenBytes: totals[count].WrittenBytes + uint64(len(mutation.Key)+len(mutation.Value)),
+			IndexBytes:   store.GetState().ChangeIndexAddedBytes,
+			WrittenBytes: totals[count].WrittenBytes + uint64(len(mutation.Key)+len(mutation.Value)),
 		})
 	}
 	if backlog, err := store.MeasureChangeBacklog(indexes[1], true); backlog != nil || err != nil {
@@ -38,7 +41,8 @@ func TestChangeBacklogMatchesTheWrites(t *testing.T) {
 			backlog, err := store.MeasureChangeBacklog(indexes[position], estimates)
 			if err != nil || backlog == nil || backlog.IndexBytes != expectedIndexBytes ||
 				estimates && math.Abs(float64(backlog.WrittenBytes)-expectedWrittenBytes) > expectedWrittenBytes/50 {
-				t.Errorf("the backlog after write %d is {%v} with error %v; expected %d index bytes and %.0f written bytes",
+				t.Errorf(
+					"the backlog after write %d is {%v} with error %v; expected %d index bytes and %.0f written bytes",
 					position, backlog, err, expectedIndexBytes, expectedWrittenBytes)
 			}
 		}

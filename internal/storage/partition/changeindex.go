@@ -34,7 +34,8 @@ func (s *Store) GetChangeIndexLimit() uint64 {
 	if s.retainsChanges.Load() || s.isAwaitingReadBack() {
 		return s.engine.retainedChangeIndexBytes
 	}
-	return min(max(s.GetState().Summary.LogicalBytes/8, minChangeIndexBytes), maxChangeIndexBytes, s.engine.retainedChangeIndexBytes)
+	return min(max(s.GetState().Summary.LogicalBytes/8, minChangeIndexBytes), maxChangeIndexBytes,
+		s.engine.retainedChangeIndexBytes)
 }
 
 // GetRetainedChangeIndexLimit returns the change index limit that applies while a move is in progress.
@@ -42,7 +43,9 @@ func (s *Store) GetRetainedChangeIndexLimit() uint64 { return s.engine.retainedC
 
 // encodeChangeRecord overwrites buffer with the record of mutations. previousBytes is
 // ChangeIndexAddedBytes before the record, and addedBytes is its value afterwards.
-func encodeChangeRecord(buffer []byte, previousBytes uint64, mutations []*bulkmoverpb.Mutation) (record []byte, addedBytes uint64) {
+func encodeChangeRecord(
+	buffer []byte, previousBytes uint64, mutations []*bulkmoverpb.Mutation,
+) (record []byte, addedBytes uint64) {
 	record = binary.BigEndian.AppendUint64(buffer[:0], 0)
 	for _, mutation := range mutations {
 		record = binary.AppendUvarint(record, uint64(len(mutation.GetKey())))
@@ -65,7 +68,9 @@ func decodeChangeRecord(key, value []byte) (changeRecord, error) {
 	if len(key) != changeKeyBytes || len(value) < changeHeaderBytes {
 		return changeRecord{}, fmt.Errorf("%w: change record %x has a value of %d bytes", ErrDamaged, key, len(value))
 	}
-	return changeRecord{binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(value), value[changeHeaderBytes:]}, nil
+	return changeRecord{
+		binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(value), value[changeHeaderBytes:],
+	}, nil
 }
 
 func readChangeRecord(iterator *pebble.Iterator) (changeRecord, error) {
@@ -81,8 +86,10 @@ func (r changeRecord) visitKeys(visit func(key []byte, valueBytes int)) error {
 	for remainder := r.entries; len(remainder) > 0; {
 		keyBytes, keyWidth := binary.Uvarint(remainder)
 		valueBytes, valueWidth := binary.Uvarint(remainder[max(keyWidth, 0):])
-		if keyWidth <= 0 || valueWidth <= 0 || keyBytes > uint64(len(remainder)-keyWidth-valueWidth) || valueBytes > math.MaxInt32 {
-			return fmt.Errorf("%w: change record %d is malformed %d bytes before its end", ErrDamaged, r.index, len(remainder))
+		if keyWidth <= 0 || valueWidth <= 0 || keyBytes > uint64(len(remainder)-keyWidth-valueWidth) ||
+			valueBytes > math.MaxInt32 {
+			return fmt.Errorf("%w: change record %d is malformed %d bytes before its end",
+				ErrDamaged, r.index, len(remainder))
 		}
 		remainder = remainder[keyWidth+valueWidth:]
 		visit(remainder[:keyBytes], int(valueBytes))

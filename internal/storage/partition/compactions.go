@@ -156,7 +156,8 @@ func (s *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {
 func (s *compactionScheduler) Unregister() {
 	s.limiter.mutex.Lock()
 	s.cancel()
-	s.limiter.waiting = slices.DeleteFunc(s.limiter.waiting, func(other *compactionScheduler) bool { return other == s })
+	s.limiter.waiting = slices.DeleteFunc(s.limiter.waiting,
+		func(other *compactionScheduler) bool { return other == s })
 	s.limiter.mutex.Unlock()
 	s.offers.Wait()
 }

@@ -49,7 +49,8 @@ func TestTransferDefersCompactionsOfBothStores(t *testing.T) {
 	}
 
 	for name, store := range stores {
-		for store.waitForCompactions(); store.database.Metrics().Levels[0].Sublevels < backlogStepSublevels; store.waitForCompactions() {
+		for store.waitForCompactions(); store.database.Metrics().Levels[0].Sublevels <
+			backlogStepSublevels; store.waitForCompactions() {
 			addSublevels(1)
 		}
 		store.deferral.renewAt(time.Now().Add(-defaultDeferralDecayTime))
@@ -104,7 +105,9 @@ func TestCompactionRateRisesGraduallyAfterTransfer(t *testing.T) {
 		{0, maxConcurrency - 1, 0},
 		{defaultDeferralDecayTime, maxUrgency + 1, 0},
 	} {
-		pacer, deferral := &recordingPacer{}, &compactionDeferral{deferralPolicy: &deferralPolicy{decayTime: defaultDeferralDecayTime}}
+		pacer, deferral := &recordingPacer{}, &compactionDeferral{
+			deferralPolicy: &deferralPolicy{decayTime: defaultDeferralDecayTime},
+		}
 		scheduler := newCompactionLimiter(1, pacer).newScheduler(deferral)
 		scheduler.Register(1, backloggedDatabase{backlogSteps: test.backlogSteps})
 		deferral.renewAt(time.Now().Add(-test.elapsed))
@@ -121,7 +124,9 @@ func TestWaitingStoreRaisesTheRateOfDeferredCompactions(t *testing.T) {
 	pacer := &recordingPacer{}
 	limiter := newCompactionLimiter(1, pacer)
 	registerDatabase := func(backlogSteps int) *compactionScheduler {
-		scheduler := limiter.newScheduler(&compactionDeferral{deferralPolicy: &deferralPolicy{decayTime: defaultDeferralDecayTime}})
+		scheduler := limiter.newScheduler(&compactionDeferral{
+			deferralPolicy: &deferralPolicy{decayTime: defaultDeferralDecayTime},
+		})
 		scheduler.Register(1, backloggedDatabase{backlogSteps: backlogSteps})
 		t.Cleanup(scheduler.Unregister)
 		return scheduler

@@ -95,10 +95,12 @@ func NewEngine(config EngineConfig) *Engine {
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
 		deferralPolicy:     deferralPolicy{decayTime: defaultDeferralDecayTime},
-		fileCache:          pebble.NewFileCache(min(coreCount, 8), cmp.Or(config.OpenTableCount, defaultOpenTableCount)),
-		blockReads:         newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
-		storeSlots:         &storeSlots{limit: int64(cmp.Or(config.StoreCount, math.MaxInt))},
-		compactions:        newCompactionLimiter(min(max(coreCount/2, 2), 8, cmp.Or(config.CompactionCount, math.MaxInt)), compactionPacer),
+		fileCache: pebble.NewFileCache(min(coreCount, 8),
+			cmp.Or(config.OpenTableCount, defaultOpenTableCount)),
+		blockReads: newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
+		storeSlots: &storeSlots{limit: int64(cmp.Or(config.StoreCount, math.MaxInt))},
+		compactions: newCompactionLimiter(min(max(coreCount/2, 2), 8,
+			cmp.Or(config.CompactionCount, math.MaxInt)), compactionPacer),
 		stores:             make(map[*Store]struct{}),
 		releaseUnusedCache: func() {},
 		reclaimerWakeup:    make(chan struct{}, 1),
@@ -108,7 +110,8 @@ func NewEngine(config EngineConfig) *Engine {
 	var recordCacheBytes int64
 	e.recordCache, recordCacheBytes = newRecordCache(cacheBytes)
 	// Pebble subtracts every memtable from the capacity of the block cache.
-	e.blockCache = pebble.NewCache(cacheBytes - recordCacheBytes + e.memtableLimitBytes + maxStoreCount*baseMemtableBytes)
+	e.blockCache = pebble.NewCache(cacheBytes - recordCacheBytes + e.memtableLimitBytes +
+		maxStoreCount*baseMemtableBytes)
 	e.reserveUnusedCacheLocked()
 	e.baseOptions = e.newBaseOptions()
 	e.writerOptions = e.baseOptions.MakeWriterOptions(bottomLevel, pebbleFormat.MaxTableFormat())

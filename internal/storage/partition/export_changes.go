@@ -46,13 +46,16 @@ func (c *changedKeys) removeKey(key []byte) {
 
 // ExportChanges builds the change batch that starts after request.From. It ends at the snapshot, or at
 // request.MaxThrough unless that is 0, or with the log entry that reaches maxBytes or maxChangeBatchKeys.
-// Values that have grown since that entry can add up to maxBytes more, and the write results up to about 8 MiB. The buffer
-// is nil if the file is absent or inline; otherwise the caller must release it.
+// Values that have grown since that entry can add up to maxBytes more, and the write results up to about 8 MiB. The
+// buffer is nil if the file is absent or inline; otherwise the caller must release it.
 func (v *View) ExportChanges(
 	ctx context.Context, request *clusterpb.ExportRequest_Changes, maxBytes int, pacer pacing.Pacer,
 ) (*clusterpb.ChangeBatch, *Buffer, error) {
-	state, from, maxThrough, bounds := v.state, request.From, request.MaxThrough, storemachine.SnapshotBounds(request.SnapshotBounds)
-	batch := &clusterpb.ChangeBatch{From: from, Through: state.AppliedIndex, SnapshotIndex: state.AppliedIndex, ExporterSummary: state.Summary}
+	state, from, maxThrough, bounds :=
+		v.state, request.From, request.MaxThrough, storemachine.SnapshotBounds(request.SnapshotBounds)
+	batch := &clusterpb.ChangeBatch{
+		From: from, Through: state.AppliedIndex, SnapshotIndex: state.AppliedIndex, ExporterSummary: state.Summary,
+	}
 	if maxThrough != 0 {
 		batch.Through = min(maxThrough, state.AppliedIndex)
 	}
@@ -60,9 +63,11 @@ func (v *View) ExportChanges(
 	case state.Repair != nil:
 		return nil, nil, fmt.Errorf("export changes: %w", storemachine.ErrUnderRepair)
 	case from < state.ChangeIndexFloor:
-		return nil, nil, fmt.Errorf("export changes after index %d with floor %d: %w", from, state.ChangeIndexFloor, ErrBelowFloor)
+		return nil, nil, fmt.Errorf("export changes after index %d with floor %d: %w",
+			from, state.ChangeIndexFloor, ErrBelowFloor)
 	case from > batch.Through:
-		return nil, nil, fmt.Errorf("export changes: from %d is above max_through %d or the applied index %d", from, maxThrough, state.AppliedIndex)
+		return nil, nil, fmt.Errorf("export changes: from %d is above max_through %d or the applied index %d",
+			from, maxThrough, state.AppliedIndex)
 	}
 	meter := &pacingMeter{ctx: ctx, pacer: pacer}
 	keys, hasBacklog := &changedKeys{recordBytes: make(map[string]int)}, false
@@ -117,7 +122,9 @@ func (v *View) omitRewrittenKeys(keys *changedKeys, through uint64, allowanceByt
 }
 
 // scanChangeRecords visits the change records in (from, through] until visit returns false.
-func (v *View) scanChangeRecords(from, through uint64, meter *pacingMeter, visit func(changeRecord) (bool, error)) error {
+func (v *View) scanChangeRecords(
+	from, through uint64, meter *pacingMeter, visit func(changeRecord) (bool, error),
+) error {
 	return v.scanBounds(newChangeBounds(from, through), nil, func(key, value []byte) (bool, error) {
 		record, err := decodeChangeRecord(key, value)
 		if err == nil {
@@ -132,7 +139,9 @@ func (v *View) scanChangeRecords(from, through uint64, meter *pacingMeter, visit
 
 // buildChangeFile writes a segment of write results, which may be empty, and the current value or a deletion for
 // each key. It returns errValuesGrew if the values exceed the listed sizes by more than maxGrowthBytes.
-func (v *View) buildChangeFile(segment []byte, keys *changedKeys, maxGrowthBytes int, meter *pacingMeter) (*clusterpb.File, *Buffer, error) {
+func (v *View) buildChangeFile(
+	segment []byte, keys *changedKeys, maxGrowthBytes int, meter *pacingMeter,
+) (*clusterpb.File, *Buffer, error) {
 	if len(segment) == 0 && len(keys.recordBytes) == 0 {
 		return nil, nil, meter.chargeRemainder()
 	}

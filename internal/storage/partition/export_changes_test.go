@@ -27,9 +27,11 @@ func TestBacklogOfOverwritesSendsEachKeyOnce(t *testing.T) {
 			}
 		}
 		var sentBytes uint64
-		for state := destination.GetState(); state.Move.ChangesThrough < source.getIndex(); state = destination.GetState() {
+		for state := destination.GetState(); state.Move.ChangesThrough <
+			source.getIndex(); state = destination.GetState() {
 			part := source.exportRequestedChanges(&clusterpb.ExportRequest_Changes{
-				From: state.Move.ChangesThrough, SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move),
+				From:           state.Move.ChangesThrough,
+				SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move),
 			}, 16*valueBytes)
 			sentBytes += part.transfer.Changes.File.GetSize()
 			destination.receive(part)
@@ -62,6 +64,7 @@ func TestBacklogWithoutRewritesIsNotReadToItsEnd(t *testing.T) {
 	batch, _, err := view.ExportChanges(t.Context(), &clusterpb.ExportRequest_Changes{From: 1}, 1000, counter)
 	requireNoError(t, err)
 	if batch.Through != 2 || counter.byteCount > 2*lookaheadAllowanceBytes {
-		t.Errorf("the batch ends at index %d and read %d bytes; expected index 2 and at most %d", batch.Through, counter.byteCount, 2*lookaheadAllowanceBytes)
+		t.Errorf("the batch ends at index %d and read %d bytes; expected index 2 and at most %d",
+			batch.Through, counter.byteCount, 2*lookaheadAllowanceBytes)
 	}
 }

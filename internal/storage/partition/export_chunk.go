@@ -33,7 +33,8 @@ func (v *View) ExportChunk(
 		return nil, nil, fmt.Errorf("export chunk: %w", storemachine.ErrUnderRepair)
 	}
 	if keyrange.IsEmpty(keyRange) || !keyrange.Contains(v.state.Coverage, keyRange) {
-		return nil, nil, fmt.Errorf("export [%q, %q) at index %d: %w", keyRange.Start, keyRange.End, v.state.AppliedIndex, storemachine.ErrNotCovered)
+		return nil, nil, fmt.Errorf("export [%q, %q) at index %d: %w",
+			keyRange.Start, keyRange.End, v.state.AppliedIndex, storemachine.ErrNotCovered)
 	}
 	builder := v.store.engine.newTableBuilder()
 	defer builder.discard()
@@ -65,7 +66,9 @@ func (v *View) ExportChunk(
 
 // copyRecords writes the records of keyRange to builder. If it stops early, it lowers keyRange.End. It stops at
 // maxBytes, and before a damaged block, so that another replica can export from there on.
-func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, maxBytes int, meter *pacingMeter) (recordCount int, err error) {
+func (v *View) copyRecords(
+	builder *tableBuilder, keyRange *clusterpb.KeyRange, maxBytes int, meter *pacingMeter,
+) (recordCount int, err error) {
 	// sizeBound is an upper bound on the table's size, refreshed only when it reaches maxBytes.
 	sizeBound, logicalBytes := 0, 0
 	var lastKey []byte
@@ -74,7 +77,8 @@ func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, 
 		if sizeBound += recordBytes + recordOverheadBytes; sizeBound > maxBytes {
 			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + recordOverheadBytes
 		}
-		if logicalBytes += recordBytes; recordCount > 0 && (sizeBound > maxBytes || logicalBytes/maxCompressionFactor > maxBytes) {
+		if logicalBytes += recordBytes; recordCount > 0 &&
+			(sizeBound > maxBytes || logicalBytes/maxCompressionFactor > maxBytes) {
 			keyRange.End = bytes.Clone(decodeDataKey(dataKey))
 			return false, nil
 		}
@@ -96,7 +100,9 @@ func (v *View) copyRecords(builder *tableBuilder, keyRange *clusterpb.KeyRange, 
 
 // SplitRange divides the start of keyRange into 1 to maxCount contiguous ranges of about targetBytes
 // of tables each. It reads only table metadata, so it ignores records in memtables.
-func (s *Store) SplitRange(keyRange *clusterpb.KeyRange, targetBytes uint64, maxCount int) ([]*clusterpb.KeyRange, error) {
+func (s *Store) SplitRange(
+	keyRange *clusterpb.KeyRange, targetBytes uint64, maxCount int,
+) ([]*clusterpb.KeyRange, error) {
 	if err := s.acquire(); err != nil {
 		return nil, err
 	}
@@ -107,7 +113,9 @@ func (s *Store) SplitRange(keyRange *clusterpb.KeyRange, targetBytes uint64, max
 		return nil, s.classifyError(err)
 	}
 	tables := slices.Concat(levels...)
-	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int {
+		return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey)
+	})
 	var ranges []*clusterpb.KeyRange
 	start, rangeBytes := keyRange.GetStart(), uint64(0)
 	for _, table := range tables {
@@ -116,7 +124,8 @@ func (s *Store) SplitRange(keyRange *clusterpb.KeyRange, targetBytes uint64, max
 			// The table starts before the range. Counting all of it would repeat for every call.
 			continue
 		}
-		if rangeBytes > 0 && rangeBytes+table.Size/2 > targetBytes && bytes.Compare(decodeDataKey(firstKey), start) > 0 {
+		if rangeBytes > 0 && rangeBytes+table.Size/2 > targetBytes &&
+			bytes.Compare(decodeDataKey(firstKey), start) > 0 {
 			end := bytes.Clone(decodeDataKey(firstKey))
 			if ranges = append(ranges, &clusterpb.KeyRange{Start: start, End: end}); len(ranges) >= maxCount {
 				return ranges, nil

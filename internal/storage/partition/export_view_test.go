@@ -13,7 +13,8 @@ func TestExportViewIgnoresLaterWritesAndCompactions(t *testing.T) {
 	source.write(newPut("changed", []byte("new")), newDelete("deleted"), newPut("added", []byte("new")))
 	source.compactAll()
 	for key, expected := range map[string]string{"changed": "old", "deleted": "old", "added": ""} {
-		if value, found, err := view.Get([]byte(key)); err != nil || string(value) != expected || found != (expected != "") {
+		if value, found, err := view.Get([]byte(key)); err != nil || string(value) != expected ||
+			found != (expected != "") {
 			t.Errorf("key %q has value %q (found: %t, error: %v), expected %q", key, value, found, err, expected)
 		}
 	}

@@ -28,7 +28,8 @@ const (
 
 // isDamagedDirectory reports whether pebble.Open failed because a file is missing or truncated.
 func isDamagedDirectory(err error) bool {
-	return errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), sizeMismatchMessage)
+	return errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		strings.Contains(err.Error(), sizeMismatchMessage)
 }
 
 // isDamagedFile adds two cases to Pebble's corruption errors: a table that is truncated while it is open

@@ -59,7 +59,8 @@ func TestDamagedTransferFileChangesNothing(t *testing.T) {
 	source, random := newSource(t), newRandom(1)
 	source.writeRandom(random, 30)
 	source.write(newPut("large", generateBytes(random, MaxInlineBytes)))
-	part := mergeExports(source.exportChunk(newRange("", "m"), 1<<20), source.exportChunk(newRange("m", ""), 1<<20), source.exportChanges(1, 0, 4<<20))
+	part := mergeExports(source.exportChunk(newRange("", "m"), 1<<20), source.exportChunk(newRange("m", ""), 1<<20),
+		source.exportChanges(1, 0, 4<<20))
 	for name, damage := range damages {
 		for fileIndex := range 3 {
 			t.Run(fmt.Sprint(name, ",file=", fileIndex), func(t *testing.T) {
@@ -75,8 +76,10 @@ func TestDamagedTransferFileChangesNothing(t *testing.T) {
 				if name != "middle-byte" || file == part.transfer.Changes.File {
 					err = destination.ApplyTransfer(2, part.transfer, getStagedPath)
 				}
-				if fileError, _ := errors.AsType[*FileError](err); fileError == nil || fileError.File != file || destination.IsDamaged() {
-					t.Fatalf("error is %v and IsDamaged is %t, expected only a FileError for %v", err, destination.IsDamaged(), file)
+				if fileError, _ := errors.AsType[*FileError](err); fileError == nil || fileError.File != file ||
+					destination.IsDamaged() {
+					t.Fatalf("error is %v and IsDamaged is %t, expected only a FileError for %v",
+						err, destination.IsDamaged(), file)
 				}
 				requireEqualMessages(t, destination.GetState(), state)
 				destination.requireContent(newModel())
@@ -93,7 +96,8 @@ func TestChunkWithKeysOutsideItsRangeIsRefused(t *testing.T) {
 	destination, part := newDestination(source), source.exportChunk(newRange("", ""), 1<<20)
 	part.transfer.Chunks[0].Range = newRange("", "z")
 	destination.stageFiles(part)
-	if _, isFileError := errors.AsType[*FileError](destination.ApplyTransfer(2, part.transfer, getStagedPath)); !isFileError {
+	if _, isFileError := errors.AsType[*FileError](destination.ApplyTransfer(2, part.transfer,
+		getStagedPath)); !isFileError {
 		t.Error("ApplyTransfer returned no FileError")
 	}
 }
@@ -192,15 +196,19 @@ func TestFullDiskDelaysButLosesNothing(t *testing.T) {
 	source.writeRandom(random, 10)
 	changes, lastChunk := source.exportChanges(31, 0, 1<<20), source.exportChunk(newRange("m", ""), 1<<20)
 	operations := map[string]func(*testStore) error{
-		"flush":      func(s *testStore) error { return s.Flush() },
-		"compaction": func(s *testStore) error { return s.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false) },
-		"ingest":     func(s *testStore) error { return s.ApplyTransfer(4, lastChunk.transfer, getStagedPath) },
+		"flush": func(s *testStore) error { return s.Flush() },
+		"compaction": func(s *testStore) error {
+			return s.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false)
+		},
+		"ingest": func(s *testStore) error { return s.ApplyTransfer(4, lastChunk.transfer, getStagedPath) },
 	}
 	for name, operation := range operations {
 		for _, disk := range []*fullDisk{
 			{kinds: []errorfs.OpKind{errorfs.OpCreate, errorfs.OpLink}},
 			{kinds: []errorfs.OpKind{errorfs.OpFileWrite}},
-			{kinds: []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData}, pathPart: map[bool]string{false: ".sst", true: ingestFilePrefix}[name == "ingest"]},
+			{kinds: []errorfs.OpKind{
+				errorfs.OpFileSync, errorfs.OpFileSyncData,
+			}, pathPart: map[bool]string{false: ".sst", true: ingestFilePrefix}[name == "ingest"]},
 			{kinds: []errorfs.OpKind{errorfs.OpFileWrite}, pathPart: "MANIFEST"},
 		} {
 			t.Run(fmt.Sprint(name, disk.kinds, disk.pathPart), func(t *testing.T) {
@@ -230,7 +238,8 @@ func TestFullDiskDelaysButLosesNothing(t *testing.T) {
 				recovered := openTestStore(t, memory.CrashClone(vfs.CrashCloneCfg{}))
 				recovered.requireContent(source.model)
 				if store.IsDamaged() || !proto.Equal(recovered.GetState(), store.GetState()) {
-					t.Errorf("IsDamaged is %t; recovered %v, expected %v", store.IsDamaged(), recovered.GetState(), store.GetState())
+					t.Errorf("IsDamaged is %t; recovered %v, expected %v",
+						store.IsDamaged(), recovered.GetState(), store.GetState())
 				}
 			})
 		}
@@ -272,8 +281,10 @@ func TestOnlyUnreadableTableIsDamage(t *testing.T) {
 		}
 		isFailing.Store(false)
 		waitUntil(t, "the flush succeeds", func() bool { return store.Flush() == nil })
-		if !errors.Is(err, test.err.Err) || errors.Is(err, ErrDamaged) != test.isDamaged || store.IsDamaged() != test.isDamaged {
-			t.Errorf("after %q the error is %v and IsDamaged is %t; expected %t", test.err, err, store.IsDamaged(), test.isDamaged)
+		if !errors.Is(err, test.err.Err) || errors.Is(err, ErrDamaged) != test.isDamaged ||
+			store.IsDamaged() != test.isDamaged {
+			t.Errorf("after %q the error is %v and IsDamaged is %t; expected %t",
+				test.err, err, store.IsDamaged(), test.isDamaged)
 		}
 	}
 }

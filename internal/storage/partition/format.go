@@ -72,7 +72,8 @@ func readState(iterator *pebble.Iterator) (*clusterpb.StoreState, error) {
 		return nil, fmt.Errorf("%w: decode state: %w", ErrDamaged, err)
 	}
 	if state.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("store has format version %d; this build reads version %d", state.FormatVersion, formatVersion)
+		return nil, fmt.Errorf("store has format version %d; this build reads version %d",
+			state.FormatVersion, formatVersion)
 	}
 	if state.Summary == nil {
 		return nil, fmt.Errorf("%w: state at applied index %d has no summary", ErrDamaged, state.AppliedIndex)

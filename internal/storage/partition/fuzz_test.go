@@ -39,12 +39,16 @@ func FuzzDecodeChangeRecord(f *testing.F) {
 func FuzzChangeRecordRoundTrip(f *testing.F) {
 	f.Add([]byte("first"), []byte{}, uint16(300))
 	f.Fuzz(func(t *testing.T, firstKey, secondKey []byte, valueBytes uint16) {
-		encoded, _ := encodeChangeRecord(nil, 0, []*bulkmoverpb.Mutation{{Key: firstKey, Value: make([]byte, valueBytes)}, {Key: secondKey}})
+		encoded, _ := encodeChangeRecord(nil, 0,
+			[]*bulkmoverpb.Mutation{{Key: firstKey, Value: make([]byte, valueBytes)}, {Key: secondKey}})
 		record, err := decodeChangeRecord(encodeChangeKey(1), encoded)
 		requireNoError(t, err)
 		var decoded []any
-		requireNoError(t, record.visitKeys(func(key []byte, valueBytes int) { decoded = append(decoded, string(key), valueBytes) }))
-		if expected := []any{string(firstKey), int(valueBytes), string(secondKey), 0}; !slices.Equal(decoded, expected) {
+		requireNoError(t, record.visitKeys(func(key []byte, valueBytes int) {
+			decoded = append(decoded, string(key), valueBytes)
+		}))
+		if expected := []any{string(firstKey), int(valueBytes), string(secondKey), 0}; !slices.Equal(decoded,
+			expected) {
 			t.Errorf("decoded %v, expected %v", decoded, expected)
 		}
 	})
@@ -57,7 +61,9 @@ func FuzzReadChanges(f *testing.F) {
 	f.Add(source.exportChanges(1, 0, 1<<20).transfer.Changes.File.InlineData)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		checksum := xxh3.Hash128(content)
-		file := &clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(len(content)), InlineData: content}
+		file := &clusterpb.File{
+			ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(len(content)), InlineData: content,
+		}
 		_, err := source.readFileContent(file, keyrange.NewFull(), getStagedPath)
 		if _, isFileError := errors.AsType[*FileError](err); err != nil && !isFileError {
 			t.Errorf("error %v is not a FileError", err)

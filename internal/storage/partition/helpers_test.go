@@ -73,7 +73,8 @@ func generateMutations(random *rand.Rand) []*bulkmoverpb.Mutation {
 	for index := range mutations {
 		mutations[index] = &bulkmoverpb.Mutation{Key: generateKey(random), Delete: random.IntN(4) == 0}
 		if !mutations[index].Delete {
-			mutations[index].Value = generateBytes(random, []int{0, 1, 40, 300, 300, maxCopiedRecordBytes - 2}[random.IntN(6)])
+			mutations[index].Value = generateBytes(random,
+				[]int{0, 1, 40, 300, 300, maxCopiedRecordBytes - 2}[random.IntN(6)])
 		}
 	}
 	return mutations
@@ -122,7 +123,8 @@ func (m *model) applyWrite(write *clusterpb.Write) WriteResult {
 func (m *model) computeSummary() *clusterpb.Summary {
 	summary, sum := &clusterpb.Summary{Version: m.version, KeyCount: uint64(len(m.records))}, new(big.Int)
 	for key, value := range m.records {
-		hash := xxh3.Hash128(slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(key))), []byte(key), value)).Bytes()
+		hash := xxh3.Hash128(slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(key))),
+			[]byte(key), value)).Bytes()
 		sum.Add(sum, new(big.Int).SetBytes(hash[:]))
 		summary.LogicalBytes += uint64(len(key) + len(value))
 	}
@@ -306,7 +308,8 @@ func (s *testStore) catchUp(source *testStore) {
 		}
 		s.receive(source.exportChunk(missing[0], 64<<10))
 	}
-	for isDone := false; !isDone; isDone = storemachine.GetCheckpoint(s.GetState()).ChangesThrough == source.getIndex() {
+	for isDone := false; !isDone; isDone = storemachine.GetCheckpoint(
+		s.GetState()).ChangesThrough == source.getIndex() {
 		s.receive(source.exportChanges(storemachine.GetCheckpoint(s.GetState()).ChangesThrough, 0, 1<<20))
 	}
 }

@@ -34,7 +34,8 @@ func newReferenceDisk(b *testing.B) vfs.FS {
 }
 
 func newFixedPacer(bytesPerSecond uint64) pacing.Pacer {
-	return pacing.NewBudget(pacing.Config{FixedBytesPerSecond: bytesPerSecond}).NewWritePacer(&clusterpb.StageFileRequest{})
+	return pacing.NewBudget(pacing.Config{FixedBytesPerSecond: bytesPerSecond}).NewWritePacer(
+		&clusterpb.StageFileRequest{})
 }
 
 // measureLatencies calls request every interval until runBulkWork returns, and times each call from
@@ -97,7 +98,8 @@ func BenchmarkReadsDuringExport(b *testing.B) {
 	})
 	slices.Reverse(keys)
 	b.Run("export", func(b *testing.B) {
-		measureLatencies(b, 5*time.Millisecond, readKey, func() { stores[1].exportAllChunks(newFixedPacer(67e6), func(*clusterpb.Chunk) {}) })
+		measureLatencies(b, 5*time.Millisecond, readKey,
+			func() { stores[1].exportAllChunks(newFixedPacer(67e6), func(*clusterpb.Chunk) {}) })
 	})
 }
 

@@ -115,7 +115,9 @@ func (e *Engine) selectStoresToShrink() (selected []*Store) {
 			totalBytes += excessBytes
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.lastWriteUnixNano, b.lastWriteUnixNano) })
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Compare(a.lastWriteUnixNano, b.lastWriteUnixNano)
+	})
 	for ; totalBytes > e.memtableLimitBytes; candidates = candidates[1:] {
 		selected = append(selected, candidates[0].store)
 		totalBytes -= candidates[0].excessBytes

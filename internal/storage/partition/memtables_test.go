@@ -57,7 +57,9 @@ func TestIdleMemtablesAreFreedAboveTheLimit(t *testing.T) {
 			store.write(newPut(formatKey(keyIndex), generateBytes(random, 10<<10)))
 		}
 	}
-	waitUntil(t, "the memtables are within the limit", func() bool { return measureMemtableBytes(stores) <= limitBytes })
+	waitUntil(t, "the memtables are within the limit", func() bool {
+		return measureMemtableBytes(stores) <= limitBytes
+	})
 	for _, store := range stores {
 		store.requireContent(store.model)
 	}

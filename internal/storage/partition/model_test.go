@@ -119,7 +119,9 @@ func (m *transferModel) applyChunk(chunk *clusterpb.Chunk, snapshot *model) (isA
 	return true
 }
 
-func (m *transferModel) applyChanges(batch *clusterpb.ChangeBatch, snapshot *model, changedKeys map[uint64][]string) (isAccepted bool) {
+func (m *transferModel) applyChanges(
+	batch *clusterpb.ChangeBatch, snapshot *model, changedKeys map[uint64][]string,
+) (isAccepted bool) {
 	if batch.From != m.changesThrough {
 		return false
 	}
@@ -127,7 +129,8 @@ func (m *transferModel) applyChanges(batch *clusterpb.ChangeBatch, snapshot *mod
 	for index := batch.From + 1; index <= batch.Through; index++ {
 		for _, key := range changedKeys[index] {
 			value, found := snapshot.records[key]
-			if found && slices.ContainsFunc(m.ranges, func(held *clusterpb.KeyRange) bool { return containsKey(held, key) }) {
+			if found && slices.ContainsFunc(m.ranges,
+				func(held *clusterpb.KeyRange) bool { return containsKey(held, key) }) {
 				m.records[key] = value
 			} else {
 				delete(m.records, key)
@@ -156,8 +159,10 @@ func TestWritesMatchModelInAnyBatching(t *testing.T) {
 			}
 			key := generateKey(random)
 			value, found, err := store.Get(key)
-			if expected, isExpected := store.model.records[string(key)]; err != nil || found != isExpected || !bytes.Equal(value, expected) {
-				t.Fatalf("Get(%q) returned %d bytes, %t, %v; expected %d bytes, %t", key, len(value), found, err, len(expected), isExpected)
+			if expected, isExpected := store.model.records[string(key)]; err != nil || found != isExpected ||
+				!bytes.Equal(value, expected) {
+				t.Fatalf("Get(%q) returned %d bytes, %t, %v; expected %d bytes, %t",
+					key, len(value), found, err, len(expected), isExpected)
 			}
 			store.requireContent(store.model)
 			requireEqualMessages(t, replica.GetState(), store.GetState())
@@ -196,10 +201,14 @@ func TestTransferMatchesModel(t *testing.T) {
 					}
 				}
 			case action < 5 || len(chunks) == 0:
-				chunks = append(chunks, pendingExport{source.exportChunk(generateRange(random), 1+random.IntN(40<<10)), source.model.clone()})
+				chunks = append(chunks, pendingExport{
+					source.exportChunk(generateRange(random), 1+random.IntN(40<<10)), source.model.clone(),
+				})
 			case action < 6 || len(batches) == 0:
 				maxThrough := expected.changesThrough + random.Uint64N(40)
-				batches = append(batches, pendingExport{source.exportChanges(expected.changesThrough, maxThrough, 1<<20), source.model.clone()})
+				batches = append(batches, pendingExport{
+					source.exportChanges(expected.changesThrough, maxThrough, 1<<20), source.model.clone(),
+				})
 			case action < 7:
 				[]*testStore{source, receiver}[random.IntN(2)].disturb(random)
 			default:
@@ -207,11 +216,13 @@ func TestTransferMatchesModel(t *testing.T) {
 				for range random.IntN(4) {
 					part := pickRecent(chunks)
 					parts = append(parts, part.exported)
-					verdictCounts[fmt.Sprint("chunk accepted: ", expected.applyChunk(part.transfer.Chunks[0], part.snapshot))]++
+					verdictCounts[fmt.Sprint("chunk accepted: ",
+						expected.applyChunk(part.transfer.Chunks[0], part.snapshot))]++
 				}
 				if part := pickRecent(batches); random.IntN(2) == 0 {
 					parts = append(parts, part.exported)
-					verdictCounts[fmt.Sprint("changes accepted: ", expected.applyChanges(part.transfer.Changes, part.snapshot, changedKeys))]++
+					verdictCounts[fmt.Sprint("changes accepted: ",
+						expected.applyChanges(part.transfer.Changes, part.snapshot, changedKeys))]++
 				}
 				receiver.receive(mergeExports(parts...))
 				receiver.requireContent(expected.model)
@@ -245,7 +256,8 @@ func TestIncrementalRepairMatchesModel(t *testing.T) {
 			leader.writeRandom(random, 20)
 			requireNoError(t, follower.BeginRepair(follower.getIndex()))
 			for range 10 {
-				follower.receive(leader.exportChanges(follower.GetState().Repair.ChangesThrough, 0, 1+random.IntN(4<<10)))
+				follower.receive(leader.exportChanges(follower.GetState().Repair.ChangesThrough, 0,
+					1+random.IntN(4<<10)))
 				leader.writeBatch(random)
 				follower.disturb(random)
 			}

@@ -74,7 +74,8 @@ func TestCompactionsArePacedUntilBacklog(t *testing.T) {
 	store := openSourceWithConfig(t, EngineConfig{FS: vfs.NewMem(), CompactionPacer: pacer})
 	flushOverlappingTables := func(tableCount int) {
 		for range tableCount {
-			store.write(newPut("a", nil), newPut(formatKey(int(store.getIndex())), generateBytes(random, 1<<20)), newPut("z", nil))
+			store.write(newPut("a", nil), newPut(formatKey(int(store.getIndex())), generateBytes(random, 1<<20)),
+				newPut("z", nil))
 			requireNoError(t, store.Flush())
 		}
 	}

@@ -58,7 +58,8 @@ func (n *testNode) releaseTransfer(transfer *clusterpb.Transfer) {
 	for _, file := range transfer.ListStagedFiles() {
 		n.area.MarkApplied(testStoreID, file)
 	}
-	requireNoError(n.t, n.area.Collect(n.t.Context(), time.Now().Add(time.Hour), func(uint64) bool { return false }, unpaced))
+	requireNoError(n.t,
+		n.area.Collect(n.t.Context(), time.Now().Add(time.Hour), func(uint64) bool { return false }, unpaced))
 }
 
 func (n *testNode) appendCommand(index uint64, command *clusterpb.Command) {
@@ -137,9 +138,11 @@ func (r *powerLossRecorder) recordImages(operation errorfs.Op) error {
 		r.removedPaths = append(r.removedPaths, operation.Path)
 	}
 	for variant, fs := range []*vfs.MemFS{
-		r.CrashClone(vfs.CrashCloneCfg{}), r.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: r.random}), withRemovals,
+		r.CrashClone(vfs.CrashCloneCfg{}), r.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: r.random}),
+		withRemovals,
 	} {
-		name := fmt.Sprintf("%s,operation=%d,path=%s,variant=%d", r.progress.phase, operation.Kind, r.PathBase(operation.Path), variant)
+		name := fmt.Sprintf("%s,operation=%d,path=%s,variant=%d",
+			r.progress.phase, operation.Kind, r.PathBase(operation.Path), variant)
 		r.images = append(r.images, diskImage{r.progress, name, fs})
 	}
 	return nil
@@ -172,7 +175,9 @@ type powerLossRun struct {
 }
 
 func newPowerLossRun(t *testing.T) *powerLossRun {
-	recorder := &powerLossRecorder{MemFS: vfs.NewCrashableMem(), random: newRandom(2), progress: progress{phase: "open"}}
+	recorder := &powerLossRecorder{
+		MemFS: vfs.NewCrashableMem(), random: newRandom(2), progress: progress{phase: "open"},
+	}
 	node := openTestNode(t, errorfs.Wrap(recorder, errorfs.InjectorFunc(recorder.recordImages)))
 	return &powerLossRun{recorder, node, nil, map[uint64]*clusterpb.StoreState{0: newEmptyState()}}
 }
@@ -199,7 +204,8 @@ func (r *powerLossRun) commitTransfer(parts ...exported) {
 	r.peer.receive(part)
 	r.beginPhase("staging")
 	r.node.stageTransfer(part)
-	r.commitCommand("ingest", &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: &clusterpb.Ingest{Transfer: part.transfer}}})
+	r.commitCommand("ingest",
+		&clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: &clusterpb.Ingest{Transfer: part.transfer}}})
 	if part.transfer.Changes.GetFile().NeedsStaging() {
 		r.flushStore("change-batch")
 	}
@@ -211,7 +217,8 @@ func (r *powerLossRun) commitWrites(random *rand.Rand, writeCount int) {
 	for range writeCount {
 		mutations := generateMutations(random)
 		r.peer.write(mutations...)
-		r.commitCommand("write", &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: &clusterpb.Write{Mutations: mutations}}})
+		r.commitCommand("write",
+			&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: &clusterpb.Write{Mutations: mutations}}})
 	}
 }
 
@@ -286,7 +293,9 @@ func (s *testStore) requireIntactRecords() {
 func TestPowerLossDuringMove(t *testing.T) {
 	run := newPowerLossRun(t)
 	run.runMove()
-	phases := []string{"open", "append", "staging", "ingest", "change-batch", "collection", "flush", "truncation", "compaction"}
+	phases := []string{
+		"open", "append", "staging", "ingest", "change-batch", "collection", "flush", "truncation", "compaction",
+	}
 	run.checkImages(t, phases, func(node *testNode, promised progress) {
 		lastIndex, _ := node.log.LastIndex()
 		if lastIndex < promised.loggedIndex || node.getIndex() < promised.durableIndex {

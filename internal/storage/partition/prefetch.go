@@ -93,15 +93,16 @@ func (s *Store) scanDenseRecords(records []trackedRecord) ([]trackedRecord, erro
 		return budgetBytes > 0
 	}
 	// The scan ends at the last record's key, so admitKey never removes that record.
-	err = view.ScanGated(records[0].key, append(bytes.Clone(records[len(records)-1].key), 0), admitKey, func(key, value []byte) bool {
-		if bytes.Equal(records[0].key, key) {
-			records[0].setStoredValue(hasher, value)
-			records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
-		} else {
-			budgetBytes -= len(value)
-		}
-		return budgetBytes > 0 && len(records) > 0
-	})
+	err = view.ScanGated(records[0].key, append(bytes.Clone(records[len(records)-1].key), 0), admitKey,
+		func(key, value []byte) bool {
+			if bytes.Equal(records[0].key, key) {
+				records[0].setStoredValue(hasher, value)
+				records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
+			} else {
+				budgetBytes -= len(value)
+			}
+			return budgetBytes > 0 && len(records) > 0
+		})
 	if budgetBytes > 0 {
 		return nil, err // The scan reached the last key, so the records that are left are absent.
 	}
@@ -140,7 +141,8 @@ func (s *Store) readRecords(records []trackedRecord) error {
 		}
 		if absentCount < minAbsentRunKeys {
 			// The write that follows adds the key to the cache.
-			err = s.records.visitValue(s.database, dataKey, false, func(value []byte) { record.setStoredValue(hasher, value) })
+			err = s.records.visitValue(s.database, dataKey, false,
+				func(value []byte) { record.setStoredValue(hasher, value) })
 		} else if value, isFound, seekError := seekValue(iterator, dataKey); isFound {
 			record.setStoredValue(hasher, value)
 		} else {

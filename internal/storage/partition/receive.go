@@ -65,7 +65,9 @@ func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
 // applyTransfer takes up to two atomic steps, the ingest and the change batch. Only the last sets
 // the applied index. A replay after the first alone rejects the chunks as covered, and applies the
 // change batch.
-func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
+func (s *Store) applyTransfer(
+	state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path PathFunc,
+) error {
 	s.deferral.renewAt(time.Now())
 	accepted, state := storemachine.PlanTransfer(state, transfer)
 	content, err := s.readFileContent(accepted.Changes.GetFile(), state.Coverage, path)
@@ -76,7 +78,8 @@ func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfe
 		state.AppliedIndex = index
 	}
 	addChunks := s.ingestChunks
-	if slices.ContainsFunc(accepted.Chunks, func(chunk *clusterpb.Chunk) bool { return len(chunk.File.GetInlineData()) > 0 }) {
+	if slices.ContainsFunc(accepted.Chunks,
+		func(chunk *clusterpb.Chunk) bool { return len(chunk.File.GetInlineData()) > 0 }) {
 		addChunks = s.writeChunks
 	}
 	isIngested, err := addChunks(accepted.Chunks, state, path)
@@ -92,7 +95,9 @@ func (s *Store) applyTransfer(state *clusterpb.StoreState, index uint64, transfe
 	return s.commitState(state)
 }
 
-func (s *Store) applyChanges(state *clusterpb.StoreState, index uint64, changes *clusterpb.ChangeBatch, content fileContent) error {
+func (s *Store) applyChanges(
+	state *clusterpb.StoreState, index uint64, changes *clusterpb.ChangeBatch, content fileContent,
+) error {
 	writer, err := s.newRecordWriter(state, []IndexedWrite{{Write: &clusterpb.Write{Mutations: content.mutations}}})
 	if err != nil {
 		return err
@@ -115,7 +120,9 @@ type fileContent struct {
 }
 
 // readFileContent verifies a file, which may be nil, and returns its results and its mutations in coverage.
-func (s *Store) readFileContent(file *clusterpb.File, coverage keyrange.Set, path PathFunc) (content fileContent, _ error) {
+func (s *Store) readFileContent(
+	file *clusterpb.File, coverage keyrange.Set, path PathFunc,
+) (content fileContent, _ error) {
 	if file == nil {
 		return content, nil
 	}
@@ -127,11 +134,13 @@ func (s *Store) readFileContent(file *clusterpb.File, coverage keyrange.Set, pat
 		content.results, err = decodeSegment(nil, segment)
 		return err
 	}
-	err = s.engine.scanTableWithResults(bytes.NewReader(encoded), int64(len(encoded)), visitSegment, func(key, value []byte, isDeleted bool) {
-		if keyrange.ContainsKey(coverage, key) {
-			content.mutations = append(content.mutations, &bulkmoverpb.Mutation{Key: bytes.Clone(key), Value: bytes.Clone(value), Delete: isDeleted})
-		}
-	})
+	err = s.engine.scanTableWithResults(bytes.NewReader(encoded), int64(len(encoded)), visitSegment,
+		func(key, value []byte, isDeleted bool) {
+			if keyrange.ContainsKey(coverage, key) {
+				content.mutations = append(content.mutations,
+					&bulkmoverpb.Mutation{Key: bytes.Clone(key), Value: bytes.Clone(value), Delete: isDeleted})
+			}
+		})
 	if err != nil {
 		return content, &FileError{File: file, Err: err}
 	}
@@ -148,7 +157,9 @@ func readVerifiedFile(fs vfs.FS, file *clusterpb.File, path PathFunc) ([]byte, e
 }
 
 // writeChunks is ingestChunks for inline files: their records go through the memtable.
-func (s *Store) writeChunks(chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc) (isWritten bool, err error) {
+func (s *Store) writeChunks(
+	chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc,
+) (isWritten bool, err error) {
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	var dataKey []byte
@@ -169,7 +180,9 @@ func (s *Store) writeChunks(chunks []*clusterpb.Chunk, state *clusterpb.StoreSta
 
 // ingestChunks ingests the files of chunks together with state. If no chunk has a file, it does
 // nothing and returns false.
-func (s *Store) ingestChunks(chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc) (isIngested bool, err error) {
+func (s *Store) ingestChunks(
+	chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc,
+) (isIngested bool, err error) {
 	fs := s.engine.fs
 	var inputs []string
 	// Pebble removes the inputs of a successful ingest.
@@ -209,7 +222,9 @@ func (s *Store) ingestChunks(chunks []*clusterpb.Chunk, state *clusterpb.StoreSt
 	if err := s.flushDatabase(); err != nil {
 		return false, err
 	}
-	err = s.publishState(state, func() error { return s.database.Ingest(context.Background(), append(inputs, statePath)) })
+	err = s.publishState(state, func() error {
+		return s.database.Ingest(context.Background(), append(inputs, statePath))
+	})
 	if err != nil {
 		return false, fmt.Errorf("ingest %d chunks into store %s: %w", len(inputs), s.directory, err)
 	}

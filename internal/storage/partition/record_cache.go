@@ -102,8 +102,11 @@ func (r *cachedRecords) resume() {
 	}
 }
 
-// visitValue is the function of that name for the current content of database. It caches the result if addsEntry is set.
-func (r *cachedRecords) visitValue(database *pebble.DB, dataKey []byte, addsEntry bool, visit func(value []byte)) error {
+// visitValue is the function of that name for the current content of database. It caches the result if addsEntry is
+// set.
+func (r *cachedRecords) visitValue(
+	database *pebble.DB, dataKey []byte, addsEntry bool, visit func(value []byte),
+) error {
 	namespace := r.namespace.Load()
 	if namespace == 0 {
 		return visitValue(database, dataKey, visit)

@@ -66,7 +66,8 @@ func (e *Engine) removeFile(path string, meter *pacingMeter) error {
 	sizeBytes := info.Size()
 	if status, isReal := info.Sys().(*syscall.Stat_t); isReal && status.Nlink == 1 && isRegularFile(path) {
 		for ; sizeBytes > truncationStepBytes; sizeBytes -= truncationStepBytes {
-			if err := errors.Join(meter.addBytes(truncationStepBytes), os.Truncate(path, sizeBytes-truncationStepBytes)); err != nil {
+			if err := errors.Join(meter.addBytes(truncationStepBytes),
+				os.Truncate(path, sizeBytes-truncationStepBytes)); err != nil {
 				return err
 			}
 		}

@@ -22,7 +22,8 @@ func TestReceiverRejectsFileThatRemoveTruncatedDuringItsSend(t *testing.T) {
 	checksum := xxh3.Hash128(content)
 	file := &clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(len(content))}
 	stageFile := func(area *staging.Area, input io.Reader) error {
-		return area.Stage(t.Context(), storeID, file, func() (io.ReadCloser, error) { return io.NopCloser(input), nil }, unpaced)
+		return area.Stage(t.Context(), storeID, file,
+			func() (io.ReadCloser, error) { return io.NopCloser(input), nil }, unpaced)
 	}
 	sender, err := staging.Open(vfs.Default, t.TempDir())
 	requireNoError(t, err)
@@ -43,6 +44,7 @@ func TestReceiverRejectsFileThatRemoveTruncatedDuringItsSend(t *testing.T) {
 
 	requireNoError(t, stageFile(receiver, bytes.NewReader(content)))
 	if staged, err := os.ReadFile(receiver.GetPath(storeID, file)); err != nil || !bytes.Equal(staged, content) {
-		t.Errorf("the file from another holder has %d bytes and error %v, expected the original %d bytes", len(staged), err, len(content))
+		t.Errorf("the file from another holder has %d bytes and error %v, expected the original %d bytes",
+			len(staged), err, len(content))
 	}
 }

@@ -38,8 +38,10 @@ func TestRemoveTruncatesInStepsAndKeepsLinkedContent(t *testing.T) {
 	if err := newTestEngine(t, vfs.Default).Remove(t.Context(), directory, observer); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := os.Stat(directory + RemovedSuffix); !errors.Is(err, fs.ErrNotExist) || len(observer.sizes) != stepCount {
-		t.Errorf("the directory's status is %v after file sizes %v; expected no directory after %d sizes", err, observer.sizes, stepCount)
+	if _, err := os.Stat(directory + RemovedSuffix); !errors.Is(err, fs.ErrNotExist) ||
+		len(observer.sizes) != stepCount {
+		t.Errorf("the directory's status is %v after file sizes %v; expected no directory after %d sizes",
+			err, observer.sizes, stepCount)
 	}
 	for _, path := range []string{staged, staged + ".target"} {
 		if kept, err := os.ReadFile(path); err != nil || len(kept) != len(content) {

@@ -41,7 +41,8 @@ func TestDigestMatchesReferenceImplementation(t *testing.T) {
 	for _, valueBytes := range []int{0, 1, 100, 1000, 100000} {
 		store.write(newPut(fmt.Sprint("key", valueBytes), make([]byte, valueBytes)))
 	}
-	if actual, expected := store.GetState().Summary.FormatDigest(), "48ff899946a3e818e1beef43f2bb9b6e"; actual != expected {
+	if actual, expected :=
+		store.GetState().Summary.FormatDigest(), "48ff899946a3e818e1beef43f2bb9b6e"; actual != expected {
 		t.Errorf("digest is %s, expected %s", actual, expected)
 	}
 }
@@ -53,7 +54,8 @@ func TestAppliedIndexesAreRefused(t *testing.T) {
 	_, repeatedErr := store.ApplyWrites([]IndexedWrite{{2, write}})
 	_, descendingErr := store.ApplyWrites([]IndexedWrite{{4, write}, {3, write}})
 	for position, err := range []error{
-		repeatedErr, descendingErr, store.Advance(2), store.BeginMove(1, 0), store.Create(3), store.ApplyTransfer(2, nil, getStagedPath),
+		repeatedErr, descendingErr, store.Advance(2), store.BeginMove(1, 0), store.Create(3),
+		store.ApplyTransfer(2, nil, getStagedPath),
 	} {
 		if err == nil {
 			t.Errorf("call %d succeeded", position)
@@ -135,7 +137,8 @@ func TestExportReadsOneSnapshot(t *testing.T) {
 	source.compactAll()
 	chunk, chunkBuffer, err := view.ExportChunk(t.Context(), newRange("", ""), 1<<20, unpaced)
 	requireNoError(t, err)
-	batch, batchBuffer, err := view.ExportChanges(t.Context(), &clusterpb.ExportRequest_Changes{From: 2, MaxThrough: 100}, 1<<20, unpaced)
+	batch, batchBuffer, err := view.ExportChanges(t.Context(),
+		&clusterpb.ExportRequest_Changes{From: 2, MaxThrough: 100}, 1<<20, unpaced)
 	requireNoError(t, err)
 	if chunk.SnapshotIndex != 3 || batch.SnapshotIndex != 3 || batch.Through != 3 {
 		t.Fatalf("chunk %v and batch %v are not both at the view's index 3", chunk, batch)
@@ -171,10 +174,11 @@ func TestChangeIndexIsTrimmedAndRefusesIndexesBelowItsFloor(t *testing.T) {
 	state, view := source.GetState(), source.openView()
 	defer view.Close()
 	var storedBytes uint64
-	requireNoError(t, view.scanBounds(newChangeBounds(0, state.AppliedIndex), nil, func(key, value []byte) (bool, error) {
-		storedBytes += uint64(len(key) + len(value))
-		return true, nil
-	}))
+	requireNoError(t, view.scanBounds(newChangeBounds(0, state.AppliedIndex), nil,
+		func(key, value []byte) (bool, error) {
+			storedBytes += uint64(len(key) + len(value))
+			return true, nil
+		}))
 	if storedBytes != state.ChangeIndexAddedBytes-state.ChangeIndexTrimmedBytes ||
 		storedBytes > minChangeIndexBytes+2*uint64(len(key)) || storedBytes < minChangeIndexBytes/2 {
 		t.Errorf("the change index holds %d bytes with limit %d and state %v", storedBytes, minChangeIndexBytes, state)
@@ -188,7 +192,8 @@ func TestCheckpointBehindExportIndexIsNotComparable(t *testing.T) {
 	destination, olderChanges := newDestination(source), source.exportChanges(1, 0, 1<<20)
 	source.write(newPut("a", nil))
 	destination.receive(mergeExports(source.exportChunk(newRange("", ""), 1<<20), olderChanges))
-	if checkpoint := destination.GetState().Move; checkpoint.ExporterSummary == nil || storemachine.IsComparable(checkpoint) {
+	if checkpoint := destination.GetState().Move; checkpoint.ExporterSummary == nil ||
+		storemachine.IsComparable(checkpoint) {
 		t.Errorf("checkpoint %v has no summary or is comparable, although the store has data from index 2", checkpoint)
 	}
 }
@@ -239,7 +244,9 @@ func TestRepairAdoptsPeerStateAndRaisesFloor(t *testing.T) {
 
 func TestRecordsLargerThanChunkAreMoved(t *testing.T) {
 	source, random := newSource(t), newRandom(1)
-	for _, key := range []string{"\x00", "a", "a\x00", "a\xff", "\xff", string(generateBytes(random, bulkmoverpb.MaxKeyBytes))} {
+	for _, key := range []string{
+		"\x00", "a", "a\x00", "a\xff", "\xff", string(generateBytes(random, bulkmoverpb.MaxKeyBytes)),
+	} {
 		source.write(newPut(key, generateBytes(random, 100<<10)))
 	}
 	source.write(newPut("largest", generateBytes(random, bulkmoverpb.MaxValueBytes)), newPut("empty", nil))

@@ -18,7 +18,8 @@ import (
 
 func TestManyStoresLeaveBlockCacheItsSize(t *testing.T) {
 	const cacheBytes, memtableBytes = 16 << 20, 8 << 20
-	store := openSourceWithConfig(t, EngineConfig{FS: vfs.NewMem(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes})
+	store := openSourceWithConfig(t,
+		EngineConfig{FS: vfs.NewMem(), CacheBytes: cacheBytes, MemtableBytes: memtableBytes})
 	for storeIndex := range 100 {
 		idle, err := store.engine.Open(fmt.Sprint("/", storeIndex))
 		requireNoError(t, err)
@@ -30,8 +31,10 @@ func TestManyStoresLeaveBlockCacheItsSize(t *testing.T) {
 	}
 	store.waitForCompactions()
 	store.requireContent(store.model)
-	if usedBytes := store.engine.blockCache.Metrics().Size; usedBytes < cacheBytes/2 || usedBytes > 2*(cacheBytes+memtableBytes) {
-		t.Errorf("the block cache holds %d bytes; CacheBytes is %d and MemtableBytes is %d", usedBytes, cacheBytes, memtableBytes)
+	if usedBytes := store.engine.blockCache.Metrics().Size; usedBytes < cacheBytes/2 ||
+		usedBytes > 2*(cacheBytes+memtableBytes) {
+		t.Errorf("the block cache holds %d bytes; CacheBytes is %d and MemtableBytes is %d",
+			usedBytes, cacheBytes, memtableBytes)
 	}
 }
 
@@ -80,7 +83,9 @@ func BenchmarkThousandStores(b *testing.B) {
 				err = store.Create(1)
 			}
 			for keyIndex := 0; keyIndex < 100 && err == nil; keyIndex++ {
-				write := &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{newPut(formatKey(keyIndex), generateBytes(random, 10_000))}}
+				write := &clusterpb.Write{
+					Mutations: []*bulkmoverpb.Mutation{newPut(formatKey(keyIndex), generateBytes(random, 10_000))},
+				}
 				_, err = store.ApplyWrites([]IndexedWrite{{store.GetState().AppliedIndex + 1, write}})
 			}
 			return err
@@ -105,7 +110,8 @@ func TestManyChunksAreNeitherRewrittenNorLeftInL0(t *testing.T) {
 	}
 	destination.waitForCompactions()
 	waitUntil(t, "L0 is compacted", func() bool { return destination.database.Metrics().Levels[0].Sublevels <= 4 })
-	if rewrittenBytes, storedBytes := destination.getRewrittenBytes(), destination.GetStoredBytes(); rewrittenBytes > storedBytes/10 {
+	if rewrittenBytes, storedBytes :=
+		destination.getRewrittenBytes(), destination.GetStoredBytes(); rewrittenBytes > storedBytes/10 {
 		t.Errorf("flushes and compactions wrote %d bytes for a store of %d", rewrittenBytes, storedBytes)
 	}
 }

@@ -19,7 +19,10 @@ import (
 // exportChangesFor exports the batch that a mover would request for a receiver in state.
 func (s *testStore) exportChangesFor(state *clusterpb.StoreState, maxThrough uint64) exported {
 	s.t.Helper()
-	request := &clusterpb.ExportRequest_Changes{From: state.Move.ChangesThrough, MaxThrough: maxThrough, SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move)}
+	request := &clusterpb.ExportRequest_Changes{
+		From: state.Move.ChangesThrough, MaxThrough: maxThrough,
+		SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move),
+	}
 	return s.exportRequestedChanges(request, 1<<20)
 }
 
@@ -28,12 +31,14 @@ func TestChangeBatchOmitsTheWritesThatChunksContain(t *testing.T) {
 	destination := newDestination(source)
 	for round, keyRange := range []*clusterpb.KeyRange{newRange("", "b"), newRange("b", "c")} {
 		destination.receive(source.exportChunk(keyRange, 1<<20))
-		source.write(newPut(fmt.Sprint("a", round), nil), newPut(fmt.Sprint("b", round), nil), newPut(fmt.Sprint("c", round), nil))
+		source.write(newPut(fmt.Sprint("a", round), nil), newPut(fmt.Sprint("b", round), nil),
+			newPut(fmt.Sprint("c", round), nil))
 	}
 	part := source.exportChangesFor(destination.GetState(), 0)
 	content, err := destination.readFileContent(part.transfer.Changes.File, keyrange.NewFull(), getStagedPath)
 	requireNoError(t, err)
-	if !slices.EqualFunc(content.mutations, []string{"a0", "a1", "b1"}, func(m *bulkmoverpb.Mutation, key string) bool { return string(m.Key) == key }) {
+	if !slices.EqualFunc(content.mutations, []string{"a0", "a1", "b1"},
+		func(m *bulkmoverpb.Mutation, key string) bool { return string(m.Key) == key }) {
 		t.Errorf("the batch has %v, expected a0, a1 and b1", content.mutations)
 	}
 	destination.receive(source.exportChunk(newRange("c", ""), 1<<20))
@@ -63,7 +68,8 @@ func TestSnapshotBoundsAreLimitedInBytes(t *testing.T) {
 		destination.receive(source.exportChunk(newRange(start, end), 1<<20))
 		start = end
 	}
-	if sizeBytes := proto.Size(destination.GetState().Move); sizeBytes > int(storemachine.NewSnapshotBoundLimit().MaxBytes)+bulkmoverpb.MaxKeyBytes {
+	if sizeBytes := proto.Size(destination.GetState().Move); sizeBytes > int(
+		storemachine.NewSnapshotBoundLimit().MaxBytes)+bulkmoverpb.MaxKeyBytes {
 		t.Errorf("the checkpoint is %d bytes", sizeBytes)
 	}
 	part := source.exportChangesFor(destination.GetState(), 0)
@@ -127,7 +133,8 @@ func TestOmittedWritesAreNeverLost(t *testing.T) {
 				part := pending[len(pending)-1-random.IntN(min(len(pending), 8))]
 				destination.receive(part)
 				after := destination.GetState()
-				if changes := part.transfer.Changes; len(changes.GetSnapshotBounds()) > 0 && changes.From == state.Move.ChangesThrough {
+				if changes := part.transfer.Changes; len(changes.GetSnapshotBounds()) > 0 &&
+					changes.From == state.Move.ChangesThrough {
 					verdictCounts[after.Move.ChangesThrough == changes.Through]++
 				}
 				for keyIndex, indexes := range writeIndexes {
@@ -135,11 +142,14 @@ func TestOmittedWritesAreNeverLost(t *testing.T) {
 					value, _, err := destination.Get(key)
 					requireNoError(t, err)
 					for _, index := range indexes {
-						isRequired := index <= after.Move.ChangesThrough || slices.ContainsFunc(after.Move.SnapshotBounds, func(bound *clusterpb.SnapshotBound) bool {
-							return index <= bound.Index && bytes.Compare(key, bound.StartKey) >= 0
-						})
-						if isRequired && keyrange.ContainsKey(after.Coverage, key) && string(value) < formatKey(int(index)) {
-							t.Fatalf("%s is %q and lacks its write at index %d, at checkpoint {%v}", key, value, index, after.Move)
+						isRequired := index <= after.Move.ChangesThrough ||
+							slices.ContainsFunc(after.Move.SnapshotBounds, func(bound *clusterpb.SnapshotBound) bool {
+								return index <= bound.Index && bytes.Compare(key, bound.StartKey) >= 0
+							})
+						if isRequired && keyrange.ContainsKey(after.Coverage, key) &&
+							string(value) < formatKey(int(index)) {
+							t.Fatalf("%s is %q and lacks its write at index %d, at checkpoint {%v}",
+								key, value, index, after.Move)
 						}
 					}
 				}
@@ -149,6 +159,7 @@ func TestOmittedWritesAreNeverLost(t *testing.T) {
 		destination.requireContent(source.model)
 	})
 	if verdictCounts[true] < 50 || verdictCounts[false] < 10 {
-		t.Errorf("the counts of accepted and rejected batches with bounds are %v, expected at least 50 and 10", verdictCounts)
+		t.Errorf("the counts of accepted and rejected batches with bounds are %v, expected at least 50 and 10",
+			verdictCounts)
 	}
 }

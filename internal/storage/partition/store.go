@@ -89,7 +89,9 @@ func (s *Store) classifyOpenError(err error) error {
 
 func (s *Store) openDatabase() error {
 	// Pebble creates an empty write-ahead log despite DisableWAL. Its replay would triple the memtables.
-	if err := s.removeFiles(func(name string) bool { return strings.HasSuffix(name, ".log") }); ignoreNotExist(err) != nil {
+	if err := s.removeFiles(func(name string) bool {
+		return strings.HasSuffix(name, ".log")
+	}); ignoreNotExist(err) != nil {
 		return err
 	}
 	scheduler := s.engine.compactions.newScheduler(&s.deferral)

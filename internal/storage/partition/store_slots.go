@@ -15,7 +15,8 @@ type storeSlots struct {
 func (s *storeSlots) acquireSlot() error {
 	if s.usedCount.Add(1) > s.limit {
 		s.releaseSlot()
-		return fmt.Errorf("the node has %d open stores, the most that its memory limit and open file limit permit", s.limit)
+		return fmt.Errorf("the node has %d open stores, the most that its memory limit and open file limit permit",
+			s.limit)
 	}
 	return nil
 }

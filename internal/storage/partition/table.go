@@ -53,7 +53,9 @@ func (b *tableBuilder) finish() (*clusterpb.File, *Buffer, error) {
 		return nil, nil, fmt.Errorf("finish table: %w", err)
 	}
 	checksum := b.output.hasher.Sum128()
-	return &clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(buffer.Size())}, buffer, nil
+	return &clusterpb.File{
+		ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(buffer.Size()),
+	}, buffer, nil
 }
 
 // discard releases an unfinished table.
@@ -176,7 +178,8 @@ func copyVerifiedFile(output io.Writer, fs vfs.FS, path string, file *clusterpb.
 	block := bufferBlockPool.Get().(*bufferBlock)
 	defer bufferBlockPool.Put(block)
 	hasher := xxh3.New()
-	if _, err := io.CopyBuffer(io.MultiWriter(hasher, output), io.LimitReader(input, int64(file.Size)), block[:]); err != nil {
+	if _, err := io.CopyBuffer(io.MultiWriter(hasher, output), io.LimitReader(input, int64(file.Size)),
+		block[:]); err != nil {
 		return err
 	}
 	return compareChecksum(hasher.Sum128(), file)

@@ -17,7 +17,9 @@ const scanBufferCount = 3 * (bottomLevel + 1)
 // Pebble reads that way if the ReadEnv has a BufferPool, but sets one only for compactions. This wraps
 // the private function with which an iterator opens tables. TestBulkScansDoNotFillBlockCache fails if
 // another version of Pebble changes it. journal/export-speed.md has the alternatives.
-func (v *View) scanUncached(bounds *pebble.IterOptions, meter *pacingMeter, visit func(storedKey, value []byte) (bool, error)) error {
+func (v *View) scanUncached(
+	bounds *pebble.IterOptions, meter *pacingMeter, visit func(storedKey, value []byte) (bool, error),
+) error {
 	if v.iterator == nil {
 		return ErrClosed
 	}

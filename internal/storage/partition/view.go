@@ -45,7 +45,8 @@ func (s *Store) newView(hasSnapshot bool) (*View, error) {
 	s.replacementMutex.RLock()
 	defer s.replacementMutex.RUnlock()
 	sequence := s.sequence.Load()
-	view, reader := &View{store: s, state: s.GetState(), replacementCount: s.replacementCount.Load()}, pebble.Reader(s.database)
+	view, reader := &View{store: s, state: s.GetState(), replacementCount: s.replacementCount.Load()},
+		pebble.Reader(s.database)
 	if hasSnapshot {
 		view.snapshot = s.database.NewSnapshot()
 		reader = view.snapshot
@@ -122,7 +123,9 @@ func (v *View) Scan(start, end []byte, visit func(key, value []byte) bool) error
 }
 
 // scanBounds visits the stored keys within bounds until gate closes, or visit returns false or an error.
-func (v *View) scanBounds(bounds *pebble.IterOptions, gate keyGate, visit func(storedKey, value []byte) (bool, error)) error {
+func (v *View) scanBounds(
+	bounds *pebble.IterOptions, gate keyGate, visit func(storedKey, value []byte) (bool, error),
+) error {
 	if v.iterator == nil {
 		return ErrClosed
 	}
@@ -137,7 +140,9 @@ func (v *View) scanBounds(bounds *pebble.IterOptions, gate keyGate, visit func(s
 }
 
 // drainIterator visits the keys of iterator as scanBounds does, and closes it.
-func (v *View) drainIterator(iterator *pebble.Iterator, gate keyGate, visit func(storedKey, value []byte) (bool, error)) (err error) {
+func (v *View) drainIterator(
+	iterator *pebble.Iterator, gate keyGate, visit func(storedKey, value []byte) (bool, error),
+) (err error) {
 	isValid := func(position pebble.IterValidityState) bool { return position == pebble.IterValid && gate.isOpen() }
 	hasMore := isValid(iterator.SeekGEWithLimit(nil, gate))
 	for ; hasMore; hasMore = hasMore && err == nil && isValid(iterator.NextWithLimit(gate)) {

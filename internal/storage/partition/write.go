@@ -144,7 +144,8 @@ func (w *recordWriter) close() {
 
 func (w *recordWriter) applyWrite(write IndexedWrite) (WriteResult, error) {
 	isConditionMet := w.isConditionMet(write.Write.GetCondition())
-	result, changesRecords, err := storemachine.ApplyWrite(w.state, write.Index, write.Write, isConditionMet, &w.results)
+	result, changesRecords, err := storemachine.ApplyWrite(w.state, write.Index, write.Write,
+		isConditionMet, &w.results)
 	if err != nil || !changesRecords {
 		w.takeRecords(len(write.Write.GetMutations()))
 		return result, err
@@ -163,8 +164,8 @@ func (r *trackedRecord) meetsCondition(condition *clusterpb.Write_Condition) boo
 	return !condition.ExpectedAbsent && bytes.Equal(r.value, condition.ExpectedValue)
 }
 
-// applyMutations applies mutations to the tracked records, and lists them in the change index at the applied index unless
-// the store is under repair.
+// applyMutations applies mutations to the tracked records, and lists them in the change index at the applied index
+// unless the store is under repair.
 func (w *recordWriter) applyMutations(mutations []*bulkmoverpb.Mutation) error {
 	for position, record := range w.takeRecords(len(mutations)) {
 		mutation := mutations[position]

@@ -26,7 +26,8 @@ func TestWriteRateCountsChangesButNotChunks(t *testing.T) {
 	source.write(newPut("first", generateBytes(newRandom(1), 1<<20)))
 	destination := newDestination(source)
 	if destination.catchUp(source); source.GetWriteRate() == 0 || destination.GetWriteRate() != 0 {
-		t.Errorf("after the chunk the rates are %d and %d; expected only the source's to be positive", source.GetWriteRate(), destination.GetWriteRate())
+		t.Errorf("after the chunk the rates are %d and %d; expected only the source's to be positive",
+			source.GetWriteRate(), destination.GetWriteRate())
 	}
 	source.write(newPut("second", make([]byte, 1<<20)))
 	if destination.catchUp(source); destination.GetWriteRate() == 0 {

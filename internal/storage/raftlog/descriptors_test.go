@@ -42,7 +42,9 @@ func (fs *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	return fs.countFile(fs.FS.Open(name, options...))
 }
 
-func (fs *countingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (fs *countingFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	return fs.countFile(fs.FS.OpenReadWrite(name, category, options...))
 }
 

@@ -171,7 +171,8 @@ func TestFullDiskUsesRecycledSegments(t *testing.T) {
 				requireNoError(t, l.Truncate(newSnapshot(index-1, 1)))
 			}
 		}
-		if actual, expected := describeLog(t, openTestLog(t, disk.CrashClone(vfs.CrashCloneCfg{}))), describeLog(t, l); actual != expected {
+		if actual, expected := describeLog(t, openTestLog(t, disk.CrashClone(vfs.CrashCloneCfg{}))), describeLog(t,
+			l); actual != expected {
 			t.Fatalf("state after power loss is %s, expected %s", actual, expected)
 		}
 	})
@@ -207,8 +208,12 @@ func TestBlockedIODoesNotBlockOtherCalls(t *testing.T) {
 		call    func(*Log) error
 		canSync bool
 	}{
-		"sync":          {errorfs.OpFileSyncData, "", func(l *Log) error { return errors.Join(l.SetMetadata(nil), l.Sync()) }, false},
-		"write":         {errorfs.OpFileWriteAt, "", func(l *Log) error { return errors.Join(l.SetMetadata(nil), l.Sync()) }, false},
+		"sync": {
+			errorfs.OpFileSyncData, "", func(l *Log) error { return errors.Join(l.SetMetadata(nil), l.Sync()) }, false,
+		},
+		"write": {
+			errorfs.OpFileWriteAt, "", func(l *Log) error { return errors.Join(l.SetMetadata(nil), l.Sync()) }, false,
+		},
 		"manifest sync": {errorfs.OpFileSync, nextManifestName, truncateLog, true},
 		"recycling":     {errorfs.OpRename, ".segment", truncateLog, true},
 	} {
@@ -217,7 +222,8 @@ func TestBlockedIODoesNotBlockOtherCalls(t *testing.T) {
 				var shouldBlock atomic.Bool
 				unblocked := make(chan struct{})
 				l := openTestLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-					if operation.Kind == testCase.kind && strings.HasSuffix(operation.Path, testCase.path) && shouldBlock.Swap(false) {
+					if operation.Kind == testCase.kind && strings.HasSuffix(operation.Path, testCase.path) &&
+						shouldBlock.Swap(false) {
 						<-unblocked
 					}
 					return nil
@@ -258,7 +264,8 @@ func TestGroupCommitIsOneWriteAndOneSync(t *testing.T) {
 		requireNoError(t, l.Append(&raftpb.HardState{Term: new(uint64(1))}, newEntries(index, make([]byte, 100))))
 	}
 	requireNoError(t, errors.Join(l.Sync(), l.Sync()))
-	if expected := []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData}; !slices.Equal(operations, expected) {
+	if expected := []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData}; !slices.Equal(operations,
+		expected) {
 		t.Fatalf("operation kinds are %v, expected %v", operations, expected)
 	}
 }
@@ -277,7 +284,8 @@ func TestConcurrentAppendSyncTruncateAndRead(t *testing.T) {
 				return nil
 			}
 			for i, entry := range entries {
-				if index := firstIndex + uint64(i); entry.GetIndex() != index || !bytes.Equal(entry.Data, getData(index)) {
+				if index := firstIndex + uint64(i); entry.GetIndex() != index ||
+					!bytes.Equal(entry.Data, getData(index)) {
 					return fmt.Errorf("entry %d has wrong content", index)
 				}
 			}
@@ -309,7 +317,8 @@ func TestLargeEntryOnDiskIsNotCached(t *testing.T) {
 	}
 	data := bytes.Repeat([]byte("0123456789abcdefgh"), 2<<20)
 	appendSyncedEntry(t, l, data)
-	if retainedBytes := int(l.cache.sizeBytes) + cap(l.writer.buffer) + cap(l.writer.idleBuffer); retainedBytes > 1<<20 {
+	if retainedBytes := int(l.cache.sizeBytes) + cap(l.writer.buffer) +
+		cap(l.writer.idleBuffer); retainedBytes > 1<<20 {
 		t.Errorf("log retains %d bytes of memory, expected at most 1 MiB", retainedBytes)
 	}
 	requireNoError(t, l.Close())

@@ -19,7 +19,8 @@ func FuzzDecodeRecord(f *testing.F) {
 		_, _, _ = decodeRecord(data, seed, offset) // must not panic
 		encoded := append(make([]byte, headerBytes), data...)
 		sealRecord(encoded, seed, offset, offset, kindMetadata, true)
-		if header, payload, err := decodeRecord(encoded, seed, offset); err != nil || !bytes.Equal(payload, data) || header.syncedOffset != offset {
+		if header, payload, err := decodeRecord(encoded, seed, offset); err != nil || !bytes.Equal(payload, data) ||
+			header.syncedOffset != offset {
 			t.Fatalf("decoded %+v, %x, %v, expected payload %x", header, payload, err, data)
 		}
 		if _, _, err := decodeRecord(encoded, seed, offset+1+uint64(position)); err == nil {
@@ -38,7 +39,9 @@ func FuzzOpen(f *testing.F) {
 	encodedManifest, _ := encodeManifest(manifest{snapshot: newSnapshot(1, 1), metadata: []byte("x")})
 	entry, _ := proto.Marshal(newEntries(2, []byte("data"))[0])
 	hardState, _ := proto.Marshal(&raftpb.HardState{Term: new(uint64(3))})
-	f.Add(encodedManifest, bytes.Join([][]byte{{byte(kindEntry), byte(len(entry))}, entry, {byte(kindHardState), byte(len(hardState))}, hardState}, nil))
+	f.Add(encodedManifest, bytes.Join([][]byte{
+		{byte(kindEntry), byte(len(entry))}, entry, {byte(kindHardState), byte(len(hardState))}, hardState,
+	}, nil))
 	f.Fuzz(func(t *testing.T, manifestData, records []byte) {
 		if len(manifestData) < 8 || len(records) > 1000 {
 			t.Skip("manifest has no checksum, or records exceed one segment")

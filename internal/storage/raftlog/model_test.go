@@ -49,8 +49,10 @@ func openTestLog(t testing.TB, fs vfs.FS) *Log {
 
 func newSnapshot(index, term uint64) *raftpb.Snapshot {
 	return &raftpb.Snapshot{
-		Data:     fmt.Appendf(nil, "catalog at %d", index),
-		Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: &raftpb.ConfState{Voters: []uint64{1, index + 2}}},
+		Data: fmt.Appendf(nil, "catalog at %d", index),
+		Metadata: &raftpb.SnapshotMetadata{
+			Index: &index, Term: &term, ConfState: &raftpb.ConfState{Voters: []uint64{1, index + 2}},
+		},
 	}
 }
 
@@ -69,7 +71,10 @@ type model struct {
 }
 
 func newModel(t testing.TB, seed uint64) *model {
-	return &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), expected: raft.NewMemoryStorage(), term: 1, beforeOperation: func() {}}
+	return &model{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), expected: raft.NewMemoryStorage(), term: 1,
+		beforeOperation: func() {},
+	}
 }
 
 func getBounds(storage raft.Storage) (firstIndex, lastIndex uint64) {
@@ -189,7 +194,8 @@ func (m *model) compareAnswers() {
 	for range 6 {
 		low := m.drawIndex(max(firstIndex, 2)-2, lastIndex+1)
 		actualTerm, actualErr := m.log.Term(low)
-		if expectedTerm, expectedErr := m.expected.Term(low); actualTerm != expectedTerm || !errors.Is(actualErr, expectedErr) {
+		if expectedTerm, expectedErr := m.expected.Term(low); actualTerm != expectedTerm ||
+			!errors.Is(actualErr, expectedErr) {
 			m.t.Fatalf("Term(%d) = %d, %v, expected %d, %v", low, actualTerm, actualErr, expectedTerm, expectedErr)
 		}
 		high := m.drawIndex(low, lastIndex+1)
@@ -202,7 +208,8 @@ func (m *model) compareAnswers() {
 		maxBytes += m.random.Uint64N(3) - 1
 		actual, actualErr := m.log.Entries(low, high, maxBytes)
 		expected, expectedErr := m.expected.Entries(low, high, maxBytes)
-		if !errors.Is(actualErr, expectedErr) || !slices.EqualFunc(actual, expected, func(x, y *raftpb.Entry) bool { return proto.Equal(x, y) }) {
+		if !errors.Is(actualErr, expectedErr) ||
+			!slices.EqualFunc(actual, expected, func(x, y *raftpb.Entry) bool { return proto.Equal(x, y) }) {
 			m.t.Fatalf("Entries(%d, %d, %d) = %d entries, %v, expected %d entries, %v",
 				low, high, maxBytes, len(actual), actualErr, len(expected), expectedErr)
 		}
@@ -285,7 +292,8 @@ func checkImage(t *testing.T, image crashImage) {
 	}
 	defer l.Close()
 	if state := describeLog(t, l); !slices.Contains(image.allowedStates, state) {
-		t.Fatalf("power loss before %+v: state is\n%s\nexpected one of\n%s", image.operation, state, strings.Join(image.allowedStates, "\n"))
+		t.Fatalf("power loss before %+v: state is\n%s\nexpected one of\n%s",
+			image.operation, state, strings.Join(image.allowedStates, "\n"))
 	}
 	appendSyncedEntry(t, l, bytes.Repeat([]byte{1}, 100))
 	second, err := openWithLimits(image.fs.CrashClone(vfs.CrashCloneCfg{}), testDirectory, smallLimits)

@@ -37,7 +37,8 @@ type Directory struct {
 	lock                     io.Closer
 	log                      *raftlog.Log
 	catalog                  *catalog.Catalog
-	// By store ID, requiredIndexes has the last command that the log no longer holds, and commandIndexes those that it holds.
+	// By store ID, requiredIndexes has the last command that the log no longer holds, and commandIndexes those that it
+	// holds.
 	requiredIndexes map[uint64]uint64
 	commandIndexes  map[uint64][]uint64
 }
@@ -49,7 +50,8 @@ func Open(path, temporaryParent string) (_ *Directory, err error) {
 	}
 	d := &Directory{path: path, commandIndexes: map[uint64][]uint64{}}
 	if d.lock, err = vfs.Default.Lock(filepath.Join(path, "LOCK")); err != nil {
-		return nil, fmt.Errorf("cannot lock data directory %s; its node is running or it is not writable: %w", path, err)
+		return nil, fmt.Errorf("cannot lock data directory %s; its node is running or it is not writable: %w",
+			path, err)
 	}
 	if d.temporaryDirectory, err = os.MkdirTemp(temporaryParent, "bulkmover-salvage-"); err == nil {
 		err = d.replayLog()
@@ -156,7 +158,8 @@ func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read 
 	}
 	defer store.Close()
 	if err := d.replayStore(ctx, storeID, store); err != nil {
-		return fmt.Errorf("cannot bring this node's copy of partition %q to log index %d: %w", selected.Name, d.LastIndex, err)
+		return fmt.Errorf("cannot bring this node's copy of partition %q to log index %d: %w",
+			selected.Name, d.LastIndex, err)
 	}
 	if selected.IsRevoked && !keyrange.IsFull(store.GetState().Coverage) {
 		return fmt.Errorf("the move of partition %q was cancelled before it had copied every key range", selected.Name)
@@ -171,7 +174,8 @@ func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read 
 
 func (d *Directory) replayStore(ctx context.Context, storeID uint64, store *partition.Store) error {
 	if state := store.GetState(); state.Repair != nil || state.AppliedIndex < d.requiredIndexes[storeID] {
-		return fmt.Errorf("it is under repair or needs one; it has applied index %d and the log continues from %d", state.AppliedIndex, d.requiredIndexes[storeID])
+		return fmt.Errorf("it is under repair or needs one; it has applied index %d and the log continues from %d",
+			state.AppliedIndex, d.requiredIndexes[storeID])
 	}
 	stagedDirectory, err := d.copySubdirectory("staging", strconv.FormatUint(storeID, 10))
 	if err != nil {
@@ -187,7 +191,8 @@ func (d *Directory) replayStore(ctx context.Context, storeID uint64, store *part
 		}
 		command, err := replica.ReadLogCommand(d.log, index)
 		if err == nil {
-			err = store.ApplyCommand(index, command, func(file *clusterpb.File) string { return area.GetPath(storeID, file) })
+			err = store.ApplyCommand(index, command,
+				func(file *clusterpb.File) string { return area.GetPath(storeID, file) })
 		}
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return fmt.Errorf("apply index %d: %w", index, err)
