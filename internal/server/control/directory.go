@@ -65,13 +65,16 @@ func (s *session) findEntry(name string) (*clusterpb.DirectoryEntry, error) {
 		return nil, newNotFound("partition %q does not exist", name)
 	}
 	if entry.State == clusterpb.DirectoryEntry_STATE_CREATING {
-		return nil, newNotFound("partition %q does not exist yet: group %d has not confirmed its creation", name, entry.Group)
+		return nil, newNotFound("partition %q does not exist yet: group %d has not confirmed its creation",
+			name, entry.Group)
 	}
 	return entry, nil
 }
 
 // CreatePartition returns once the group serves the new, empty partition.
-func (s *Service) CreatePartition(ctx context.Context, request *bulkmoverpb.CreatePartitionRequest) (*bulkmoverpb.Partition, error) {
+func (s *Service) CreatePartition(
+	ctx context.Context, request *bulkmoverpb.CreatePartitionRequest,
+) (*bulkmoverpb.Partition, error) {
 	current, err := s.beginAction(ctx, "CreatePartition", request)
 	if err != nil {
 		return nil, err
@@ -87,7 +90,8 @@ func (s *Service) CreatePartition(ctx context.Context, request *bulkmoverpb.Crea
 		switch entry := current.entries[request.Name]; {
 		case entry == nil:
 		case entry.State == clusterpb.DirectoryEntry_STATE_DROPPING:
-			return bulkmoverpb.NewInvalid("partition %q still exists: group %d has not confirmed its drop", entry.Name, entry.Group)
+			return bulkmoverpb.NewInvalid("partition %q still exists: group %d has not confirmed its drop",
+				entry.Name, entry.Group)
 		default:
 			return bulkmoverpb.NewInvalid("partition %q already exists in group %d", entry.Name, entry.Group)
 		}
@@ -107,7 +111,9 @@ func (s *Service) CreatePartition(ctx context.Context, request *bulkmoverpb.Crea
 
 // DropPartition returns once neither the group nor the directory has the partition. It also releases
 // the copy that the partition's last move retained.
-func (s *Service) DropPartition(ctx context.Context, request *bulkmoverpb.PartitionRequest) (*bulkmoverpb.Empty, error) {
+func (s *Service) DropPartition(
+	ctx context.Context, request *bulkmoverpb.PartitionRequest,
+) (*bulkmoverpb.Empty, error) {
 	current, err := s.beginAction(ctx, "DropPartition", request)
 	if err != nil {
 		return nil, err
@@ -122,7 +128,8 @@ func (s *Service) DropPartition(ctx context.Context, request *bulkmoverpb.Partit
 			return newNotFound("partition %q does not exist", request.Name)
 		}
 		if id, isMoving := current.openMoveIDByPartition[entry.Name]; isMoving {
-			return bulkmoverpb.NewInvalid("partition %q cannot be dropped during move %d; cancel the move or wait for it", entry.Name, id)
+			return bulkmoverpb.NewInvalid(
+				"partition %q cannot be dropped during move %d; cancel the move or wait for it", entry.Name, id)
 		}
 		if err := current.checkNoPendingAbort(entry); err != nil {
 			return err
@@ -144,7 +151,9 @@ func (s *Service) DropPartition(ctx context.Context, request *bulkmoverpb.Partit
 }
 
 // beginIntent turns entry, which is in changes, into an intent. It requires mutex.
-func (s *session) beginIntent(changes *changeSet, entry *clusterpb.DirectoryEntry, state clusterpb.DirectoryEntry_State) (*partitionIntent, error) {
+func (s *session) beginIntent(
+	changes *changeSet, entry *clusterpb.DirectoryEntry, state clusterpb.DirectoryEntry_State,
+) (*partitionIntent, error) {
 	if len(s.intents) >= maxIntentCount {
 		return nil, newOverloaded("%d partition creations and drops are unfinished, which is the limit", len(s.intents))
 	}
@@ -164,7 +173,8 @@ func (s *session) waitForIntent(ctx context.Context, intent *partitionIntent, op
 	case <-intent.finished:
 		return intent.err
 	case <-ctx.Done():
-		return newOutcomeUnknown("the %s of partition %q is recorded but not confirmed; it continues when the partition's group and the control group are available", operation, name)
+		return newOutcomeUnknown("the %s of partition %q is recorded but not confirmed; it continues when the "+
+			"partition's group and the control group are available", operation, name)
 	}
 }
 
@@ -207,7 +217,8 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 		rejection = owner.proposeCommand(s.ctx, command)
 	}
 	if rejection != nil {
-		s.Logger.Warn("a group rejected a partition command", "owner_group", owner.id, "command", command, "error", rejection)
+		s.Logger.Warn("a group rejected a partition command", "owner_group", owner.id,
+			"command", command, "error", rejection)
 		intent.err = convertReadError(owner.id, rejection)
 	}
 	err := s.runTransaction(func(changes *changeSet) error {

@@ -16,11 +16,13 @@ func TestPartitionRequestsAreValidated(t *testing.T) {
 	move := c.startMove("p", 2, nil)
 	writeCount := c.log.getWriteCount()
 	type request = bulkmoverpb.CreatePartitionRequest
-	requireRefusal(c, (*Service).CreatePartition, &request{Name: "p", Group: 2}, reasonInvalid, "already exists in group 1")
+	requireRefusal(c, (*Service).CreatePartition, &request{Name: "p", Group: 2}, reasonInvalid,
+		"already exists in group 1")
 	requireRefusal(c, (*Service).CreatePartition, &request{Name: "q", Group: 9}, reasonNotFound, "group 9")
 	requireRefusal(c, (*Service).CreatePartition, &request{Name: "q"}, reasonInvalid, "control group")
 	requireRefusal(c, (*Service).CreatePartition, &request{Group: 1}, reasonInvalid, "0 bytes")
-	requireRefusal(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "p"}, reasonInvalid, fmt.Sprintf("move %d", move.Id))
+	requireRefusal(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "p"}, reasonInvalid,
+		fmt.Sprintf("move %d", move.Id))
 	unknown := &bulkmoverpb.PartitionRequest{Name: "q"}
 	requireRefusal(c, (*Service).DropPartition, unknown, reasonNotFound, `"q"`)
 	requireRefusal(c, (*Service).GetPartition, unknown, reasonNotFound, `"q"`)
@@ -34,7 +36,8 @@ func TestIntentsFinishWhenGroupReturns(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	c.groups[1].setLeader(0)
 	for _, name := range []string{"kept", "dropped"} {
-		_, err := c.getLeader().CreatePartition(newShortContext(t), &bulkmoverpb.CreatePartitionRequest{Name: name, Group: 1})
+		_, err := c.getLeader().CreatePartition(newShortContext(t),
+			&bulkmoverpb.CreatePartitionRequest{Name: name, Group: 1})
 		requireEqual(t, "whether the outcome is unknown", err != nil && bulkmoverpb.GetRefusal(err) == nil, true)
 	}
 	_, err := c.getLeader().DropPartition(newShortContext(t), &bulkmoverpb.PartitionRequest{Name: "dropped"})
@@ -55,8 +58,11 @@ func TestIntentsFinishWhenGroupReturns(t *testing.T) {
 func TestRejectedCreationLeavesNoEntry(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, Config{})
-	c.applyCommand(1, &clusterpb.Command{Kind: &clusterpb.Command_DropPartition{DropPartition: &clusterpb.DropPartition{Partition: "p", Id: 99}}})
-	requireRefusal(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 1}, reasonInvalid, "group 1")
+	c.applyCommand(1, &clusterpb.Command{
+		Kind: &clusterpb.Command_DropPartition{DropPartition: &clusterpb.DropPartition{Partition: "p", Id: 99}},
+	})
+	requireRefusal(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 1},
+		reasonInvalid, "group 1")
 	c.createPartition("p", 2)
 }
 
@@ -86,8 +92,10 @@ func TestLeaderlessGroupIsReportedWithoutItsRoute(t *testing.T) {
 	c.groups[1].setLeader(0)
 	_, err := c.getLeader().ListPartitions(newShortContext(t), nil)
 	refusal := bulkmoverpb.GetRefusal(err)
-	if refusal.GetReason() != bulkmoverpb.Refusal_REASON_UNAVAILABLE || refusal.Route != nil || !strings.Contains(err.Error(), "group 1") {
-		t.Fatalf("ListPartitions returned %v with %v; expected REASON_UNAVAILABLE that names group 1 and has no route", err, refusal)
+	if refusal.GetReason() != bulkmoverpb.Refusal_REASON_UNAVAILABLE || refusal.Route != nil ||
+		!strings.Contains(err.Error(), "group 1") {
+		t.Fatalf("ListPartitions returned %v with %v; expected REASON_UNAVAILABLE that names group 1 and has no route",
+			err, refusal)
 	}
 }
 
@@ -95,7 +103,8 @@ func TestVerifyPassesOnlyIfEveryReplicaAgrees(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, Config{})
 	c.createPartition("p", 1)
-	group, request, expectedDigest := c.groups[1], &bulkmoverpb.PartitionRequest{Name: "p"}, newFakeSummary().FormatDigest()
+	group, request, expectedDigest :=
+		c.groups[1], &bulkmoverpb.PartitionRequest{Name: "p"}, newFakeSummary().FormatDigest()
 
 	result := mustCall(c, (*Service).VerifyPartition, request)
 	if !result.Consistent || result.Digest != expectedDigest || result.Version != 7 || len(result.Replicas) != 3 {
@@ -111,7 +120,8 @@ func TestVerifyPassesOnlyIfEveryReplicaAgrees(t *testing.T) {
 	group.runLocked(func() { group.corruptNodeID = 0 })
 	group.servers[2].Stop()
 	result = mustCall(c, (*Service).VerifyPartition, request)
-	if replica := result.Replicas[2]; result.Consistent || replica.NodeId != 6 || replica.Error == "" || replica.Digest != "" {
+	if replica := result.Replicas[2]; result.Consistent || replica.NodeId != 6 || replica.Error == "" ||
+		replica.Digest != "" {
 		t.Fatalf("the verification with stopped node 6 is %v", result)
 	}
 }
@@ -121,7 +131,9 @@ func TestVerifyDetectsReplicaThatDivergedConsistently(t *testing.T) {
 	diverged.DigestLow++
 	var scans []replicaScan
 	for _, summary := range []*clusterpb.Summary{diverged, newFakeSummary(), newFakeSummary()} {
-		scans = append(scans, replicaScan{node: &bulkmoverpb.NodeAddress{}, response: &clusterpb.VerifyStoreResponse{Maintained: summary, Scanned: summary}})
+		scans = append(scans, replicaScan{node: &bulkmoverpb.NodeAddress{}, response: &clusterpb.VerifyStoreResponse{
+			Maintained: summary, Scanned: summary,
+		}})
 	}
 	result := buildVerification("p", scans)
 	requireEqual(t, "consistent", result.Consistent, false)

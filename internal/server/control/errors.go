@@ -54,5 +54,6 @@ func convertWriteError(groupID uint64, err error) error {
 	if isRejected(err) {
 		return convertReadError(groupID, err)
 	}
-	return newOutcomeUnknown("group %d did not confirm the request, which may still take effect: %s", groupID, getMessage(err))
+	return newOutcomeUnknown("group %d did not confirm the request, which may still take effect: %s",
+		groupID, getMessage(err))
 }

@@ -16,7 +16,8 @@ func runLifecycle(c *testCluster) {
 	t := c.t
 	createPartition := func(groupID uint64) {
 		waitUntil(t, "the partition exists", func() bool {
-			_, err := callLeader(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: groupID})
+			_, err := callLeader(c, (*Service).CreatePartition,
+				&bulkmoverpb.CreatePartitionRequest{Name: "p", Group: groupID})
 			if err != nil {
 				_, err = callLeader(c, (*Service).Lookup, &bulkmoverpb.LookupRequest{Partition: "p"})
 			}
@@ -27,14 +28,16 @@ func runLifecycle(c *testCluster) {
 	}
 	createPartition(1)
 
-	first := mustCall(c, (*Service).StartMove, &bulkmoverpb.StartMoveRequest{Partition: "p", DestinationGroup: 2, RequestId: "first"})
+	first := mustCall(c, (*Service).StartMove,
+		&bulkmoverpb.StartMoveRequest{Partition: "p", DestinationGroup: 2, RequestId: "first"})
 	c.waitForSource(first)
 	mustCall(c, (*Service).UpdateMove, &bulkmoverpb.UpdateMoveRequest{Id: first.Id, MaxRate: new(uint64(80))})
 	requireEqual(t, "max_rate at the source", c.groups[1].getMove(first.Id).Spec.Options.MaxRate, 80)
 	c.completeMove(first)
 	c.requireRoute("p", 2, 2)
 
-	second := mustCall(c, (*Service).StartMove, &bulkmoverpb.StartMoveRequest{Partition: "p", DestinationGroup: 1, RequestId: "second"})
+	second := mustCall(c, (*Service).StartMove,
+		&bulkmoverpb.StartMoveRequest{Partition: "p", DestinationGroup: 1, RequestId: "second"})
 	c.waitForSource(second)
 	cancelled := mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: second.Id})
 	requireEqual(t, "the abort reason", cancelled.Progress.AbortReason, CancelReason)
@@ -75,14 +78,18 @@ func TestLifecycleSurvivesEachFaultAtEachStep(t *testing.T) {
 	const stepCount = 20
 	var runs errgroup.Group
 	runs.SetLimit(stepCount)
-	for _, kind := range []faultKind{faultLost, faultApplied, faultDelayed, faultLeaderChangeBefore, faultLeaderChangeAfter} {
+	for _, kind := range []faultKind{
+		faultLost, faultApplied, faultDelayed, faultLeaderChangeBefore, faultLeaderChangeAfter,
+	} {
 		for step := 1; step <= stepCount; step++ {
 			runs.Go(func() error {
 				t.Run(fmt.Sprintf("%s_at_%d", kind, step), func(t *testing.T) {
 					c := startCluster(t, 2, Config{})
 					c.log.runLocked(func() { c.log.stepCount, c.log.faultStep, c.log.faultKind = 0, step, kind })
 					runLifecycle(c)
-					c.log.runLocked(func() { requireEqual(t, "whether the fault fired", c.log.stepCount >= step, true) })
+					c.log.runLocked(func() {
+						requireEqual(t, "whether the fault fired", c.log.stepCount >= step, true)
+					})
 				})
 				return nil
 			})
@@ -102,7 +109,8 @@ func TestReloadSeesWriteThatCommitsLate(t *testing.T) {
 	c.log.runLocked(func() { c.log.faultStep, c.log.faultKind = c.log.stepCount+1, faultDelayed })
 	_, err := callLeader(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 1})
 	requireEqual(t, "whether the outcome is unknown", err != nil && bulkmoverpb.GetRefusal(err) == nil, true)
-	requireRefusal(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 2}, reasonInvalid, "already exists in group 1")
+	requireRefusal(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 2},
+		reasonInvalid, "already exists in group 1")
 }
 
 func TestDeposedLeaderServesOnlyRoutes(t *testing.T) {
@@ -134,7 +142,8 @@ func TestStalePollsDoNotAbortCommittedMove(t *testing.T) {
 	c.commitMove(move)
 	c.log.changeLeader()
 	source.runLocked(func() { source.hiddenPollCount = 10 })
-	requireRefusal(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id}, reasonInvalid, "cannot be cancelled; to return partition \"p\" to group 1")
+	requireRefusal(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id}, reasonInvalid,
+		"cannot be cancelled; to return partition \"p\" to group 1")
 	c.markDelivered(move)
 	c.waitForState(move.Id, stateCompleted)
 	c.requireRoute("p", 2, 2)

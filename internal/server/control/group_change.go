@@ -14,7 +14,9 @@ const maxGroupChanges = 256
 // against the group's state, which the request then changes. Its result is therefore stored under
 // requestID, unless that is empty, and a repeated request gets the stored result. expectedNodeID is the
 // node that the request names, or 0.
-func (s *session) resolveGroupChange(requestID string, expectedNodeID uint64, resolve func() (*group, uint64, error)) (*group, uint64, error) {
+func (s *session) resolveGroupChange(
+	requestID string, expectedNodeID uint64, resolve func() (*group, uint64, error),
+) (*group, uint64, error) {
 	if err := validateRequestID(requestID); err != nil {
 		return nil, 0, err
 	}
@@ -29,7 +31,8 @@ func (s *session) resolveGroupChange(requestID string, expectedNodeID uint64, re
 				continue
 			}
 			if expectedNodeID != 0 && stored.NodeId != expectedNodeID {
-				return bulkmoverpb.NewInvalid("request_id %q was used for node %d, not node %d", requestID, stored.NodeId, expectedNodeID)
+				return bulkmoverpb.NewInvalid("request_id %q was used for node %d, not node %d",
+					requestID, stored.NodeId, expectedNodeID)
 			}
 			if target, nodeID = s.groups[stored.Group], stored.NodeId; target == nil {
 				return newNotFound("group %d was removed", stored.Group)
@@ -38,7 +41,8 @@ func (s *session) resolveGroupChange(requestID string, expectedNodeID uint64, re
 		}
 		if resolveError == nil {
 			kept := s.groupChanges[max(0, len(s.groupChanges)+1-maxGroupChanges):]
-			changes.groupChanges = append(slices.Clone(kept), &clusterpb.GroupChange{RequestId: requestID, Group: target.id, NodeId: nodeID})
+			changes.groupChanges = append(slices.Clone(kept),
+				&clusterpb.GroupChange{RequestId: requestID, Group: target.id, NodeId: nodeID})
 		}
 		return resolveError
 	})

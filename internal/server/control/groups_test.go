@@ -31,7 +31,8 @@ func TestRemoveGroupRequiresUnusedGroup(t *testing.T) {
 	waitUntil(t, "the release is recorded", func() bool { return !c.getMove(move.Id).Progress.SourceRetained })
 	mustCall(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 1})
 	requireEqual(t, "the state of the group's last move", c.getMove(move.Id).Progress.State, stateCompleted)
-	requireRefusal(c, (*Service).StartMove, &bulkmoverpb.StartMoveRequest{Partition: "p", DestinationGroup: 1}, reasonNotFound, "group 1")
+	requireRefusal(c, (*Service).StartMove, &bulkmoverpb.StartMoveRequest{Partition: "p", DestinationGroup: 1},
+		reasonNotFound, "group 1")
 }
 
 func TestRemovedGroupStaysRemoved(t *testing.T) {
@@ -49,7 +50,8 @@ func TestRemovedGroupStaysRemoved(t *testing.T) {
 	for range 2 {
 		requireEqual(t, "the group count", len(mustCall(c, (*Service).GetStatus, nil).Groups), 1)
 		mustCall(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 1})
-		requireRefusal(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: 1, Nodes: nodes}, reasonNotFound, "was removed")
+		requireRefusal(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: 1, Nodes: nodes},
+			reasonNotFound, "was removed")
 		requireRefusal(c, (*Service).RemoveNode, nodeRemoval, reasonNotFound, "was removed")
 		c.log.changeLeader()
 	}

@@ -68,7 +68,9 @@ func (c *testCluster) getLeader() (leader *Service) {
 type serviceMethod[Request, Response any] func(*Service, context.Context, Request) (Response, error)
 
 // callLeader calls method on the leader, and repeats it after a retryable refusal as a client does.
-func callLeader[Request, Response any](c *testCluster, method serviceMethod[Request, Response], request Request) (response Response, err error) {
+func callLeader[Request, Response any](
+	c *testCluster, method serviceMethod[Request, Response], request Request,
+) (response Response, err error) {
 	c.t.Helper()
 	waitUntil(c.t, "a call is not refused as retryable", func() bool {
 		response, err = method(c.getLeader(), c.t.Context(), request)
@@ -78,7 +80,9 @@ func callLeader[Request, Response any](c *testCluster, method serviceMethod[Requ
 }
 
 // mustCall is callLeader for an idempotent request, which it also repeats after an unknown outcome.
-func mustCall[Request, Response any](c *testCluster, method serviceMethod[Request, Response], request Request) (response Response) {
+func mustCall[Request, Response any](
+	c *testCluster, method serviceMethod[Request, Response], request Request,
+) (response Response) {
 	c.t.Helper()
 	var err error
 	waitUntil(c.t, "a call has a known outcome", func() bool {
@@ -90,11 +94,15 @@ func mustCall[Request, Response any](c *testCluster, method serviceMethod[Reques
 }
 
 // requireRefusal requires a refusal with expectedReason whose message contains expectedText.
-func requireRefusal[Request, Response any](c *testCluster, method serviceMethod[Request, Response], request Request, expectedReason bulkmoverpb.Refusal_Reason, expectedText string) {
+func requireRefusal[Request, Response any](
+	c *testCluster, method serviceMethod[Request, Response], request Request,
+	expectedReason bulkmoverpb.Refusal_Reason, expectedText string,
+) {
 	c.t.Helper()
 	_, err := callLeader(c, method, request)
 	if getReason(err) != expectedReason || !strings.Contains(getMessage(err), expectedText) {
-		c.t.Fatalf("request %v returned %v (%v); expected %v with %q", request, err, getReason(err), expectedReason, expectedText)
+		c.t.Fatalf("request %v returned %v (%v); expected %v with %q",
+			request, err, getReason(err), expectedReason, expectedText)
 	}
 }
 
@@ -140,7 +148,8 @@ func (c *testCluster) createPartition(name string, groupID uint64) {
 
 func (c *testCluster) startMove(name string, groupID uint64, options *bulkmoverpb.MoveOptions) *bulkmoverpb.Move {
 	c.t.Helper()
-	return mustCall(c, (*Service).StartMove, &bulkmoverpb.StartMoveRequest{Partition: name, DestinationGroup: groupID, Options: options})
+	return mustCall(c, (*Service).StartMove,
+		&bulkmoverpb.StartMoveRequest{Partition: name, DestinationGroup: groupID, Options: options})
 }
 
 func (c *testCluster) getMove(id uint64) *bulkmoverpb.Move {
@@ -157,7 +166,8 @@ func (c *testCluster) waitForState(id uint64, state bulkmoverpb.MoveState) *bulk
 func (c *testCluster) requireRoute(name string, expectedGroupID, expectedEpoch uint64) {
 	c.t.Helper()
 	route := mustCall(c, (*Service).Lookup, &bulkmoverpb.LookupRequest{Partition: name})
-	requireEqual(c.t, "the route's group and epoch", [2]uint64{route.Group, route.Epoch}, [2]uint64{expectedGroupID, expectedEpoch})
+	requireEqual(c.t, "the route's group and epoch", [2]uint64{route.Group, route.Epoch},
+		[2]uint64{expectedGroupID, expectedEpoch})
 }
 
 func (c *testCluster) applyCommand(groupID uint64, command *clusterpb.Command) *clusterpb.ProposeResponse {
@@ -178,9 +188,10 @@ func (c *testCluster) waitForSource(move *bulkmoverpb.Move) *clusterpb.OutgoingM
 func (c *testCluster) beginMove(move *bulkmoverpb.Move) {
 	c.t.Helper()
 	outgoing, id, name := c.waitForSource(move), move.Id, move.Partition
-	c.applyCommand(move.DestinationGroup, &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{
-		MoveId: id, Partition: name, Epoch: outgoing.Epoch, ReversesMoveId: outgoing.Spec.ReversesMoveId,
-	}}})
+	c.applyCommand(move.DestinationGroup,
+		&clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{
+			MoveId: id, Partition: name, Epoch: outgoing.Epoch, ReversesMoveId: outgoing.Spec.ReversesMoveId,
+		}}})
 }
 
 // prepareMove applies the mover's commands through the last change batch, and returns the cutover attempt.
@@ -188,7 +199,8 @@ func (c *testCluster) prepareMove(move *bulkmoverpb.Move) uint64 {
 	c.t.Helper()
 	id, name := move.Id, move.Partition
 	c.beginMove(move)
-	attempt := c.applyCommand(move.SourceGroup, &clusterpb.Command{Kind: &clusterpb.Command_Freeze{Freeze: &clusterpb.Freeze{MoveId: id}}}).Index
+	attempt := c.applyCommand(move.SourceGroup,
+		&clusterpb.Command{Kind: &clusterpb.Command_Freeze{Freeze: &clusterpb.Freeze{MoveId: id}}}).Index
 	c.applyCommand(move.DestinationGroup, &clusterpb.Command{Kind: &clusterpb.Command_Ingest{
 		Ingest: &clusterpb.Ingest{MoveId: id, Partition: name, PrepareAttempt: attempt},
 	}})
@@ -209,7 +221,9 @@ func (c *testCluster) commitMove(move *bulkmoverpb.Move) {
 
 func (c *testCluster) markDelivered(move *bulkmoverpb.Move) {
 	c.t.Helper()
-	c.applyCommand(move.SourceGroup, &clusterpb.Command{Kind: &clusterpb.Command_MarkDelivered{MarkDelivered: &clusterpb.MarkDelivered{MoveId: move.Id}}})
+	c.applyCommand(move.SourceGroup, &clusterpb.Command{
+		Kind: &clusterpb.Command_MarkDelivered{MarkDelivered: &clusterpb.MarkDelivered{MoveId: move.Id}},
+	})
 }
 
 func (c *testCluster) completeMove(move *bulkmoverpb.Move) *bulkmoverpb.Move {
@@ -221,5 +235,7 @@ func (c *testCluster) completeMove(move *bulkmoverpb.Move) *bulkmoverpb.Move {
 
 func (c *testCluster) releaseSource(move *bulkmoverpb.Move) {
 	c.t.Helper()
-	c.applyCommand(move.SourceGroup, &clusterpb.Command{Kind: &clusterpb.Command_ReleaseSource{ReleaseSource: &clusterpb.ReleaseSource{MoveId: move.Id}}})
+	c.applyCommand(move.SourceGroup, &clusterpb.Command{
+		Kind: &clusterpb.Command_ReleaseSource{ReleaseSource: &clusterpb.ReleaseSource{MoveId: move.Id}},
+	})
 }

@@ -9,7 +9,9 @@ import (
 )
 
 func TestHistoryKeepsLatestSamples(t *testing.T) {
-	target := &group{latest: groupPoll{isAnswered: true, status: &bulkmoverpb.GroupStatus{Load: &bulkmoverpb.Load{WriteP99Ms: 3}}}}
+	target := &group{
+		latest: groupPoll{isAnswered: true, status: &bulkmoverpb.GroupStatus{Load: &bulkmoverpb.Load{WriteP99Ms: 3}}},
+	}
 	for index := range int64(2 * maxHistorySamples) {
 		target.latest.isAnswered = index%2 == 0
 		target.addSample(&bulkmoverpb.LoadSample{UnixMs: index})
@@ -27,7 +29,8 @@ func TestCopyRateExcludesPausesLimitsAndRestarts(t *testing.T) {
 		state                      bulkmoverpb.MoveState
 	}{
 		{0, 1, 0, stateCopying}, {10, 3, 0, statePaused}, {1000, 3, 1e6, stateCopying}, {2000, 4, 0, stateCopying},
-		{2001, 0, 0, stateCopying}, {2002, 4, 0, stateCopying}, {2012, 6, 0, bulkmoverpb.MoveState_MOVE_STATE_READY}, {9000, 6, 0, stateCompleted},
+		{2001, 0, 0, stateCopying}, {2002, 4, 0, stateCopying}, {2012, 6, 0, bulkmoverpb.MoveState_MOVE_STATE_READY},
+		{9000, 6, 0, stateCompleted},
 	} {
 		meter.observe(time.Unix(int64(report.second), 0), &bulkmoverpb.MoveOptions{MaxRate: report.maxRate},
 			&bulkmoverpb.MoveProgress{State: report.state, CopiedBytes: report.gigabytes * 1e9})
@@ -51,7 +54,9 @@ func TestDryRunReportsConcurrentMoves(t *testing.T) {
 		{"other source", 2, fmt.Sprintf("[%d] false", running.Id)},
 		{"other source", 4, "[] false"},
 	} {
-		move := mustCall(c, (*Service).StartMove, &startRequest{Partition: test.partition, DestinationGroup: test.destination, DryRun: true})
-		requireEqual(t, "concurrent_move_ids and would_queue", fmt.Sprint(move.ConcurrentMoveIds, move.WouldQueue), test.expected)
+		move := mustCall(c, (*Service).StartMove,
+			&startRequest{Partition: test.partition, DestinationGroup: test.destination, DryRun: true})
+		requireEqual(t, "concurrent_move_ids and would_queue", fmt.Sprint(move.ConcurrentMoveIds, move.WouldQueue),
+			test.expected)
 	}
 }

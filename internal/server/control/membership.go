@@ -15,9 +15,11 @@ func (s *session) checkNewNode(groupID uint64, node *bulkmoverpb.NodeAddress) er
 		switch {
 		case otherGroupID == groupID && isSameNode(node, other):
 		case other.Id == node.Id:
-			return bulkmoverpb.NewInvalid("node ID %d is in use at %s in group %d", node.Id, other.Address, otherGroupID)
+			return bulkmoverpb.NewInvalid("node ID %d is in use at %s in group %d",
+				node.Id, other.Address, otherGroupID)
 		case other.Address == node.Address:
-			return bulkmoverpb.NewInvalid("address %s is in use by node %d in group %d", node.Address, other.Id, otherGroupID)
+			return bulkmoverpb.NewInvalid("address %s is in use by node %d in group %d",
+				node.Address, other.Id, otherGroupID)
 		}
 		return nil
 	}
@@ -38,7 +40,9 @@ func (s *session) checkNewNode(groupID uint64, node *bulkmoverpb.NodeAddress) er
 
 // ReplaceNode permits the new node to join, and returns without waiting for it. The group removes the
 // old node, if the request names one, once the new one votes.
-func (s *Service) ReplaceNode(ctx context.Context, request *bulkmoverpb.ReplaceNodeRequest) (*bulkmoverpb.GroupStatus, error) {
+func (s *Service) ReplaceNode(
+	ctx context.Context, request *bulkmoverpb.ReplaceNodeRequest,
+) (*bulkmoverpb.GroupStatus, error) {
 	current, err := s.beginAction(ctx, "ReplaceNode", request)
 	if err != nil {
 		return nil, err
@@ -48,7 +52,8 @@ func (s *Service) ReplaceNode(ctx context.Context, request *bulkmoverpb.ReplaceN
 		return nil, err
 	}
 	if node.Id == request.OldNodeId {
-		return nil, bulkmoverpb.NewInvalid("node %d cannot replace itself; to replace only its disk, restart it with an empty data directory", node.Id)
+		return nil, bulkmoverpb.NewInvalid(
+			"node %d cannot replace itself; to replace only its disk, restart it with an empty data directory", node.Id)
 	}
 	target, _, err := current.resolveGroupChange(request.RequestId, node.Id, func() (*group, uint64, error) {
 		target, err := current.findGroupToJoin(ctx, request)
@@ -106,7 +111,9 @@ func (s *session) releaseNode(node *bulkmoverpb.NodeAddress) {
 }
 
 // RemoveNode returns once the node is no member of its group.
-func (s *Service) RemoveNode(ctx context.Context, request *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.GroupStatus, error) {
+func (s *Service) RemoveNode(
+	ctx context.Context, request *bulkmoverpb.RemoveNodeRequest,
+) (*bulkmoverpb.GroupStatus, error) {
 	current, err := s.beginAction(ctx, "RemoveNode", request)
 	if err != nil {
 		return nil, err
@@ -128,7 +135,9 @@ func (s *Service) RemoveNode(ctx context.Context, request *bulkmoverpb.RemoveNod
 }
 
 // TransferLeader returns once the named node, or else another node, leads the group.
-func (s *Service) TransferLeader(ctx context.Context, request *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.GroupStatus, error) {
+func (s *Service) TransferLeader(
+	ctx context.Context, request *bulkmoverpb.TransferLeaderRequest,
+) (*bulkmoverpb.GroupStatus, error) {
 	current, err := s.beginAction(ctx, "TransferLeader", request)
 	if err != nil {
 		return nil, err
@@ -188,7 +197,9 @@ func (s *session) selectSuccessor(ctx context.Context, target *group) (nodeID ui
 
 // changeGroup runs call and returns the group's status after it. call outlives the session, which a
 // change to the control group can end.
-func (s *session) changeGroup(ctx context.Context, target *group, call func(context.Context) error) (*bulkmoverpb.GroupStatus, error) {
+func (s *session) changeGroup(
+	ctx context.Context, target *group, call func(context.Context) error,
+) (*bulkmoverpb.GroupStatus, error) {
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := call(callContext); err != nil {

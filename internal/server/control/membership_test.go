@@ -37,12 +37,16 @@ func TestAddGroupChecksNodes(t *testing.T) {
 		{3, fresh, "do not answer as group 3: the call is for node"},
 		{2, fresh[:2], "group 2 reports the nodes"},
 	} {
-		requireRefusal(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: test.id, Nodes: test.nodes}, reasonInvalid, test.expectedText)
+		requireRefusal(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: test.id, Nodes: test.nodes},
+			reasonInvalid, test.expectedText)
 	}
-	status := mustCall(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: 1, Nodes: nodes{registered[2], registered[0], registered[1]}})
+	status := mustCall(c, (*Service).AddGroup,
+		&bulkmoverpb.AddGroupRequest{Id: 1, Nodes: nodes{registered[2], registered[0], registered[1]}})
 	requireEqual(t, "the leader", status.LeaderNodeId, 5)
 	requireEqual(t, "the write count", c.log.getWriteCount(), writeCount)
-	c.groups[1].runLocked(func() { requireEqual(t, "the control node count at group 1", len(c.groups[1].control.GetNodes()), 3) })
+	c.groups[1].runLocked(func() {
+		requireEqual(t, "the control node count at group 1", len(c.groups[1].control.GetNodes()), 3)
+	})
 }
 
 func TestStatusFollowsLeaders(t *testing.T) {
@@ -70,10 +74,13 @@ func TestMembershipChangesApplyToEveryGroup(t *testing.T) {
 	for _, group := range c.groups {
 		oldNodeID, newNode := group.nodes[0].Id, group.startNode(t, 100+group.id)
 		type replacement = bulkmoverpb.ReplaceNodeRequest
-		requireRefusal(c, (*Service).ReplaceNode, &replacement{OldNodeId: 99, NewNode: newNode}, reasonNotFound, "node 99")
+		requireRefusal(c, (*Service).ReplaceNode, &replacement{OldNodeId: 99, NewNode: newNode},
+			reasonNotFound, "node 99")
 		requireRefusal(c, (*Service).ReplaceNode, &replacement{OldNodeId: oldNodeID}, reasonInvalid, "ID 0")
-		requireRefusal(c, (*Service).ReplaceNode, &replacement{OldNodeId: oldNodeID, NewNode: c.groups[1-group.id].nodes[1]}, reasonInvalid, "in use")
-		requireRefusal(c, (*Service).ReplaceNode, &replacement{OldNodeId: oldNodeID, NewNode: group.nodes[1]}, reasonInvalid, "already a voter")
+		requireRefusal(c, (*Service).ReplaceNode,
+			&replacement{OldNodeId: oldNodeID, NewNode: c.groups[1-group.id].nodes[1]}, reasonInvalid, "in use")
+		requireRefusal(c, (*Service).ReplaceNode, &replacement{OldNodeId: oldNodeID, NewNode: group.nodes[1]},
+			reasonInvalid, "already a voter")
 		for range 2 {
 			status := mustCall(c, (*Service).ReplaceNode, &replacement{OldNodeId: oldNodeID, NewNode: newNode})
 			requireEqual(t, "the member count after ReplaceNode", len(status.Nodes), 4)
@@ -81,10 +88,13 @@ func TestMembershipChangesApplyToEveryGroup(t *testing.T) {
 
 		status := mustCall(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID})
 		requireEqual(t, "whether the removed node is a member", containsNode(listMembers(status), oldNodeID), false)
-		requireRefusal(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID}, reasonNotFound, "not a member")
+		requireRefusal(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID},
+			reasonNotFound, "not a member")
 
-		requireRefusal(c, (*Service).TransferLeader, &bulkmoverpb.TransferLeaderRequest{Group: group.id, NodeId: oldNodeID}, reasonNotFound, "no node")
-		status = mustCall(c, (*Service).TransferLeader, &bulkmoverpb.TransferLeaderRequest{Group: group.id, NodeId: group.nodes[2].Id})
+		requireRefusal(c, (*Service).TransferLeader,
+			&bulkmoverpb.TransferLeaderRequest{Group: group.id, NodeId: oldNodeID}, reasonNotFound, "no node")
+		status = mustCall(c, (*Service).TransferLeader,
+			&bulkmoverpb.TransferLeaderRequest{Group: group.id, NodeId: group.nodes[2].Id})
 		requireEqual(t, "the leader", status.LeaderNodeId, group.nodes[2].Id)
 	}
 
@@ -102,7 +112,9 @@ func TestGroupChangesAreRepeatableAtTheNextLeader(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	for _, group := range c.groups {
 		oldNodeID, newNode := group.nodes[0].Id, group.startNode(t, 100+group.id)
-		replacement := &bulkmoverpb.ReplaceNodeRequest{OldNodeId: oldNodeID, NewNode: newNode, RequestId: fmt.Sprint("replace ", group.id)}
+		replacement := &bulkmoverpb.ReplaceNodeRequest{
+			OldNodeId: oldNodeID, NewNode: newNode, RequestId: fmt.Sprint("replace ", group.id),
+		}
 		removal := &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID, RequestId: fmt.Sprint("remove ", group.id)}
 		transfer := &bulkmoverpb.TransferLeaderRequest{Group: group.id, RequestId: fmt.Sprint("transfer ", group.id)}
 		for range 2 {
@@ -110,11 +122,15 @@ func TestGroupChangesAreRepeatableAtTheNextLeader(t *testing.T) {
 			status := mustCall(c, (*Service).RemoveNode, removal)
 			requireEqual(t, "the group of RemoveNode", status.Id, group.id)
 			requireEqual(t, "the member count", len(status.Nodes), 3)
-			requireEqual(t, "the leader", mustCall(c, (*Service).TransferLeader, transfer).LeaderNodeId, group.nodes[2].Id)
+			requireEqual(t, "the leader", mustCall(c, (*Service).TransferLeader, transfer).LeaderNodeId,
+				group.nodes[2].Id)
 			c.log.changeLeader()
 		}
-		requireRefusal(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID, RequestId: "other"}, reasonNotFound, "not a member")
-		requireRefusal(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: newNode.Id, RequestId: removal.RequestId}, reasonInvalid, "was used for node")
+		requireRefusal(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID, RequestId: "other"},
+			reasonNotFound, "not a member")
+		requireRefusal(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{
+			NodeId: newNode.Id, RequestId: removal.RequestId,
+		}, reasonInvalid, "was used for node")
 	}
 }
 

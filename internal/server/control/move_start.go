@@ -42,7 +42,9 @@ func (s *Service) StartMove(ctx context.Context, request *bulkmoverpb.StartMoveR
 }
 
 // createMove measures the planned move, repeats its checks and, unless it is a dry run, persists it.
-func (s *session) createMove(ctx context.Context, request *bulkmoverpb.StartMoveRequest, plan *bulkmoverpb.Move) (*bulkmoverpb.Move, error) {
+func (s *session) createMove(
+	ctx context.Context, request *bulkmoverpb.StartMoveRequest, plan *bulkmoverpb.Move,
+) (*bulkmoverpb.Move, error) {
 	partition, err := s.describePartition(ctx, plan.Partition)
 	if err != nil {
 		return nil, err
@@ -134,7 +136,8 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 		if isQueued(open) {
 			activity = "queued to move"
 		}
-		return nil, bulkmoverpb.NewInvalid("partition %q is already %s to group %d in move %d", entry.Name, activity, open.Move.DestinationGroup, open.Move.Id)
+		return nil, bulkmoverpb.NewInvalid("partition %q is already %s to group %d in move %d",
+			entry.Name, activity, open.Move.DestinationGroup, open.Move.Id)
 	}
 	if err := s.checkNoPendingAbort(entry); err != nil {
 		return nil, err
@@ -154,11 +157,13 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 // checkExpectedEntry refuses a request that was planned before the partition was moved or created again.
 func checkExpectedEntry(entry *clusterpb.DirectoryEntry, request *bulkmoverpb.StartMoveRequest) error {
 	if expected := request.ExpectedCreationId; expected != 0 && expected != entry.OperationId {
-		return bulkmoverpb.NewInvalid("partition %q was dropped and created again: its creation_id is %d, not the expected %d",
+		return bulkmoverpb.NewInvalid(
+			"partition %q was dropped and created again: its creation_id is %d, not the expected %d",
 			entry.Name, entry.OperationId, expected)
 	}
 	if expected := request.ExpectedSourceGroup; expected != 0 && expected != entry.Group {
-		return bulkmoverpb.NewInvalid("partition %q is in group %d, not in the expected group %d", entry.Name, entry.Group, expected)
+		return bulkmoverpb.NewInvalid("partition %q is in group %d, not in the expected group %d",
+			entry.Name, entry.Group, expected)
 	}
 	return nil
 }
@@ -216,15 +221,19 @@ func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
 		return nil, err
 	}
 	move := record.Move
-	// Until it expires or its source is removed, a move stays reversible even if a reverse move has replaced its kept copy.
+	// Until it expires or its source is removed, a move stays reversible even if a reverse move has replaced its kept
+	// copy.
 	hasExpired := uint64(max(time.Now().UnixMilli()-move.EndedUnixMs, 0)) >= move.Options.GetKeepSourceMs()
 	switch {
 	case !isCompleted(record):
 		return nil, bulkmoverpb.NewInvalid("move %d has not completed, so it cannot be reversed", id)
 	case s.entries[move.Partition].GetCompletedMoveId() != id:
-		return nil, bulkmoverpb.NewInvalid("move %d is not the latest completed move of partition %q", id, move.Partition)
-	case move.Options.KeepSourceMs == 0 || !isSourceRetained(record) && (hasExpired || s.checkDataGroup(move.SourceGroup) != nil):
-		return nil, bulkmoverpb.NewInvalid("group %d does not retain the source copy of move %d; start a new move to group %d",
+		return nil, bulkmoverpb.NewInvalid("move %d is not the latest completed move of partition %q",
+			id, move.Partition)
+	case move.Options.KeepSourceMs == 0 ||
+		!isSourceRetained(record) && (hasExpired || s.checkDataGroup(move.SourceGroup) != nil):
+		return nil, bulkmoverpb.NewInvalid(
+			"group %d does not retain the source copy of move %d; start a new move to group %d",
 			move.SourceGroup, id, move.SourceGroup)
 	}
 	return move, nil

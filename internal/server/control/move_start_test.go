@@ -11,7 +11,8 @@ func TestDryRunProjectsTheDestinationsCPUUse(t *testing.T) {
 	c.startMove("incoming", 2, nil)
 	c.startMove("unrelated", 3, nil)
 	waitUntil(t, "the projection counts the resident, the incoming and the planned partition", func() bool {
-		move := mustCall(c, (*Service).StartMove, &startRequest{Partition: "planned", DestinationGroup: 2, DryRun: true})
+		move := mustCall(c, (*Service).StartMove,
+			&startRequest{Partition: "planned", DestinationGroup: 2, DryRun: true})
 		return move.ProjectedDestinationCores == 3*fakePartitionCores && move.DestinationCoreCount == fakeCoreCount
 	})
 }

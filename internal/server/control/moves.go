@@ -34,12 +34,16 @@ func (s *Service) GetMove(ctx context.Context, request *bulkmoverpb.MoveRequest)
 }
 
 // ListMoves returns the open moves and the history.
-func (s *Service) ListMoves(ctx context.Context, request *bulkmoverpb.ListMovesRequest) (*bulkmoverpb.ListMovesResponse, error) {
+func (s *Service) ListMoves(
+	ctx context.Context, request *bulkmoverpb.ListMovesRequest,
+) (*bulkmoverpb.ListMovesResponse, error) {
 	current, err := s.getConfirmedSession(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return &bulkmoverpb.ListMovesResponse{Moves: current.listMoves(ctx, cmp.Or(int(request.GetMaxEndedCount()), math.MaxInt))}, nil
+	return &bulkmoverpb.ListMovesResponse{
+		Moves: current.listMoves(ctx, cmp.Or(int(request.GetMaxEndedCount()), math.MaxInt)),
+	}, nil
 }
 
 func (s *session) getMove(ctx context.Context, id uint64) (*bulkmoverpb.Move, error) {
@@ -91,7 +95,8 @@ func (s *session) findMove(id uint64) (*clusterpb.MoveRecord, error) {
 // buildMove returns an immutable view of record with its polled progress. It requires mutex.
 func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 	tracker := s.trackers[record.Move.Id]
-	if hasEnded(record) && (tracker == nil || len(tracker.replicas) == 0 || record.IsAbortPending || s.outages.includes(tracker.source.id)) {
+	if hasEnded(record) && (tracker == nil || len(tracker.replicas) == 0 || record.IsAbortPending ||
+		s.outages.includes(tracker.source.id)) {
 		return record.Move
 	}
 	move := proto.CloneOf(record.Move)
@@ -109,7 +114,8 @@ func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 			State: last.State, CopiedBytes: last.CopiedBytes, TotalBytes: last.TotalBytes, LimitedBy: outage,
 		}
 		if tracker != nil && !s.outages.includes(move.SourceGroup) {
-			move.Progress.LagWrites, move.Progress.PauseAllowanceMs, move.Progress.Replicas = last.LagWrites, last.PauseAllowanceMs, last.Replicas
+			move.Progress.LagWrites, move.Progress.PauseAllowanceMs, move.Progress.Replicas =
+				last.LagWrites, last.PauseAllowanceMs, last.Replicas
 		}
 	}
 	return move
@@ -159,9 +165,11 @@ func checkUpdate(record *clusterpb.MoveRecord, request *bulkmoverpb.UpdateMoveRe
 		return nil
 	case !isCompleted(record):
 		return bulkmoverpb.NewInvalid("move %d was aborted: %s", request.Id, record.Move.Progress.AbortReason)
-	case request.GetPaused() || request.GetHoldCutover() || request.MaxRate != nil && *request.MaxRate != record.Move.Options.MaxRate:
+	case request.GetPaused() || request.GetHoldCutover() ||
+		request.MaxRate != nil && *request.MaxRate != record.Move.Options.MaxRate:
 		// An update that let the move complete is allowed, since a client repeats it after an unknown outcome.
-		return bulkmoverpb.NewInvalid("move %d has completed; only the retention of its source copy can change", request.Id)
+		return bulkmoverpb.NewInvalid("move %d has completed; only the retention of its source copy can change",
+			request.Id)
 	case request.GetKeepSourceMs() > 0 && !isSourceRetained(record):
 		return newSourceReleasedError(record.Move)
 	}
@@ -189,23 +197,28 @@ func mergeOptions(options *bulkmoverpb.MoveOptions, request *bulkmoverpb.UpdateM
 	return options
 }
 
-func (s *session) waitForUpdate(ctx context.Context, request *bulkmoverpb.UpdateMoveRequest, revision uint64) (*bulkmoverpb.Move, error) {
+func (s *session) waitForUpdate(
+	ctx context.Context, request *bulkmoverpb.UpdateMoveRequest, revision uint64,
+) (*bulkmoverpb.Move, error) {
 	id := request.Id
 	var isDelivered bool
 	var outage string
 	s.waitUntil(ctx, callTimeout, func() bool {
 		tracker := s.trackers[id]
-		isDelivered = tracker == nil || tracker.sourceRevision >= revision || hasEnded(s.moves[id]) && request.KeepSourceMs == nil
+		isDelivered = tracker == nil || tracker.sourceRevision >= revision ||
+			hasEnded(s.moves[id]) && request.KeepSourceMs == nil
 		if !isDelivered {
 			outage = s.outages.describeGroup(tracker.source.id)
 		}
 		return isDelivered || outage != ""
 	})
 	if !isDelivered && outage != "" {
-		return nil, newDeferredByOutage("the update of move %d is recorded, and applies when its source returns; source %s", id, outage)
+		return nil, newDeferredByOutage(
+			"the update of move %d is recorded, and applies when its source returns; source %s", id, outage)
 	}
 	if !isDelivered {
-		return nil, newOutcomeUnknown("the update of move %d is recorded but not confirmed; it applies when the source group and the control group are available", id)
+		return nil, newOutcomeUnknown("the update of move %d is recorded but not confirmed; it applies when the "+
+			"source group and the control group are available", id)
 	}
 	if request.Paused != nil {
 		s.waitUntil(ctx, stateChangeTimeout, func() bool {
@@ -251,7 +264,8 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 		if move.Progress.SourceRetained && move.Options.KeepSourceMs > 0 {
 			remedy = fmt.Sprintf("run 'bulkmover move reverse %d'", id)
 		}
-		return nil, bulkmoverpb.NewInvalid("move %d has committed its cutover and cannot be cancelled; to return partition %q to group %d, %s",
+		return nil, bulkmoverpb.NewInvalid(
+			"move %d has committed its cutover and cannot be cancelled; to return partition %q to group %d, %s",
 			id, move.Partition, move.SourceGroup, remedy)
 	}
 	return move, err

@@ -22,26 +22,37 @@ func TestStartMoveIsValidated(t *testing.T) {
 	for _, name := range []string{"running", "queued", "idle"} {
 		c.createPartition(name, 1)
 	}
-	running := mustCall(c, (*Service).StartMove, &startRequest{Partition: "running", DestinationGroup: 2, RequestId: "r"})
+	running := mustCall(c, (*Service).StartMove,
+		&startRequest{Partition: "running", DestinationGroup: 2, RequestId: "r"})
 	dryRun := mustCall(c, (*Service).StartMove, &startRequest{Partition: "queued", DestinationGroup: 2, DryRun: true})
-	requireEqual(t, "the dry run's ID and sizes", [3]uint64{dryRun.Id, dryRun.RequiredDiskBytes, dryRun.Progress.TotalBytes}, [3]uint64{0, 2200, fakeLogicalBytes})
+	requireEqual(t, "the dry run's ID and sizes", [3]uint64{
+		dryRun.Id, dryRun.RequiredDiskBytes, dryRun.Progress.TotalBytes,
+	}, [3]uint64{0, 2200, fakeLogicalBytes})
 	queued := c.startMove("queued", 2, nil)
 	writeCount := c.log.getWriteCount()
 
-	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "absent", DestinationGroup: 2}, reasonNotFound, `"absent"`)
-	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "idle", DestinationGroup: 9}, reasonNotFound, "group 9")
+	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "absent", DestinationGroup: 2},
+		reasonNotFound, `"absent"`)
+	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "idle", DestinationGroup: 9},
+		reasonNotFound, "group 9")
 	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "idle"}, reasonInvalid, "control group")
-	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "idle", DestinationGroup: 1}, reasonInvalid, "already owns")
-	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "running", DestinationGroup: 3}, reasonInvalid, fmt.Sprintf("moving to group 2 in move %d", running.Id))
-	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "queued", DestinationGroup: 3}, reasonInvalid, fmt.Sprintf("queued to move to group 2 in move %d", queued.Id))
-	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "idle", DestinationGroup: 2, RequestId: "r"}, reasonInvalid, "already started")
-	requireRefusal(c, (*Service).StartMove, &startRequest{RequestId: strings.Repeat("r", 513)}, reasonInvalid, "513 bytes")
+	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "idle", DestinationGroup: 1},
+		reasonInvalid, "already owns")
+	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "running", DestinationGroup: 3}, reasonInvalid,
+		fmt.Sprintf("moving to group 2 in move %d", running.Id))
+	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "queued", DestinationGroup: 3}, reasonInvalid,
+		fmt.Sprintf("queued to move to group 2 in move %d", queued.Id))
+	requireRefusal(c, (*Service).StartMove, &startRequest{Partition: "idle", DestinationGroup: 2, RequestId: "r"},
+		reasonInvalid, "already started")
+	requireRefusal(c, (*Service).StartMove, &startRequest{RequestId: strings.Repeat("r", 513)},
+		reasonInvalid, "513 bytes")
 	requireRefusal(c, (*Service).GetMove, &bulkmoverpb.MoveRequest{Id: 99}, reasonNotFound, "move 99")
 	requireRefusal(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: 99}, reasonNotFound, "move 99")
 	requireRefusal(c, (*Service).UpdateMove, &updateRequest{Id: 99}, reasonNotFound, "move 99")
 	_, err := c.getLeader().StartMove(t.Context(), &startRequest{Partition: "idle", DestinationGroup: 2})
 	requireEqual(t, "the refusal of a full queue", getReason(err), bulkmoverpb.Refusal_REASON_OVERLOADED)
-	repeated := mustCall(c, (*Service).StartMove, &startRequest{Partition: "running", DestinationGroup: 2, RequestId: "r"})
+	repeated := mustCall(c, (*Service).StartMove,
+		&startRequest{Partition: "running", DestinationGroup: 2, RequestId: "r"})
 	requireEqual(t, "the repeated request's move", repeated.Id, running.Id)
 	requireEqual(t, "the write count", c.log.getWriteCount(), writeCount)
 }
@@ -54,7 +65,8 @@ func TestConcurrentStartsCreateOneMove(t *testing.T) {
 	var successCount atomic.Int32
 	for index := range uint64(16) {
 		calls.Go(func() {
-			if _, err := c.getLeader().StartMove(t.Context(), &startRequest{Partition: "p", DestinationGroup: 2 + index%2}); err == nil {
+			if _, err := c.getLeader().StartMove(t.Context(),
+				&startRequest{Partition: "p", DestinationGroup: 2 + index%2}); err == nil {
 				successCount.Add(1)
 			}
 		})
@@ -110,7 +122,9 @@ func TestStartMoveAccountsForOtherGroupsOnFileSystem(t *testing.T) {
 func TestQueueAdmitsMovesInOrder(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4, Config{})
-	startMove := func(name string, sourceID, destinationID uint64, expectedState bulkmoverpb.MoveState) *bulkmoverpb.Move {
+	startMove := func(
+		name string, sourceID, destinationID uint64, expectedState bulkmoverpb.MoveState,
+	) *bulkmoverpb.Move {
 		c.createPartition(name, sourceID)
 		move := c.startMove(name, destinationID, nil)
 		requireEqual(t, "the state of move "+name, move.Progress.State, expectedState)
@@ -125,13 +139,16 @@ func TestQueueAdmitsMovesInOrder(t *testing.T) {
 	startMove("swap", 2, 1, stateCopying)
 	startMove("unrelated", 3, 4, stateCopying)
 
-	requireEqual(t, "the state", mustCall(c, (*Service).UpdateMove, &updateRequest{Id: paused.Id, Paused: new(true)}).Progress.State, statePaused)
-	requireEqual(t, "the state", mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: cancelled.Id}).Progress.State, stateAborted)
+	requireEqual(t, "the state", mustCall(c, (*Service).UpdateMove,
+		&updateRequest{Id: paused.Id, Paused: new(true)}).Progress.State, statePaused)
+	requireEqual(t, "the state",
+		mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: cancelled.Id}).Progress.State, stateAborted)
 	c.log.changeLeader()
 	c.completeMove(first)
 	requireEqual(t, "the next move's state", c.getMove(next.Id).Progress.State, stateCopying)
 	requireEqual(t, "the last move's state", c.getMove(last.Id).Progress.State, stateQueued)
-	requireEqual(t, "the state", mustCall(c, (*Service).UpdateMove, &updateRequest{Id: paused.Id, Paused: new(false)}).Progress.State, stateQueued)
+	requireEqual(t, "the state", mustCall(c, (*Service).UpdateMove,
+		&updateRequest{Id: paused.Id, Paused: new(false)}).Progress.State, stateQueued)
 	c.completeMove(next)
 	requireEqual(t, "the resumed move's state", c.getMove(paused.Id).Progress.State, stateCopying)
 	requireEqual(t, "whether the source has the cancelled move", c.groups[1].getMove(cancelled.Id) != nil, false)
@@ -148,16 +165,21 @@ func TestUpdatesReachSourceAndProgressIsNotWritten(t *testing.T) {
 	waitUntil(t, "the progress is shown", func() bool { return c.getMove(move.Id).Progress.CopiedBytes == 500 })
 	requireEqual(t, "the write count", c.log.getWriteCount(), writeCount)
 
-	updated := mustCall(c, (*Service).UpdateMove, &updateRequest{Id: move.Id, Paused: new(true), HoldCutover: new(true)})
+	updated := mustCall(c, (*Service).UpdateMove,
+		&updateRequest{Id: move.Id, Paused: new(true), HoldCutover: new(true)})
 	requireEqual(t, "the state", updated.Progress.State, statePaused)
 	source.setLeader(6)
 	updated = mustCall(c, (*Service).UpdateMove, &updateRequest{Id: move.Id, Paused: new(false)})
 	requireEqual(t, "the state", updated.Progress.State, stateCopying)
 	options := source.getMove(move.Id).Spec.Options
-	requireEqual(t, "paused and hold_cutover at the source", [2]bool{options.Paused, options.HoldCutover}, [2]bool{false, true})
+	requireEqual(t, "paused and hold_cutover at the source", [2]bool{options.Paused, options.HoldCutover},
+		[2]bool{false, true})
 
-	mustCall(c, (*Service).ReplaceNode, &bulkmoverpb.ReplaceNodeRequest{OldNodeId: 7, NewNode: c.groups[2].startNode(t, 100)})
-	waitUntil(t, "the source has the new destination node", func() bool { return containsNode(source.getMove(move.Id).Spec.Destination.Nodes, 100) })
+	mustCall(c, (*Service).ReplaceNode,
+		&bulkmoverpb.ReplaceNodeRequest{OldNodeId: 7, NewNode: c.groups[2].startNode(t, 100)})
+	waitUntil(t, "the source has the new destination node", func() bool {
+		return containsNode(source.getMove(move.Id).Spec.Destination.Nodes, 100)
+	})
 }
 
 func TestSourceRejectionAndAbortEndMove(t *testing.T) {
@@ -168,7 +190,8 @@ func TestSourceRejectionAndAbortEndMove(t *testing.T) {
 		Spec: &clusterpb.MoveSpec{Id: 99, Partition: "rejected"},
 	}}})
 	move := c.waitForState(c.startMove("rejected", 2, nil).Id, stateAborted)
-	requireEqual(t, "the abort reason", move.Progress.AbortReason, fmt.Sprintf("group 1 rejected the move: move %d has ended", move.Id))
+	requireEqual(t, "the abort reason", move.Progress.AbortReason,
+		fmt.Sprintf("group 1 rejected the move: move %d has ended", move.Id))
 
 	c.createPartition("aborted", 1)
 	move = c.startMove("aborted", 2, nil)
@@ -177,7 +200,8 @@ func TestSourceRejectionAndAbortEndMove(t *testing.T) {
 	}}})
 	requireEqual(t, "the abort reason", c.waitForState(move.Id, stateAborted).Progress.AbortReason, "digest mismatch")
 	c.requireRoute("aborted", 1, 1)
-	requireRefusal(c, (*Service).UpdateMove, &updateRequest{Id: move.Id, Paused: new(true)}, reasonInvalid, "digest mismatch")
+	requireRefusal(c, (*Service).UpdateMove, &updateRequest{Id: move.Id, Paused: new(true)},
+		reasonInvalid, "digest mismatch")
 	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
 }
 
@@ -190,10 +214,14 @@ func TestReverseMoveNeedsRetainedSource(t *testing.T) {
 	requireRefusal(c, (*Service).StartMove, reverseRequest, reasonInvalid, "has not completed")
 	requireEqual(t, "source_retained", c.completeMove(forward).Progress.SourceRetained, true)
 	requireRefusal(c, (*Service).StartMove, reverseRequest, reasonInvalid, "does not retain")
-	requireRefusal(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: forward.Id}, reasonInvalid, "start a new move")
+	requireRefusal(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: forward.Id},
+		reasonInvalid, "start a new move")
 	mustCall(c, (*Service).UpdateMove, &updateRequest{Id: forward.Id, HoldCutover: new(false)})
-	requireRefusal(c, (*Service).UpdateMove, &updateRequest{Id: forward.Id, Paused: new(true)}, reasonInvalid, "has completed")
-	mustCall(c, (*Service).UpdateMove, &updateRequest{Id: forward.Id, Paused: new(false), MaxRate: new(forward.Options.MaxRate), HoldCutover: new(false)})
+	requireRefusal(c, (*Service).UpdateMove, &updateRequest{Id: forward.Id, Paused: new(true)},
+		reasonInvalid, "has completed")
+	mustCall(c, (*Service).UpdateMove, &updateRequest{
+		Id: forward.Id, Paused: new(false), MaxRate: new(forward.Options.MaxRate), HoldCutover: new(false),
+	})
 
 	mustCall(c, (*Service).UpdateMove, &updateRequest{Id: forward.Id, KeepSourceMs: new(uint64(60_000))})
 	requireEqual(t, "keep_source_ms at the source", c.groups[1].getMove(forward.Id).Spec.Options.KeepSourceMs, 60_000)
@@ -211,10 +239,13 @@ func TestReverseMoveNeedsRetainedSource(t *testing.T) {
 	waitUntil(t, "both sources are released", func() bool {
 		return !c.getMove(forward.Id).Progress.SourceRetained && !c.getMove(reverse.Id).Progress.SourceRetained
 	})
-	requireRefusal(c, (*Service).UpdateMove, &updateRequest{Id: reverse.Id, KeepSourceMs: new(uint64(1))}, reasonInvalid, "already released")
+	requireRefusal(c, (*Service).UpdateMove, &updateRequest{Id: reverse.Id, KeepSourceMs: new(uint64(1))},
+		reasonInvalid, "already released")
 
 	mustCall(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "p"})
-	waitUntil(t, "the drop ends the retention", func() bool { return c.groups[1].getMove(last.Id).Spec.Options.GetKeepSourceMs() == 0 })
+	waitUntil(t, "the drop ends the retention", func() bool {
+		return c.groups[1].getMove(last.Id).Spec.Options.GetKeepSourceMs() == 0
+	})
 }
 
 func TestHistoryEvictsOldestReleasedMoves(t *testing.T) {

@@ -37,7 +37,8 @@ func validateNodes(nodes []*bulkmoverpb.NodeAddress) error {
 }
 
 func sortNodes(nodes []*bulkmoverpb.NodeAddress) []*bulkmoverpb.NodeAddress {
-	return slices.SortedFunc(slices.Values(nodes), func(a, b *bulkmoverpb.NodeAddress) int { return cmp.Compare(a.Id, b.Id) })
+	return slices.SortedFunc(slices.Values(nodes),
+		func(a, b *bulkmoverpb.NodeAddress) int { return cmp.Compare(a.Id, b.Id) })
 }
 
 // listMembers returns the nodes of status in order of ID.

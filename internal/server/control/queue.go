@@ -27,7 +27,8 @@ func selectAdmissibleMoves(moves []*clusterpb.MoveRecord, limits Config, unavail
 	var admitted []*clusterpb.MoveRecord
 	for _, record := range moves {
 		move := record.Move
-		if isQueued(record) && !move.Options.Paused && !unavailable.blocks(move) && runningCount < limits.MaxRunningMoves &&
+		if isQueued(record) && !move.Options.Paused && !unavailable.blocks(move) &&
+			runningCount < limits.MaxRunningMoves &&
 			outgoingCounts[move.SourceGroup] < limits.MaxOutgoingMoves &&
 			incomingCounts[move.DestinationGroup] < limits.MaxIncomingMoves {
 			takeSlots(move)

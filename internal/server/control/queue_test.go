@@ -21,7 +21,8 @@ func hasFreeSlots(move *bulkmoverpb.Move, running []*clusterpb.MoveRecord, limit
 			incomingCount++
 		}
 	}
-	return len(running) < limits.MaxRunningMoves && outgoingCount < limits.MaxOutgoingMoves && incomingCount < limits.MaxIncomingMoves
+	return len(running) < limits.MaxRunningMoves && outgoingCount < limits.MaxOutgoingMoves &&
+		incomingCount < limits.MaxIncomingMoves
 }
 
 // admitAndCheck starts the selected moves. It requires that a queued move is selected exactly if it is
@@ -32,7 +33,8 @@ func admitAndCheck(t *testing.T, moves []*clusterpb.MoveRecord, limits Config) {
 	running := slices.DeleteFunc(slices.Clone(moves), isQueued)
 	for _, record := range moves {
 		isExpected := isQueued(record) && !record.Move.Options.Paused && hasFreeSlots(record.Move, running, limits)
-		requireEqual(t, fmt.Sprintf("the admission of move %d", record.Move.Id), slices.Contains(admitted, record), isExpected)
+		requireEqual(t, fmt.Sprintf("the admission of move %d", record.Move.Id),
+			slices.Contains(admitted, record), isExpected)
 		if isExpected {
 			record.Move.Progress.State = stateCopying
 			running = append(running, record)
@@ -44,7 +46,8 @@ func TestQueueProperties(t *testing.T) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			limits := Config{MaxOutgoingMoves: 1 + random.IntN(3), MaxIncomingMoves: 1 + random.IntN(3), MaxRunningMoves: 1 + random.IntN(12)}
+			limits := Config{MaxOutgoingMoves: 1 + random.IntN(3), MaxIncomingMoves: 1 +
+				random.IntN(3), MaxRunningMoves: 1 + random.IntN(12)}
 			groupCount := 2 + random.Uint64N(6)
 			var moves []*clusterpb.MoveRecord
 			for id := range uint64(200) {
@@ -52,8 +55,10 @@ func TestQueueProperties(t *testing.T) {
 				case action < 5 || len(moves) == 0:
 					source := random.Uint64N(groupCount)
 					moves = append(moves, &clusterpb.MoveRecord{Move: &bulkmoverpb.Move{
-						Id: id, SourceGroup: source, DestinationGroup: (source + 1 + random.Uint64N(groupCount-1)) % groupCount,
-						Options: &bulkmoverpb.MoveOptions{}, Progress: &bulkmoverpb.MoveProgress{State: stateQueued},
+						Id: id, SourceGroup: source,
+						DestinationGroup: (source + 1 + random.Uint64N(groupCount-1)) % groupCount,
+						Options:          &bulkmoverpb.MoveOptions{},
+						Progress:         &bulkmoverpb.MoveProgress{State: stateQueued},
 					}})
 				case action < 7:
 					options := moves[random.IntN(len(moves))].Move.Options

@@ -81,7 +81,9 @@ func (c *changeSet) encodeMutations() ([]*bulkmoverpb.Mutation, error) {
 		lastIDKey: {Kind: &clusterpb.ControlRecord_LastId{LastId: c.lastID}},
 	}
 	if c.groupChanges != nil {
-		records[groupChangesKey] = &clusterpb.ControlRecord{Kind: &clusterpb.ControlRecord_GroupChanges{GroupChanges: &clusterpb.GroupChanges{Changes: c.groupChanges}}}
+		records[groupChangesKey] = &clusterpb.ControlRecord{
+			Kind: &clusterpb.ControlRecord_GroupChanges{GroupChanges: &clusterpb.GroupChanges{Changes: c.groupChanges}},
+		}
 	}
 	for id, group := range c.groups {
 		records[formatGroupKey(id)] = &clusterpb.ControlRecord{Kind: &clusterpb.ControlRecord_Group{Group: group}}
@@ -126,7 +128,8 @@ func (c *changeSet) decodeRecord(key, value []byte) error {
 		return fmt.Errorf("decode control record %q: %w", key, err)
 	}
 	if record.FormatVersion != formatVersion {
-		return fmt.Errorf("control record %q has format version %d; this binary reads version %d", key, record.FormatVersion, formatVersion)
+		return fmt.Errorf("control record %q has format version %d; this binary reads version %d",
+			key, record.FormatVersion, formatVersion)
 	}
 	var expectedKey string
 	switch kind := record.Kind.(type) {

@@ -16,11 +16,14 @@ func TestDecodeRefusesUnknownRecords(t *testing.T) {
 		"format version 2":       {FormatVersion: 2, Kind: counter},
 		"unknown kind":           {FormatVersion: 1},
 		"holds the value of key": {FormatVersion: 1, Kind: counter},
-		"without options":        {FormatVersion: 1, Kind: &clusterpb.ControlRecord_Move{Move: &clusterpb.MoveRecord{}}},
+		"without options": {
+			FormatVersion: 1, Kind: &clusterpb.ControlRecord_Move{Move: &clusterpb.MoveRecord{}},
+		},
 	} {
 		value, err := proto.Marshal(record)
 		requireNoError(t, err)
-		if err := newChangeSet(0).decodeRecord([]byte("key"), value); err == nil || !strings.Contains(err.Error(), expectedText) {
+		if err := newChangeSet(0).decodeRecord([]byte("key"), value); err == nil ||
+			!strings.Contains(err.Error(), expectedText) {
 			t.Errorf("decoding %v returned %v; expected an error with %q", record, err, expectedText)
 		}
 	}
@@ -31,7 +34,9 @@ func FuzzDecodeRecord(f *testing.F) {
 	seeds := newChangeSet(3)
 	seeds.groups[1] = &clusterpb.GroupRecord{Id: 1}
 	seeds.entries["p"] = &clusterpb.DirectoryEntry{Name: "p", Group: 1}
-	seeds.moves[3] = &clusterpb.MoveRecord{Move: &bulkmoverpb.Move{Id: 3, Options: &bulkmoverpb.MoveOptions{}, Progress: &bulkmoverpb.MoveProgress{}}}
+	seeds.moves[3] = &clusterpb.MoveRecord{
+		Move: &bulkmoverpb.Move{Id: 3, Options: &bulkmoverpb.MoveOptions{}, Progress: &bulkmoverpb.MoveProgress{}},
+	}
 	mutations, err := seeds.encodeMutations()
 	requireNoError(f, err)
 	for _, mutation := range mutations {

@@ -165,6 +165,7 @@ func (s *Service) beginAction(ctx context.Context, action string, request proto.
 		return nil, err
 	}
 	arguments := protojson.MarshalOptions{UseProtoNames: true}.Format(request)
-	s.config.Logger.Info("admin action", "action", action, "arguments", arguments, "caller", security.DescribeCaller(ctx))
+	s.config.Logger.Info("admin action", "action", action, "arguments", arguments,
+		"caller", security.DescribeCaller(ctx))
 	return current, nil
 }

@@ -153,7 +153,8 @@ func (s *session) runTransaction(build func(changes *changeSet) error) error {
 		if bulkmoverpb.GetRefusal(err) != nil {
 			return err
 		}
-		return newOutcomeUnknown("the control group did not confirm the request, which may still take effect: %s", getMessage(err))
+		return newOutcomeUnknown("the control group did not confirm the request, which may still take effect: %s",
+			getMessage(err))
 	}
 	s.applyChanges(changes)
 	return nil

@@ -50,7 +50,9 @@ func (s *session) buildGroupStatus(target *group, poll groupPoll) *bulkmoverpb.G
 
 // GetStatus reports every group from a poll at most getMaxStatusAge old. A group that does not answer
 // within refreshTimeout is reported without a leader.
-func (s *Service) GetStatus(ctx context.Context, request *bulkmoverpb.GetStatusRequest) (*bulkmoverpb.ClusterStatus, error) {
+func (s *Service) GetStatus(
+	ctx context.Context, request *bulkmoverpb.GetStatusRequest,
+) (*bulkmoverpb.ClusterStatus, error) {
 	current, err := s.getConfirmedSession(ctx)
 	if err != nil {
 		return nil, err
@@ -62,7 +64,9 @@ func (s *Service) GetStatus(ctx context.Context, request *bulkmoverpb.GetStatusR
 	refreshContext, cancel := current.newCallContext(ctx, refreshTimeout)
 	defer cancel()
 	minStartTime := time.Now().Add(-getMaxStatusAge(len(groups)))
-	status := &bulkmoverpb.ClusterStatus{ClusterId: s.config.ClusterID, Groups: make([]*bulkmoverpb.GroupStatus, len(groups))}
+	status := &bulkmoverpb.ClusterStatus{
+		ClusterId: s.config.ClusterID, Groups: make([]*bulkmoverpb.GroupStatus, len(groups)),
+	}
 	var refreshes sync.WaitGroup
 	for index, target := range groups {
 		refreshes.Go(func() {

@@ -76,7 +76,8 @@ func (s *session) runTracker(tracker *moveTracker) {
 		}
 		err := s.reconcileMove(tracker, record, spec)
 		if err != nil && previousError == nil && s.ctx.Err() == nil {
-			s.Logger.Warn("cannot reconcile a move with its source", "move", tracker.id, "source_group", tracker.source.id, "error", err)
+			s.Logger.Warn("cannot reconcile a move with its source", "move", tracker.id,
+				"source_group", tracker.source.id, "error", err)
 		}
 		previousError = err
 		if notify.WaitForWakeup(s.ctx, tracker.wakeup, s.getPollInterval(tracker, record)) != nil {
@@ -94,7 +95,8 @@ func (s *session) getPollInterval(tracker *moveTracker, record *clusterpb.MoveRe
 	case hasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging):
 		return maxMovePollInterval
 	case isRunning(record) && (options.Paused || options.HoldCutover || isEndDistant(tracker.progress)):
-		return min(max(time.Duration(len(s.trackers))*time.Second/maxProgressPollsPerSecond, minMovePollInterval), maxMovePollInterval)
+		return min(max(time.Duration(len(s.trackers))*time.Second/maxProgressPollsPerSecond, minMovePollInterval),
+			maxMovePollInterval)
 	}
 	return minMovePollInterval
 }
@@ -102,7 +104,8 @@ func (s *session) getPollInterval(tracker *moveTracker, record *clusterpb.MoveRe
 // isEndDistant also holds for a large move that has no rate, because it has just started or is stalled.
 func isEndDistant(progress *bulkmoverpb.MoveProgress) bool {
 	remainingBytes := float64(progress.GetTotalBytes()) - float64(progress.GetCopiedBytes())
-	return progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COPYING && remainingBytes > max(progress.Rate*imminentEndSeconds, imminentEndBytes)
+	return progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COPYING &&
+		remainingBytes > max(progress.Rate*imminentEndSeconds, imminentEndBytes)
 }
 
 // getMoveSpec returns the move's record and the request that its source must hold; nil once the move needs no tracker.
@@ -115,9 +118,11 @@ func (s *session) getMoveSpec(id uint64) (*clusterpb.MoveRecord, *clusterpb.Move
 	}
 	move := record.Move
 	return record, &clusterpb.MoveSpec{
-		Id:             id,
-		Partition:      move.Partition,
-		Destination:    &clusterpb.GroupAddress{Id: move.DestinationGroup, Nodes: s.groups[move.DestinationGroup].record.Nodes},
+		Id:        id,
+		Partition: move.Partition,
+		Destination: &clusterpb.GroupAddress{
+			Id: move.DestinationGroup, Nodes: s.groups[move.DestinationGroup].record.Nodes,
+		},
 		Options:        move.Options,
 		Revision:       record.Revision,
 		ReversesMoveId: move.ReversesMoveId,
@@ -139,7 +144,8 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 		return nil
 	case hasEnded(record) && outgoing == nil:
 		return nil
-	case isRunning(record) && record.AbortReason != "" && outgoing.GetDecision() == clusterpb.OutgoingMove_DECISION_NONE:
+	case isRunning(record) && record.AbortReason != "" &&
+		outgoing.GetDecision() == clusterpb.OutgoingMove_DECISION_NONE:
 		if outgoing == nil {
 			isLost, err := s.hasSourceLostPartition(tracker, spec.Partition)
 			if err != nil {
@@ -186,16 +192,21 @@ func (s *session) abortAtSource(tracker *moveTracker, record *clusterpb.MoveReco
 		defer cancel()
 		_, err := tracker.source.describePartition(ctx, spec.Partition)
 		refusal := bulkmoverpb.GetRefusal(err)
-		isOwnedElsewhere := refusal.GetReason() == bulkmoverpb.Refusal_REASON_MOVED && refusal.GetRoute().GetGroup() != spec.Destination.Id
+		isOwnedElsewhere := refusal.GetReason() == bulkmoverpb.Refusal_REASON_MOVED &&
+			refusal.GetRoute().GetGroup() != spec.Destination.Id
 		if err != nil && !isOwnedElsewhere {
 			return err
 		}
 	}
-	return s.endMove(tracker, func(_ *changeSet, record *clusterpb.MoveRecord) { markAborted(record, record.AbortReason) })
+	return s.endMove(tracker, func(_ *changeSet, record *clusterpb.MoveRecord) {
+		markAborted(record, record.AbortReason)
+	})
 }
 
 func newAbortCommand(spec *clusterpb.MoveSpec, reason string) *clusterpb.Command {
-	return &clusterpb.Command{Kind: &clusterpb.Command_AbortMove{AbortMove: &clusterpb.AbortMove{Spec: spec, Reason: reason}}}
+	return &clusterpb.Command{
+		Kind: &clusterpb.Command_AbortMove{AbortMove: &clusterpb.AbortMove{Spec: spec, Reason: reason}},
+	}
 }
 
 // pollMove reads the move from the source's leader, and persists or caches what it learns. It returns
@@ -203,7 +214,8 @@ func newAbortCommand(spec *clusterpb.MoveSpec, reason string) *clusterpb.Command
 func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (*clusterpb.OutgoingMove, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
-	response, err := tracker.source.leader.GetOutgoingMove(ctx, &clusterpb.GetOutgoingMoveRequest{MoveId: tracker.id, RequireLeader: true})
+	response, err := tracker.source.leader.GetOutgoingMove(ctx,
+		&clusterpb.GetOutgoingMoveRequest{MoveId: tracker.id, RequireLeader: true})
 	if err != nil {
 		return nil, err
 	}
@@ -242,7 +254,9 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 	return outgoing, nil
 }
 
-func (s *session) cacheProgress(tracker *moveTracker, record *clusterpb.MoveRecord, progress *bulkmoverpb.MoveProgress) {
+func (s *session) cacheProgress(
+	tracker *moveTracker, record *clusterpb.MoveRecord, progress *bulkmoverpb.MoveProgress,
+) {
 	if progress.State <= bulkmoverpb.MoveState_MOVE_STATE_QUEUED {
 		progress.State = bulkmoverpb.MoveState_MOVE_STATE_COPYING
 	}
@@ -296,7 +310,8 @@ func (s *session) updateRetention(id uint64, outgoing *clusterpb.OutgoingMove) e
 		record := s.moves[id]
 		// The source forgets a move only after a later move or a drop. Until then, an answer without
 		// the move is from a new leader that has not applied its log.
-		if isSourceRetained(record) && (outgoing != nil || s.entries[record.Move.Partition].GetCompletedMoveId() != id) {
+		if isSourceRetained(record) &&
+			(outgoing != nil || s.entries[record.Move.Partition].GetCompletedMoveId() != id) {
 			changes.editMove(record).Move.Progress.SourceRetained = false
 		}
 		return nil

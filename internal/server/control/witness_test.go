@@ -26,11 +26,19 @@ func newProgressStatus(groupID, index uint64) *bulkmoverpb.GroupStatus {
 
 func TestWitnessKeepsItsEvidence(t *testing.T) {
 	for name, edit := range map[string]func(*bulkmoverpb.GroupStatus){
-		"an unchecked leader": func(status *bulkmoverpb.GroupStatus) { status.Nodes[0].SyncedTerm, status.Incarnation = 0, 8 },
-		"an earlier restore":  func(status *bulkmoverpb.GroupStatus) { status.RestoreCount, status.CommittedIndex = 0, 99 },
-		"a silent follower":   func(status *bulkmoverpb.GroupStatus) { status.Nodes[1].SyncedTerm, status.Nodes[1].SyncedIndex = 0, 0 },
-		"an older membership": func(status *bulkmoverpb.GroupStatus) { status.CommittedIndex, status.Nodes = 9, status.Nodes[:1] },
-		"a superseded group":  func(status *bulkmoverpb.GroupStatus) { status.Incarnation = 7 },
+		"an unchecked leader": func(status *bulkmoverpb.GroupStatus) {
+			status.Nodes[0].SyncedTerm, status.Incarnation = 0, 8
+		},
+		"an earlier restore": func(status *bulkmoverpb.GroupStatus) {
+			status.RestoreCount, status.CommittedIndex = 0, 99
+		},
+		"a silent follower": func(status *bulkmoverpb.GroupStatus) {
+			status.Nodes[1].SyncedTerm, status.Nodes[1].SyncedIndex = 0, 0
+		},
+		"an older membership": func(status *bulkmoverpb.GroupStatus) {
+			status.CommittedIndex, status.Nodes = 9, status.Nodes[:1]
+		},
+		"a superseded group": func(status *bulkmoverpb.GroupStatus) { status.Incarnation = 7 },
 	} {
 		w, status := newWitness(map[uint64]*clusterpb.GroupProgress{}), newProgressStatus(1, 10)
 		w.recordStatus(&bulkmoverpb.GroupStatus{Id: 1, LeaderNodeId: 4, Incarnation: 7, Nodes: status.Nodes})

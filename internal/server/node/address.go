@@ -19,9 +19,11 @@ func (n *node) warnOfChangedAddress(ctx context.Context) {
 	var warnedAt time.Time
 	_ = notify.RunPeriodically(ctx, addressCheckInterval, func() error {
 		for _, member := range n.replica.GetGroupAddress().Nodes {
-			if member.Id == n.config.ID && member.Address != n.config.getAddress() && time.Since(warnedAt) >= addressWarningInterval {
+			if member.Id == n.config.ID && member.Address != n.config.getAddress() &&
+				time.Since(warnedAt) >= addressWarningInterval {
 				warnedAt = time.Now()
-				n.logger.Warn("other nodes and clients dial this node's recorded address, not the one in --peers; restore the recorded "+
+				n.logger.Warn("other nodes and clients dial this node's recorded address, not the one in --peers; "+
+					"restore the recorded "+
 					"address, or start a node with a new ID at the new address and run `bulkmover node replace`",
 					"recorded_address", member.Address, "configured_address", n.config.getAddress())
 			}

@@ -153,7 +153,8 @@ func (c *Config) openListener(ctx context.Context, address string) (net.Listener
 	listenConfig := net.ListenConfig{Control: func(_, resolved string, _ syscall.RawConn) error {
 		bound, err := netip.ParseAddrPort(resolved)
 		if c.CertificateDirectory == "" && !c.Insecure && (err != nil || !bound.Addr().IsLoopback()) {
-			return errors.New("an address beyond loopback requires TLS (--certs DIR), or --insecure to give anyone who can connect full access")
+			return errors.New("an address beyond loopback requires TLS (--certs DIR), or --insecure to give anyone " +
+				"who can connect full access")
 		}
 		return nil
 	}}

@@ -16,7 +16,8 @@ func TestProcessorCountConvergesToFitTheLoad(t *testing.T) {
 					count = selectProcessorCount(count, availableCount, min(usedCount, float64(count)))
 				}
 				nextCount := selectProcessorCount(count, availableCount, usedCount)
-				lowerBound, upperBound := max(usedCount, minProcessorCount), min(max(3*usedCount, minProcessorCount), float64(availableCount))
+				lowerBound, upperBound := max(usedCount, minProcessorCount), min(max(3*usedCount, minProcessorCount),
+					float64(availableCount))
 				if nextCount != count || float64(count) < lowerBound || float64(count) > upperBound {
 					t.Errorf("%g of %d cores give %d and then %d processors, expected a constant from %g to %g",
 						usedCount, availableCount, count, nextCount, lowerBound, upperBound)
@@ -40,6 +41,7 @@ func TestTuneCoresReducesAndRestoresAnIdleProcess(t *testing.T) {
 	cancel()
 	tuner.Wait()
 	if finalCount := runtime.GOMAXPROCS(0); idleCount != minProcessorCount || finalCount != availableCount {
-		t.Errorf("GOMAXPROCS is %d while idle and %d afterwards, expected %d and %d", idleCount, finalCount, minProcessorCount, availableCount)
+		t.Errorf("GOMAXPROCS is %d while idle and %d afterwards, expected %d and %d",
+			idleCount, finalCount, minProcessorCount, availableCount)
 	}
 }

@@ -34,9 +34,12 @@ func lockDataDirectory(fs vfs.FS, config Config) (io.Closer, error) {
 	}
 	lock, err := fs.Lock(fs.PathJoin(directory, "LOCK"))
 	if err != nil {
-		return nil, fmt.Errorf("cannot lock data directory %s; it is in use by another process or is not writable: %w", directory, err)
+		return nil, fmt.Errorf("cannot lock data directory %s; it is in use by another process or is not writable: %w",
+			directory, err)
 	}
-	expected := identity{FormatVersion: identityFormatVersion, ClusterID: config.ClusterID, NodeID: config.ID, Group: config.Group}
+	expected := identity{
+		FormatVersion: identityFormatVersion, ClusterID: config.ClusterID, NodeID: config.ID, Group: config.Group,
+	}
 	if err := checkIdentity(fs, directory, expected); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -57,9 +60,11 @@ func checkIdentity(fs vfs.FS, directory string, expected identity) error {
 	case err != nil:
 		return fmt.Errorf("decode %s: %w", path, err)
 	case stored.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("%s has format version %d; this binary reads version %d", path, stored.FormatVersion, expected.FormatVersion)
+		return fmt.Errorf("%s has format version %d; this binary reads version %d",
+			path, stored.FormatVersion, expected.FormatVersion)
 	case stored.ClusterID != expected.ClusterID:
-		return fmt.Errorf("data directory %s belongs to cluster %q, not %q", directory, stored.ClusterID, expected.ClusterID)
+		return fmt.Errorf("data directory %s belongs to cluster %q, not %q",
+			directory, stored.ClusterID, expected.ClusterID)
 	case stored != expected:
 		return fmt.Errorf("data directory %s belongs to node %d of group %d, not node %d of group %d",
 			directory, stored.NodeID, stored.Group, expected.NodeID, expected.Group)

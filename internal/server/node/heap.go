@@ -31,7 +31,8 @@ func tuneHeap(ctx context.Context, budget *resources.Budget) {
 	_ = notify.RunPeriodically(ctx, heapTuningInterval, func() error {
 		metrics.Read(samples)
 		liveBytes, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		debug.SetGCPercent(selectGCPercent(liveBytes, allocatedBytes-previousAllocatedBytes, uint64(budget.GarbageBytes)))
+		debug.SetGCPercent(selectGCPercent(liveBytes, allocatedBytes-previousAllocatedBytes,
+			uint64(budget.GarbageBytes)))
 		previousAllocatedBytes = allocatedBytes
 		return nil
 	})

@@ -7,7 +7,8 @@ func TestHeadroomOfALargeHeapIsWithinItsLimit(t *testing.T) {
 	for _, allocatedBytes := range []uint64{0, 1 << 30} {
 		headroomBytes := selectGCPercent(liveBytes, allocatedBytes, maxHeadroomBytes) * liveBytes / 100
 		if headroomBytes > maxHeadroomBytes || headroomBytes < maxHeadroomBytes/2 {
-			t.Errorf("after %d bytes of allocation the headroom is %d bytes; the limit is %d", allocatedBytes, headroomBytes, maxHeadroomBytes)
+			t.Errorf("after %d bytes of allocation the headroom is %d bytes; the limit is %d",
+				allocatedBytes, headroomBytes, maxHeadroomBytes)
 		}
 	}
 }

@@ -31,7 +31,8 @@ func (s kvServer) recordRequest(name string, signal pacing.Signal, startedAt tim
 	case err == nil:
 		s.load.record(name, signal, time.Since(startedAt), byteCount)
 		s.budget.RecordRequest(signal, startedAt, false)
-	case status.Code(err) == codes.DeadlineExceeded || bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED:
+	case status.Code(err) == codes.DeadlineExceeded ||
+		bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED:
 		s.budget.RecordRequest(signal, startedAt, true)
 	}
 }
@@ -85,7 +86,9 @@ func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bu
 	})
 }
 
-func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetRequest) (*bulkmoverpb.MultiGetResponse, error) {
+func (s kvServer) MultiGet(
+	ctx context.Context, request *bulkmoverpb.MultiGetRequest,
+) (*bulkmoverpb.MultiGetResponse, error) {
 	response := &bulkmoverpb.MultiGetResponse{}
 	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
 		for index, key := range request.Keys {
@@ -104,7 +107,8 @@ func (s kvServer) MultiGet(ctx context.Context, request *bulkmoverpb.MultiGetReq
 			if err := reserveResponse(ctx, byteCount+len(response.Results)*recordOverheadBytes); err != nil {
 				return 0, err
 			}
-			response.Results = append(response.Results, &bulkmoverpb.GetResponse{Found: found, Value: bytes.Clone(value)})
+			response.Results = append(response.Results,
+				&bulkmoverpb.GetResponse{Found: found, Value: bytes.Clone(value)})
 		}
 		return byteCount, nil
 	})
@@ -137,12 +141,14 @@ func (s kvServer) applyMutations(ctx context.Context, write *clusterpb.Write) (*
 
 func (s kvServer) Put(ctx context.Context, request *bulkmoverpb.PutRequest) (*bulkmoverpb.WriteResponse, error) {
 	mutations := []*bulkmoverpb.Mutation{{Key: request.Key, Value: request.Value}}
-	return s.applyMutations(ctx, &clusterpb.Write{Partition: request.Partition, Mutations: mutations, Id: request.WriteId})
+	return s.applyMutations(ctx,
+		&clusterpb.Write{Partition: request.Partition, Mutations: mutations, Id: request.WriteId})
 }
 
 func (s kvServer) Delete(ctx context.Context, request *bulkmoverpb.DeleteRequest) (*bulkmoverpb.WriteResponse, error) {
 	mutations := []*bulkmoverpb.Mutation{{Key: request.Key, Delete: true}}
-	return s.applyMutations(ctx, &clusterpb.Write{Partition: request.Partition, Mutations: mutations, Id: request.WriteId})
+	return s.applyMutations(ctx,
+		&clusterpb.Write{Partition: request.Partition, Mutations: mutations, Id: request.WriteId})
 }
 
 func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) (*bulkmoverpb.WriteResponse, error) {
@@ -161,19 +167,27 @@ func (s kvServer) GetWritePosition(
 	})
 }
 
-func (s kvServer) AdvanceFence(ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest) (*bulkmoverpb.AdvanceFenceResponse, error) {
+func (s kvServer) AdvanceFence(
+	ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest,
+) (*bulkmoverpb.AdvanceFenceResponse, error) {
 	fence, err := s.replica.AdvanceFence(ctx, request.Partition)
 	return &bulkmoverpb.AdvanceFenceResponse{Fence: fence}, err
 }
 
-func (s kvServer) CompareAndSwap(ctx context.Context, request *bulkmoverpb.CompareAndSwapRequest) (*bulkmoverpb.CompareAndSwapResponse, error) {
+func (s kvServer) CompareAndSwap(
+	ctx context.Context, request *bulkmoverpb.CompareAndSwapRequest,
+) (*bulkmoverpb.CompareAndSwapResponse, error) {
 	result, err := s.applyWrite(ctx, &clusterpb.Write{
 		Partition: request.Partition,
 		Id:        request.WriteId,
 		Mutations: []*bulkmoverpb.Mutation{{Key: request.Key, Value: request.Value}},
-		Condition: &clusterpb.Write_Condition{Key: request.Key, ExpectedValue: request.ExpectedValue, ExpectedAbsent: request.ExpectedAbsent},
+		Condition: &clusterpb.Write_Condition{
+			Key: request.Key, ExpectedValue: request.ExpectedValue, ExpectedAbsent: request.ExpectedAbsent,
+		},
 	})
-	return &bulkmoverpb.CompareAndSwapResponse{Swapped: result.Applied, Version: result.Version, WritePosition: result.Position}, err
+	return &bulkmoverpb.CompareAndSwapResponse{
+		Swapped: result.Applied, Version: result.Version, WritePosition: result.Position,
+	}, err
 }
 
 // countReadSlots leaves a quarter of the cores to Raft, the mover and the network.

@@ -32,7 +32,8 @@ func (c *requestCounts) computeLoad(duration time.Duration) *bulkmoverpb.Load {
 		if count == 0 {
 			return 0, 0, 0
 		}
-		return float64(count) / duration.Seconds(), float64(c.byteCounts[signal]) / duration.Seconds(), c.latencies[signal].GetQuantile(0.99)
+		return float64(count) / duration.Seconds(), float64(c.byteCounts[signal]) / duration.Seconds(),
+			c.latencies[signal].GetQuantile(0.99)
 	}
 	load := &bulkmoverpb.Load{}
 	load.ReadsPerSecond, load.ReadBytesPerSecond, load.ReadP99Ms = summarize(pacing.ReadLatency)

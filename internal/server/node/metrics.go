@@ -28,23 +28,28 @@ type requestMetrics struct {
 
 func newRequestMetrics() *requestMetrics {
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "bulkmover_request_duration_seconds", Help: "The time that successful reads and writes spent in this node.",
+		Name: "bulkmover_request_duration_seconds",
+		Help: "The time that successful reads and writes spent in this node.",
 		// From 50 µs to 9.6 s, in steps small enough to resolve a doubling of p99.
 		Buckets: prometheus.ExponentialBuckets(50e-6, 1.5, 31),
 	}, []string{"kind"})
 	read, write := durations.WithLabelValues("read"), durations.WithLabelValues("write")
 	return &requestMetrics{
 		counts: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "bulkmover_requests_total", Help: "Calls by method and result: ok, the reason of a refusal, or unknown.",
+			Name: "bulkmover_requests_total",
+			Help: "Calls by method and result: ok, the reason of a refusal, or unknown.",
 		}, []string{"method", "result"}),
 		durations: durations,
 		durationByMethod: map[string]prometheus.Observer{
-			"KV/Get": read, "KV/MultiGet": read, "KV/Scan": read, "KV/Put": write, "KV/Delete": write, "KV/CompareAndSwap": write, "KV/Batch": write,
+			"KV/Get": read, "KV/MultiGet": read, "KV/Scan": read, "KV/Put": write, "KV/Delete": write,
+			"KV/CompareAndSwap": write, "KV/Batch": write,
 		},
 	}
 }
 
-func (m *requestMetrics) intercept(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (m *requestMetrics) intercept(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (any, error) {
 	method, isPublic := strings.CutPrefix(info.FullMethod, publicMethodPrefix)
 	if !isPublic {
 		return handler(ctx, request)
@@ -71,9 +76,11 @@ func (m *requestMetrics) recordCall(method string, startedAt time.Time, err erro
 func (n *node) newMetricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	labels := prometheus.Labels{
-		"cluster_id": strings.ToValidUTF8(n.config.ClusterID, "?"), "group": strconv.FormatUint(n.config.Group, 10), "node": strconv.FormatUint(n.config.ID, 10),
+		"cluster_id": strings.ToValidUTF8(n.config.ClusterID, "?"), "group": strconv.FormatUint(n.config.Group, 10),
+		"node": strconv.FormatUint(n.config.ID, 10),
 	}
-	prometheus.WrapRegistererWith(labels, registry).MustRegister(n.requests.counts, n.requests.durations, stateCollector{n},
+	prometheus.WrapRegistererWith(labels, registry).MustRegister(n.requests.counts,
+		n.requests.durations, stateCollector{n},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
 }

@@ -73,11 +73,14 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	w.add("raft_is_leader", "1 if the node leads its group.", convertFlag(leadership.IsLeader))
 	w.add("raft_term", "The Raft term.", float64(leadership.Term))
 	w.add("raft_last_log_index", "The index of the log's last entry.", float64(status.LastLogIndex))
-	w.add("raft_applied_index", "The index through which every partition has applied the log.", float64(status.Node.AppliedIndex))
+	w.add("raft_applied_index",
+		"The index through which every partition has applied the log.", float64(status.Node.AppliedIndex))
 	w.add("raft_log_bytes", "The size of the Raft log.", float64(status.Node.LogBytes))
-	w.add("lagging_partitions", "The partitions that are under repair or waiting for a file.", float64(status.Node.LaggingPartitionCount))
+	w.add("lagging_partitions",
+		"The partitions that are under repair or waiting for a file.", float64(status.Node.LaggingPartitionCount))
 	w.add("disk_free_bytes", "The free space of the data directory's file system.", float64(status.Node.FreeDiskBytes))
-	w.add("disk_available_bytes", "The free space less the safety margin and the reservations of moves.", float64(status.Node.AvailableDiskBytes))
+	w.add("disk_available_bytes", "The free space less the safety margin and the reservations of moves.",
+		float64(status.Node.AvailableDiskBytes))
 	w.add("staging_bytes", "The size of the staged files.", float64(status.Node.StagingBytes))
 	const receivedHelp = "The bytes received as staged files."
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedMoveBytes), "purpose", "move")
@@ -90,20 +93,24 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	w.add("warmed_bytes_total", "The bytes loaded into the cache before a cutover or a handover.",
 		float64(c.warming.loader.GetLoadedBytes()))
 	w.add("pacing_bytes_per_second", "The rate that the node permits its bulk work.", c.budget.GetRate())
-	w.add("pacing_limited", "1 if foreground latency is limiting the node's bulk work.", convertFlag(c.budget.GetLimit() != ""))
+	w.add("pacing_limited",
+		"1 if foreground latency is limiting the node's bulk work.", convertFlag(c.budget.GetLimit() != ""))
 	const unaryHelp = "The size of the unary reads and writes in progress."
 	requestBytes, responseBytes := c.dataLimiter.GetUsedBytes()
 	w.add("unary_message_bytes", unaryHelp, float64(requestBytes), "kind", "request")
 	w.add("unary_message_bytes", unaryHelp, float64(responseBytes), "kind", "response")
-	w.add("memory_limit_bytes", "The memory limit that sizes the node's caches and buffers.", float64(c.resources.MemoryBytes))
+	w.add("memory_limit_bytes",
+		"The memory limit that sizes the node's caches and buffers.", float64(c.resources.MemoryBytes))
 	w.add("client_connections", "The connections that serve clients.", float64(c.connections.GetClientCount()))
-	w.add("client_connection_limit", "The most connections that may serve clients.", float64(c.resources.ClientConnectionCount))
+	w.add("client_connection_limit",
+		"The most connections that may serve clients.", float64(c.resources.ClientConnectionCount))
 	w.add("partition_limit", "The most partitions that the node may hold.", float64(c.resources.StoreCount))
 	var expiry int64
 	if c.credentials != nil {
 		expiry = c.credentials.GetExpiry().Unix()
 	}
-	w.add("certificate_expiry_timestamp_seconds", "When the node's certificate or its CA expires; 0 without TLS.", float64(expiry))
+	w.add("certificate_expiry_timestamp_seconds",
+		"When the node's certificate or its CA expires; 0 without TLS.", float64(expiry))
 }
 
 func (c stateCollector) collectPartitions(w sampleWriter) {
@@ -116,7 +123,8 @@ func (c stateCollector) collectPartitions(w sampleWriter) {
 	_, loads := c.load.getLoads()
 	names := sortByRequestRate(loads)
 	for _, name := range names[:min(len(names), maxPartitionSeries)] {
-		w.add("hot_partition_requests_per_second", "The request rate of the node's most requested partitions.", getRequestRate(loads[name]), "partition", name)
+		w.add("hot_partition_requests_per_second", "The request rate of the node's most requested partitions.",
+			getRequestRate(loads[name]), "partition", name)
 	}
 }
 
@@ -143,13 +151,21 @@ func (c stateCollector) collectOutgoingMoves(w sampleWriter) {
 	})
 	for _, move := range moves {
 		progress := mover.DescribeMove(move, c.movers.GetProgress(move.Spec.Id))
-		labels := []string{"partition", move.Spec.Partition, "destination_group", strconv.FormatUint(move.Spec.Destination.GetId(), 10)}
-		w.add("move_state", "1 for the state of a running move.", 1, append(labels, "state", progress.State.FormatName())...)
-		w.add("move_copied_bytes", "The logical bytes at a move's destination.", float64(progress.CopiedBytes), labels...)
+		labels := []string{
+			"partition", move.Spec.Partition,
+			"destination_group", strconv.FormatUint(move.Spec.Destination.GetId(), 10),
+		}
+		w.add("move_state",
+			"1 for the state of a running move.", 1, append(labels, "state", progress.State.FormatName())...)
+		w.add("move_copied_bytes",
+			"The logical bytes at a move's destination.", float64(progress.CopiedBytes), labels...)
 		w.add("move_size_bytes", "The logical bytes at a move's source.", float64(progress.TotalBytes), labels...)
 		w.add("move_bytes_per_second", "A move's logical rate over the last 5 seconds.", progress.Rate, labels...)
-		w.add("move_lag_writes", "The writes that a move's destination has not applied.", float64(progress.LagWrites), labels...)
-		w.add("move_pause_allowance_seconds", "How long a move survives a destination that cannot receive changes; 0 is no limit.", float64(progress.PauseAllowanceMs)/1000, labels...)
+		w.add("move_lag_writes",
+			"The writes that a move's destination has not applied.", float64(progress.LagWrites), labels...)
+		w.add("move_pause_allowance_seconds",
+			"How long a move survives a destination that cannot receive changes; 0 is no limit.",
+			float64(progress.PauseAllowanceMs)/1000, labels...)
 	}
 }
 
@@ -169,14 +185,18 @@ func (c stateCollector) collectMoveHistory(w sampleWriter) {
 		counts[state]++
 		if state == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED && move.EndedUnixMs >= lastCompleted.GetEndedUnixMs() {
 			lastCompleted = move
-		} else if state == bulkmoverpb.MoveState_MOVE_STATE_ABORTED && move.Progress.AbortReason != control.CancelReason {
+		} else if state == bulkmoverpb.MoveState_MOVE_STATE_ABORTED &&
+			move.Progress.AbortReason != control.CancelReason {
 			lastFailureUnixMs = max(lastFailureUnixMs, move.EndedUnixMs)
 		}
 	}
 	for state := bulkmoverpb.MoveState_MOVE_STATE_QUEUED; state <= bulkmoverpb.MoveState_MOVE_STATE_ABORTED; state++ {
 		w.add("moves", "The open moves and those in the history.", counts[state], "state", state.FormatName())
 	}
-	w.add("last_move_failure_timestamp_seconds", "When a move last aborted without being cancelled; 0 if none has.", float64(lastFailureUnixMs)/1000)
-	w.add("last_cutover_timestamp_seconds", "When a move last completed; 0 if none has.", float64(lastCompleted.GetEndedUnixMs())/1000)
-	w.add("last_cutover_duration_seconds", "The time from that move's freeze to its activation.", lastCompleted.GetProgress().GetCutoverMs()/1000)
+	w.add("last_move_failure_timestamp_seconds",
+		"When a move last aborted without being cancelled; 0 if none has.", float64(lastFailureUnixMs)/1000)
+	w.add("last_cutover_timestamp_seconds",
+		"When a move last completed; 0 if none has.", float64(lastCompleted.GetEndedUnixMs())/1000)
+	w.add("last_cutover_duration_seconds",
+		"The time from that move's freeze to its activation.", lastCompleted.GetProgress().GetCutoverMs()/1000)
 }

@@ -17,7 +17,8 @@ func (s kvServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
 }
 
 func (s kvServer) newMultiplexer() *multiplex.Server {
-	return multiplex.NewServer(multiplex.Handler{Serve: s.serveMultiplexedCall, PrepareReads: s.prepareReads}, s.resources)
+	return multiplex.NewServer(multiplex.Handler{Serve: s.serveMultiplexedCall, PrepareReads: s.prepareReads},
+		s.resources)
 }
 
 type startTimeKey struct{}
@@ -35,7 +36,9 @@ func getStartTime(ctx context.Context) time.Time {
 	return time.Now()
 }
 
-func (s kvServer) serveMultiplexedCall(ctx context.Context, method multiplex.Method, request []byte) (proto.Message, error) {
+func (s kvServer) serveMultiplexedCall(
+	ctx context.Context, method multiplex.Method, request []byte,
+) (proto.Message, error) {
 	switch method {
 	case bulkmoverpb.CallBatch_Call_METHOD_GET:
 		return serveEncodedRequest(ctx, s.node, "KV/Get", request, &bulkmoverpb.GetRequest{}, s.Get)
@@ -50,9 +53,11 @@ func (s kvServer) serveMultiplexedCall(ctx context.Context, method multiplex.Met
 	case bulkmoverpb.CallBatch_Call_METHOD_DELETE:
 		return serveEncodedRequest(ctx, s.node, "KV/Delete", request, &bulkmoverpb.DeleteRequest{}, s.Delete)
 	case bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP:
-		return serveEncodedRequest(ctx, s.node, "KV/CompareAndSwap", request, &bulkmoverpb.CompareAndSwapRequest{}, s.CompareAndSwap)
+		return serveEncodedRequest(ctx, s.node, "KV/CompareAndSwap", request,
+			&bulkmoverpb.CompareAndSwapRequest{}, s.CompareAndSwap)
 	case bulkmoverpb.CallBatch_Call_METHOD_GET_WRITE_POSITION:
-		return serveEncodedRequest(ctx, s.node, "KV/GetWritePosition", request, &bulkmoverpb.GetWritePositionRequest{}, s.GetWritePosition)
+		return serveEncodedRequest(ctx, s.node, "KV/GetWritePosition", request,
+			&bulkmoverpb.GetWritePositionRequest{}, s.GetWritePosition)
 	}
 	return nil, multiplex.ErrRequiresUnary
 }
@@ -67,7 +72,8 @@ func reserveResponse(ctx context.Context, totalBytes int) error {
 
 // serveEncodedRequest does for a multiplexed call what the interceptors do for a unary one, except forwarding.
 func serveEncodedRequest[Request, Response proto.Message](
-	ctx context.Context, n *node, method string, encoded []byte, request Request, handler func(context.Context, Request) (Response, error),
+	ctx context.Context, n *node, method string, encoded []byte, request Request,
+	handler func(context.Context, Request) (Response, error),
 ) (proto.Message, error) {
 	if bulkmoverpb.CountElements(encoded, request) > multiplex.MaxCallKeys {
 		return nil, multiplex.ErrRequiresUnary

@@ -68,7 +68,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	addSpareProcessors()
-	injector, err := faultinject.New(faultinject.Config{NodeID: config.ID, Group: config.Group, Profile: config.Profile, FaultFile: config.FaultFile})
+	injector, err := faultinject.New(faultinject.Config{
+		NodeID: config.ID, Group: config.Group, Profile: config.Profile, FaultFile: config.FaultFile,
+	})
 	if err != nil {
 		return err
 	}
@@ -89,7 +91,9 @@ func Run(ctx context.Context, config Config) error {
 
 // runOnce opens the node, serves, and closes it. The ports are bound first, so that a node that cannot
 // listen does not change its data directory.
-func runOnce(ctx context.Context, config Config, injector *faultinject.Injector, beginShutdown context.CancelCauseFunc) (err error) {
+func runOnce(
+	ctx context.Context, config Config, injector *faultinject.Injector, beginShutdown context.CancelCauseFunc,
+) (err error) {
 	credentials, err := config.loadCredentials()
 	if err != nil {
 		return err
@@ -124,7 +128,8 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		Dial: transport.AddPeerMarker(injector.Dial),
 	}
 	n := &node{
-		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig), load: newLoadTracker(),
+		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig),
+		load:     newLoadTracker(),
 		requests: newRequestMetrics(), budget: pacing.NewBudget(config.getPacingConfig()),
 		beginShutdown: beginShutdown, resources: resourceBudget,
 		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
@@ -137,7 +142,8 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 		return err
 	}
 	defer n.router.close()
-	if n.staging, err = staging.Open(fs, fs.PathJoin(config.DataDirectory, "staging"), staging.WithWriteQueue(n.budget.RunWrite)); err != nil {
+	if n.staging, err = staging.Open(fs, fs.PathJoin(config.DataDirectory, "staging"),
+		staging.WithWriteQueue(n.budget.RunWrite)); err != nil {
 		return err
 	}
 	bulkTransport := transportConfig
@@ -151,8 +157,10 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	n.engine = partition.NewEngine(partition.EngineConfig{
 		RetainedChangeIndexBytes: config.ChangeIndexBytes,
 		FS:                       leadership.TimeReads(fs, diskProbe),
-		Logger:                   n.logger, CacheBytes: resourceBudget.CacheBytes, MemtableBytes: resourceBudget.MemtableBytes,
-		OpenTableCount: resourceBudget.OpenTableCount, ReadCount: resourceBudget.ReadCount, StoreCount: resourceBudget.StoreCount,
+		Logger:                   n.logger, CacheBytes: resourceBudget.CacheBytes,
+		MemtableBytes:  resourceBudget.MemtableBytes,
+		OpenTableCount: resourceBudget.OpenTableCount, ReadCount: resourceBudget.ReadCount,
+		StoreCount:      resourceBudget.StoreCount,
 		CompactionCount: resourceBudget.CompactionCount,
 		CompactionPacer: n.budget.NewCompactionPacer(),
 	})
@@ -161,9 +169,11 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	n.readSlots = readlimit.New(countReadSlots(), n.engine.CountBlockReads)
 	replicaConfig := replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
-		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Bulk: n.bulk, Pool: n.pool, Budget: n.budget, Logger: n.logger,
+		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Bulk: n.bulk, Pool: n.pool,
+		Budget: n.budget, Logger: n.logger,
 		Resources:       resourceBudget,
-		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes, MaxChunkBytes: config.MaxChunkBytes,
+		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes,
+		MaxChunkBytes: config.MaxChunkBytes,
 		ScrubInterval: config.ScrubInterval,
 		DiskProbe:     diskProbe, WarmSuccessor: n.warmSuccessor,
 	}
@@ -189,7 +199,8 @@ func runOnce(ctx context.Context, config Config, injector *faultinject.Injector,
 	if config.Group == controlGroupID {
 		n.control = control.New(control.Config{
 			ClusterID: config.ClusterID, Store: controlStore{n.replica}, Pool: n.pool, Logger: n.logger,
-			MaxOutgoingMoves: config.MaxMovesPerGroup, MaxIncomingMoves: config.MaxMovesPerGroup, MaxRunningMoves: config.MaxMoves,
+			MaxOutgoingMoves: config.MaxMovesPerGroup, MaxIncomingMoves: config.MaxMovesPerGroup,
+			MaxRunningMoves: config.MaxMoves,
 		})
 	}
 	return n.serve(ctx, transportConfig, injector.WrapListener(listener), httpListener)

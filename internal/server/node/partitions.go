@@ -26,12 +26,16 @@ func (n *node) describePartition(name string, owned catalog.Ownership, store *pa
 	_, loads := n.load.getLoads()
 	summary := store.GetState().Summary
 	return &bulkmoverpb.Partition{
-		Name: name, Group: n.config.Group, Epoch: owned.Epoch, Version: summary.GetVersion(), KeyCount: summary.GetKeyCount(),
-		LogicalBytes: summary.GetLogicalBytes(), Digest: summary.FormatDigest(), StoredBytes: store.GetStoredBytes(), Load: loads[name],
+		Name: name, Group: n.config.Group, Epoch: owned.Epoch, Version: summary.GetVersion(),
+		KeyCount:     summary.GetKeyCount(),
+		LogicalBytes: summary.GetLogicalBytes(), Digest: summary.FormatDigest(),
+		StoredBytes: store.GetStoredBytes(), Load: loads[name],
 	}
 }
 
-func (s peerServer) DescribePartitions(ctx context.Context, request *clusterpb.DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error) {
+func (s peerServer) DescribePartitions(
+	ctx context.Context, request *clusterpb.DescribePartitionsRequest,
+) (*bulkmoverpb.ListPartitionsResponse, error) {
 	response := &bulkmoverpb.ListPartitionsResponse{}
 	describe := func(name string) error {
 		var described *bulkmoverpb.Partition
@@ -52,7 +56,8 @@ func (s peerServer) DescribePartitions(ctx context.Context, request *clusterpb.D
 		return response, describe(request.Partition)
 	}
 	for name := range s.listOwnedPartitions() {
-		if err := describe(name); err != nil && bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_MOVED {
+		if err := describe(name); err != nil &&
+			bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_MOVED {
 			return nil, err
 		}
 	}
@@ -71,7 +76,8 @@ func (n *node) sumLogicalBytes(partitions map[string]catalog.Ownership) (logical
 
 // sortByRequestRate returns the names in loads, the most requested first.
 func sortByRequestRate(loads map[string]*bulkmoverpb.Load) []string {
-	return slices.SortedFunc(maps.Keys(loads), func(a, b string) int { return cmp.Compare(getRequestRate(loads[b]), getRequestRate(loads[a])) })
+	return slices.SortedFunc(maps.Keys(loads),
+		func(a, b string) int { return cmp.Compare(getRequestRate(loads[b]), getRequestRate(loads[a])) })
 }
 
 func getRequestRate(load *bulkmoverpb.Load) float64 {

@@ -14,7 +14,8 @@ const progressInterval = 250 * time.Millisecond
 // runWithProgress runs work, which counts its bytes in completedBytes, and reports that count to the caller
 // meanwhile. The last message of the stream has work's result.
 func runWithProgress(
-	stream grpc.ServerStreamingServer[clusterpb.CallProgress], work func(completedBytes *atomic.Uint64) (*clusterpb.ExportResponse, error),
+	stream grpc.ServerStreamingServer[clusterpb.CallProgress],
+	work func(completedBytes *atomic.Uint64) (*clusterpb.ExportResponse, error),
 ) error {
 	var completedBytes atomic.Uint64
 	var result *clusterpb.ExportResponse
@@ -32,7 +33,9 @@ func runWithProgress(
 			if err != nil {
 				return err
 			}
-			return stream.Send(&clusterpb.CallProgress{CompletedBytes: completedBytes.Load(), IsFinished: true, Export: result})
+			return stream.Send(&clusterpb.CallProgress{
+				CompletedBytes: completedBytes.Load(), IsFinished: true, Export: result,
+			})
 		case <-ticker.C:
 			// A failure cancels the stream's context, which ends work.
 			_ = stream.Send(&clusterpb.CallProgress{CompletedBytes: completedBytes.Load()})

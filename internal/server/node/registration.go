@@ -21,7 +21,9 @@ func (n *node) registerGroup(ctx context.Context) {
 			continue
 		}
 		var storeCount int
-		n.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { storeCount = len(current.GetLastIndexes()) })
+		n.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+			storeCount = len(current.GetLastIndexes())
+		})
 		if storeCount > 0 {
 			return
 		}

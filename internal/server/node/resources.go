@@ -35,13 +35,16 @@ func newResourceBudget(config Config) (*resources.Budget, error) {
 	availableBytes := environment.GetAvailableBytes()
 	budget := resources.NewBudget(resources.Limits{
 		MemoryBytes:     min(cmp.Or(int64(config.MemoryLimitBytes), environment.SelectMemoryLimit(1)), availableBytes),
-		DescriptorCount: environment.DescriptorCount, CacheBytes: int64(config.CacheBytes), ExistingStoreCount: len(stores),
+		DescriptorCount: environment.DescriptorCount, CacheBytes: int64(config.CacheBytes),
+		ExistingStoreCount: len(stores),
 	})
 	config.Logger.Info("resource budget", "memory_bytes", budget.MemoryBytes, "cache_bytes", budget.CacheBytes,
-		"open_files", budget.DescriptorCount, "max_partitions", budget.StoreCount, "max_open_tables", budget.OpenTableCount,
+		"open_files", budget.DescriptorCount, "max_partitions", budget.StoreCount,
+		"max_open_tables", budget.OpenTableCount,
 		"max_client_connections", budget.ClientConnectionCount)
 	if budget.MemoryBytes > availableBytes {
-		config.Logger.Warn("under load this node can use more memory than it has; raise its limit or lower --cache-size",
+		config.Logger.Warn(
+			"under load this node can use more memory than it has; raise its limit or lower --cache-size",
 			"required_bytes", budget.MemoryBytes, "available_bytes", availableBytes)
 	}
 	return budget, nil

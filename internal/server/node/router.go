@@ -52,7 +52,9 @@ func newRouter(config Config, dial transport.DialFunc) (*router, error) {
 
 func (r *router) close() { r.proxy.Close() }
 
-func (r *router) intercept(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+func (r *router) intercept(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (response any, err error) {
 	if !strings.HasPrefix(info.FullMethod, publicMethodPrefix) {
 		return handler(ctx, request)
 	}
@@ -73,14 +75,17 @@ func (r *router) intercept(ctx context.Context, request any, info *grpc.UnarySer
 	return r.forward(ctx, info.FullMethod, request)
 }
 
-// checkGroup returns a redirect if this node's group does not serve the KV service, or else the control group's services.
+// checkGroup returns a redirect if this node's group does not serve the KV service, or else the control group's
+// services.
 func (r *router) checkGroup(isKV bool) error {
 	switch {
 	case isKV && r.group == controlGroupID:
-		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil, "node %d is in the control group, which owns no partition", r.nodeID)
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil,
+			"node %d is in the control group, which owns no partition", r.nodeID)
 	case !isKV && r.group != controlGroupID:
 		route := &bulkmoverpb.Route{Group: controlGroupID, Addresses: *r.controlAddresses.Load()}
-		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "node %d is not in the control group", r.nodeID)
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route,
+			"node %d is not in the control group", r.nodeID)
 	}
 	return nil
 }

@@ -79,7 +79,8 @@ func readPage(
 			return false
 		}
 		record := slices.Concat(key, value)
-		response.Records = append(response.Records, &bulkmoverpb.Record{Key: record[:len(key)], Value: record[len(key):]})
+		response.Records = append(response.Records,
+			&bulkmoverpb.Record{Key: record[:len(key)], Value: record[len(key):]})
 		byteCount += len(record)
 		return true
 	})

@@ -53,7 +53,8 @@ func openViewAfterMassDelete(t testing.TB, deletedCount int) *partition.View {
 	requireSuccess(store.Create(1))
 	write := &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{{Key: []byte("a")}, {Key: []byte("c")}}}
 	for index := range deletedCount {
-		write.Mutations = append(write.Mutations, &bulkmoverpb.Mutation{Key: fmt.Appendf(nil, "b%08d", index), Delete: true})
+		write.Mutations = append(write.Mutations,
+			&bulkmoverpb.Mutation{Key: fmt.Appendf(nil, "b%08d", index), Delete: true})
 	}
 	_, err = store.ApplyWrites([]partition.IndexedWrite{{Index: 2, Write: write}})
 	requireSuccess(err)

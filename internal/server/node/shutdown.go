@@ -34,7 +34,9 @@ func runWithShutdownTimeout(ctx context.Context, run func(beginShutdown context.
 	case err := <-result:
 		return err
 	case <-time.After(shutdownTimeout):
-		return fmt.Errorf("the node did not close its files within %v, so its disk may have stalled; it was stopping because: %w", shutdownTimeout, context.Cause(ctx))
+		return fmt.Errorf(
+			"the node did not close its files within %v, so its disk may have stalled; it was stopping because: %w",
+			shutdownTimeout, context.Cause(ctx))
 	}
 }
 

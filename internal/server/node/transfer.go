@@ -29,13 +29,16 @@ func (n *node) getCopy(ctx context.Context, id uint64) (*storecopy.Copy, error) 
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	var local *storecopy.Copy
-	if n.replica.GetChangeSignal().WaitUntil(ctx, func() bool { local = n.replica.GetCopies().Get(id); return local != nil }) != nil {
+	if n.replica.GetChangeSignal().WaitUntil(ctx,
+		func() bool { local = n.replica.GetCopies().Get(id); return local != nil }) != nil {
 		return nil, bulkmoverpb.NewUnavailable("node %d has no store %d", n.config.ID, id)
 	}
 	return local, nil
 }
 
-func (s peerServer) VerifyStore(ctx context.Context, request *clusterpb.VerifyStoreRequest) (*clusterpb.VerifyStoreResponse, error) {
+func (s peerServer) VerifyStore(
+	ctx context.Context, request *clusterpb.VerifyStoreRequest,
+) (*clusterpb.VerifyStoreResponse, error) {
 	local, err := s.getCopy(ctx, request.StoreId)
 	if err != nil {
 		return nil, err
@@ -43,13 +46,16 @@ func (s peerServer) VerifyStore(ctx context.Context, request *clusterpb.VerifySt
 	return local.Verify(ctx, request.Index)
 }
 
-func (s peerServer) WatchStore(ctx context.Context, request *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error) {
+func (s peerServer) WatchStore(
+	ctx context.Context, request *clusterpb.WatchStoreRequest,
+) (*clusterpb.StoreReport, error) {
 	changed := s.replica.GetChangeSignal().GetChannel()
 	report, local := s.buildStoreReport(request)
 	if request.WaitMs == 0 || report.State.GetAppliedIndex() > request.AfterIndex {
 		return report, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(min(request.WaitMs, uint64(maxWatchWait.Milliseconds())))*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx,
+		time.Duration(min(request.WaitMs, uint64(maxWatchWait.Milliseconds())))*time.Millisecond)
 	defer cancel()
 	// A change of the catalog or of the leader ends the wait too.
 	go func() {
@@ -74,7 +80,8 @@ func (n *node) buildStoreReport(request *clusterpb.WatchStoreRequest) (*clusterp
 	n.replica.FillDiskReport(report)
 	var local *storecopy.Copy
 	n.replica.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
-		report.CatalogIndex, report.Members, report.Partition = appliedIndex, current.GetMembers(), current.GetPartition(request.Partition)
+		report.CatalogIndex, report.Members, report.Partition =
+			appliedIndex, current.GetMembers(), current.GetPartition(request.Partition)
 		storeID := cmp.Or(request.StoreId, report.Partition.GetStoreId())
 		report.Store, local = current.GetStore(storeID), n.replica.GetCopies().Get(storeID)
 	})
@@ -85,7 +92,9 @@ func (n *node) buildStoreReport(request *clusterpb.WatchStoreRequest) (*clusterp
 	return report, local
 }
 
-func (s peerServer) SplitRange(ctx context.Context, request *clusterpb.SplitRangeRequest) (*clusterpb.SplitRangeResponse, error) {
+func (s peerServer) SplitRange(
+	ctx context.Context, request *clusterpb.SplitRangeRequest,
+) (*clusterpb.SplitRangeResponse, error) {
 	local, err := s.getCopy(ctx, request.StoreId)
 	if err != nil {
 		return nil, err
@@ -97,7 +106,9 @@ func (s peerServer) SplitRange(ctx context.Context, request *clusterpb.SplitRang
 	})
 }
 
-func (s peerServer) Export(request *clusterpb.ExportRequest, stream grpc.ServerStreamingServer[clusterpb.CallProgress]) error {
+func (s peerServer) Export(
+	request *clusterpb.ExportRequest, stream grpc.ServerStreamingServer[clusterpb.CallProgress],
+) error {
 	ctx := stream.Context()
 	local, err := s.getCopy(ctx, request.StoreId)
 	if err != nil {
@@ -109,16 +120,21 @@ func (s peerServer) Export(request *clusterpb.ExportRequest, stream grpc.ServerS
 		return local.OpenView(ctx, request.MinIndex)
 	}
 	return runWithProgress(stream, func(readBytes *atomic.Uint64) (*clusterpb.ExportResponse, error) {
-		return s.bulk.Export(ctx, request, openView, pacing.Counting{Pacer: s.budget.NewReadPacer(request), AdmittedBytes: readBytes})
+		return s.bulk.Export(ctx, request, openView,
+			pacing.Counting{Pacer: s.budget.NewReadPacer(request), AdmittedBytes: readBytes})
 	})
 }
 
-func (s peerServer) ReleaseExport(_ context.Context, request *clusterpb.ReleaseExportRequest) (*bulkmoverpb.Empty, error) {
+func (s peerServer) ReleaseExport(
+	_ context.Context, request *clusterpb.ReleaseExportRequest,
+) (*bulkmoverpb.Empty, error) {
 	s.bulk.Release(request.File)
 	return &bulkmoverpb.Empty{}, nil
 }
 
-func (s peerServer) StageFile(request *clusterpb.StageFileRequest, stream grpc.ServerStreamingServer[clusterpb.CallProgress]) error {
+func (s peerServer) StageFile(
+	request *clusterpb.StageFileRequest, stream grpc.ServerStreamingServer[clusterpb.CallProgress],
+) error {
 	if _, err := s.getCopy(stream.Context(), request.StoreId); err != nil {
 		return err
 	}
@@ -130,7 +146,9 @@ func (s peerServer) StageFile(request *clusterpb.StageFileRequest, stream grpc.S
 	})
 }
 
-func (s peerServer) LimitStagingRate(_ context.Context, request *clusterpb.LimitStagingRateRequest) (*bulkmoverpb.Empty, error) {
+func (s peerServer) LimitStagingRate(
+	_ context.Context, request *clusterpb.LimitStagingRateRequest,
+) (*bulkmoverpb.Empty, error) {
 	s.bulk.LimitStagingRate(request)
 	return &bulkmoverpb.Empty{}, nil
 }

@@ -34,7 +34,9 @@ func (c *Cluster) PlanBalance(maxMoveCount int) *Plan {
 			return c.buildPlan(notes)
 		}
 		if len(c.moves) >= maxMoveCount {
-			return c.buildPlan(append(notes, fmt.Sprintf("More moves would unload group %d further; the plan is limited to %d.", selected.source.id, maxMoveCount)))
+			return c.buildPlan(append(notes,
+				fmt.Sprintf("More moves would unload group %d further; the plan is limited to %d.",
+					selected.source.id, maxMoveCount)))
 		}
 		c.addMove(selected.partition, selected.source, selected.destination)
 	}
@@ -66,7 +68,8 @@ type candidate struct {
 func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
 	heaviest := slices.MaxFunc(source.partitions, func(a, b *partition) int { return cmp.Compare(a.load, b.load) })
 	if source.load <= heaviest.load*(1+tolerance) {
-		return nil, fmt.Sprintf("Group %d stays above the mean: partition %q is %.0f%% of its projected load, and moving it would only relocate the hot spot.",
+		return nil, fmt.Sprintf("Group %d stays above the mean: partition %q is %.0f%% of its projected load, and "+
+			"moving it would only relocate the hot spot.",
 			source.id, heaviest.Name, 100*heaviest.load/source.load)
 	}
 	var candidates []*candidate
@@ -77,7 +80,8 @@ func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
 		}
 		if destination := c.selectDestination(moved, getLoad); destination != nil {
 			if gain := min(moved.load, source.load-destination.load-moved.load); gain >= moved.load*minGainFraction {
-				candidates, bestGain = append(candidates, &candidate{moved, source, destination, gain}), max(bestGain, gain)
+				candidates, bestGain =
+					append(candidates, &candidate{moved, source, destination, gain}), max(bestGain, gain)
 			}
 		}
 	}
@@ -86,5 +90,6 @@ func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
 			selected = each
 		}
 	}
-	return selected, fmt.Sprintf("Group %d stays above the mean: each of its partitions is moving, would overload its destination, or has no healthy group with space for it.", source.id)
+	return selected, fmt.Sprintf("Group %d stays above the mean: each of its partitions is moving, would overload "+
+		"its destination, or has no healthy group with space for it.", source.id)
 }

@@ -51,7 +51,9 @@ func (p *partition) getRequiredBytes() uint64 {
 	return bulkmoverpb.GetRequiredDiskBytes(p.StoredBytes, p.LogicalBytes, p.KeyCount)
 }
 
-func newCluster(metric Metric, status *bulkmoverpb.ClusterStatus, partitions []*bulkmoverpb.Partition, loads map[string]float64) *Cluster {
+func newCluster(
+	metric Metric, status *bulkmoverpb.ClusterStatus, partitions []*bulkmoverpb.Partition, loads map[string]float64,
+) *Cluster {
 	c := &Cluster{metric: metric, openMoves: status.Moves, moves: []Move{}, space: diskspace.NewLedger(status.Groups)}
 	groups := map[uint64]*group{}
 	for _, reported := range status.Groups {
@@ -146,7 +148,10 @@ func (c *Cluster) addMove(moved *partition, source, destination *group) {
 }
 
 func (c *Cluster) buildPlan(notes []string) *Plan {
-	plan := &Plan{FormatVersion: planFormatVersion, ID: rand.Text(), Metric: c.metric, Moves: c.moves, Notes: append([]string{}, notes...)}
+	plan := &Plan{
+		FormatVersion: planFormatVersion, ID: rand.Text(), Metric: c.metric, Moves: c.moves,
+		Notes: append([]string{}, notes...),
+	}
 	for _, each := range c.groups {
 		plan.Groups = append(plan.Groups, GroupProjection{ID: each.id, Before: each.initial, After: each.getState()})
 		if note := c.describeCPUShortage(each); note != "" {

@@ -12,7 +12,8 @@ func TestPlanNotesADestinationWithoutCPUCapacity(t *testing.T) {
 		cluster := l.buildCluster()
 		cluster.usedCores = map[string]float64{"1.0": 1.5, "1.1": 1.5, "2.0": 0.4}
 		notes := strings.Join(cluster.PlanBalance(1).Notes, " ")
-		hasNote := strings.Contains(notes, "Group 2 may lack the CPU capacity") && strings.Contains(notes, "1.9 of its 2 cores")
+		hasNote := strings.Contains(notes,
+			"Group 2 may lack the CPU capacity") && strings.Contains(notes, "1.9 of its 2 cores")
 		if hasNote != expectsNote || strings.Contains(notes, "Group 1 may lack") {
 			t.Errorf("with %d cores in the destination, the notes are %q", coreCount, notes)
 		}

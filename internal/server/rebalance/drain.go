@@ -17,7 +17,8 @@ func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 	}
 	for _, move := range c.openMoves {
 		if move.DestinationGroup == id {
-			return nil, fmt.Errorf("move %d is bringing partition %q into group %d; cancel it or wait for it", move.Id, move.Partition, id)
+			return nil, fmt.Errorf("move %d is bringing partition %q into group %d; cancel it or wait for it",
+				move.Id, move.Partition, id)
 		}
 	}
 	partitions := slices.Clone(source.partitions)
@@ -32,7 +33,8 @@ func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 		}
 		destination := c.selectDestination(moved, getCost)
 		if destination == nil {
-			return nil, fmt.Errorf("group %d cannot be drained: no other group that is healthy and not excluded has %s of disk space for partition %q",
+			return nil, fmt.Errorf("group %d cannot be drained: no other group that is healthy and not excluded has "+
+				"%s of disk space for partition %q",
 				id, humanize.Bytes(moved.getRequiredBytes()), moved.Name)
 		}
 		c.addMove(moved, source, destination)

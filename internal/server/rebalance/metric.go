@@ -71,7 +71,9 @@ func (m Metric) FormatValue(value float64) string {
 
 // Measure samples every partition for window, and returns the cluster at its end with each partition's
 // mean load. It fails if a group that owns a partition is unavailable.
-func Measure(ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, window time.Duration) (*Cluster, error) {
+func Measure(
+	ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, window time.Duration,
+) (*Cluster, error) {
 	sampleCount := 1 + int(window/bulkmoverpb.LoadInterval)
 	meanLoads, meanCores := map[string]float64{}, map[string]float64{}
 	for index := 1; ; index++ {

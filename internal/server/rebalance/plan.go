@@ -68,7 +68,8 @@ func ReadPlan(input io.Reader) (*Plan, error) {
 	err = strictjson.Unmarshal(data, plan)
 	// The version is the first field, so a later format is named as such in spite of its unknown fields.
 	if version := plan.FormatVersion; version > planFormatVersion || version < 1 && err == nil {
-		return nil, fmt.Errorf("the plan has format_version %d; this binary reads versions 1 to %d", version, planFormatVersion)
+		return nil, fmt.Errorf("the plan has format_version %d; this binary reads versions 1 to %d",
+			version, planFormatVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("expected the JSON of 'rebalance plan --output' or '--json': %w", err)
@@ -95,7 +96,8 @@ func (p *Plan) checkFields() error {
 		case move.SourceGroup == 0 || move.DestinationGroup == 0:
 			return fmt.Errorf("the move of partition %q needs a source_group and a destination_group", move.Partition)
 		case move.CreationID == 0 && p.FormatVersion > 1:
-			return fmt.Errorf("the move of partition %q has no creation_id; 'partition show --json' prints it", move.Partition)
+			return fmt.Errorf("the move of partition %q has no creation_id; 'partition show --json' prints it",
+				move.Partition)
 		}
 		isListed[move.Partition] = true
 	}
@@ -104,11 +106,14 @@ func (p *Plan) checkFields() error {
 
 // Start checks every move of the plan with a dry run, and then starts them. A repeated call returns the
 // moves that an earlier one started. After an error it returns those that are started.
-func (p *Plan) Start(ctx context.Context, admin bulkmoverpb.AdminClient, options *bulkmoverpb.MoveOptions) ([]*bulkmoverpb.Move, error) {
+func (p *Plan) Start(
+	ctx context.Context, admin bulkmoverpb.AdminClient, options *bulkmoverpb.MoveOptions,
+) ([]*bulkmoverpb.Move, error) {
 	requests := make([]*bulkmoverpb.StartMoveRequest, len(p.Moves))
 	for index, planned := range p.Moves {
 		requests[index] = &bulkmoverpb.StartMoveRequest{
-			Partition: planned.Partition, DestinationGroup: planned.DestinationGroup, Options: options, RequestId: p.ID + "/" + planned.Partition,
+			Partition: planned.Partition, DestinationGroup: planned.DestinationGroup, Options: options,
+			RequestId:          p.ID + "/" + planned.Partition,
 			ExpectedCreationId: planned.CreationID, ExpectedSourceGroup: planned.SourceGroup,
 		}
 		check := proto.CloneOf(requests[index])
@@ -121,7 +126,8 @@ func (p *Plan) Start(ctx context.Context, admin bulkmoverpb.AdminClient, options
 	for _, request := range requests {
 		move, err := admin.StartMove(ctx, request)
 		if err != nil {
-			return started, fmt.Errorf("%d of %d moves were started; the move of partition %q failed: %w", len(started), len(requests), request.Partition, err)
+			return started, fmt.Errorf("%d of %d moves were started; the move of partition %q failed: %w",
+				len(started), len(requests), request.Partition, err)
 		}
 		started = append(started, move)
 	}

@@ -24,7 +24,9 @@ type layout struct {
 }
 
 func newLayout(groupLoads ...[]float64) *layout {
-	l := &layout{status: &bulkmoverpb.ClusterStatus{Groups: []*bulkmoverpb.GroupStatus{{}}}, loads: map[string]float64{}}
+	l := &layout{
+		status: &bulkmoverpb.ClusterStatus{Groups: []*bulkmoverpb.GroupStatus{{}}}, loads: map[string]float64{},
+	}
 	for groupIndex, loads := range groupLoads {
 		id := uint64(groupIndex + 1)
 		l.status.Groups = append(l.status.Groups, &bulkmoverpb.GroupStatus{
@@ -62,23 +64,36 @@ func TestPlanBalance(t *testing.T) {
 	}{
 		{name: "idle", loads: [][]float64{{0, 0}, {}}},
 		{name: "within the tolerance", loads: [][]float64{{50, 50, 5}, {95}}},
-		{name: "two hot partitions", loads: [][]float64{{500, 500}, {100}, {}}, expectedMoves: "1.0>3", expectedNote: "relocate"},
-		{name: "one hot partition", loads: [][]float64{{1000, 5, 0}, {}}, expectedNote: `"1.0" is 100% of its projected load`},
-		{name: "the others leave a hot partition", loads: [][]float64{{900, 60, 60}, {}}, expectedMoves: "1.1>2", expectedNote: "relocate"},
-		{name: "the destination would be as loaded", loads: [][]float64{{500, 500}, {450}}, expectedNote: "would overload"},
-		{name: "fewer bytes", loads: [][]float64{{500, 480}, {}}, edit: func(l *layout) { l.partitions[1].LogicalBytes = 10 }, expectedMoves: "1.1>2"},
+		{name: "two hot partitions", loads: [][]float64{
+			{500, 500}, {100}, {},
+		}, expectedMoves: "1.0>3", expectedNote: "relocate"},
+		{name: "one hot partition", loads: [][]float64{
+			{1000, 5, 0}, {},
+		}, expectedNote: `"1.0" is 100% of its projected load`},
+		{name: "the others leave a hot partition", loads: [][]float64{
+			{900, 60, 60}, {},
+		}, expectedMoves: "1.1>2", expectedNote: "relocate"},
+		{name: "the destination would be as loaded", loads: [][]float64{
+			{500, 500}, {450},
+		}, expectedNote: "would overload"},
+		{name: "fewer bytes", loads: [][]float64{{500, 480}, {}}, edit: func(l *layout) {
+			l.partitions[1].LogicalBytes = 10
+		}, expectedMoves: "1.1>2"},
 		{name: "full disk", loads: [][]float64{{500, 500}, {}, {100}}, expectedMoves: "1.0>3",
 			edit: func(l *layout) { l.status.Groups[2].Nodes[0].AvailableDiskBytes = partitionBytes }},
-		{name: "one disk for two groups", loads: [][]float64{{300, 300, 300}, {}, {}}, expectedMoves: "1.0>2", edit: func(l *layout) {
-			for _, each := range l.status.Groups[2:] {
-				each.Nodes[0].FileSystemId, each.Nodes[0].AvailableDiskBytes = "shared", 1.5*partitionBytes
-			}
-		}},
+		{name: "one disk for two groups", loads: [][]float64{{300, 300, 300}, {}, {}}, expectedMoves: "1.0>2",
+			edit: func(l *layout) {
+				for _, each := range l.status.Groups[2:] {
+					each.Nodes[0].FileSystemId, each.Nodes[0].AvailableDiskBytes = "shared", 1.5*partitionBytes
+				}
+			}},
 		{name: "node down", loads: [][]float64{{500, 500}, {}, {100}}, expectedMoves: "1.0>3",
 			edit: func(l *layout) { l.status.Groups[2].Nodes[0].Live = false }},
 		{name: "an open move suffices", loads: [][]float64{{500, 500}, {}},
 			edit: func(l *layout) { l.status.Moves = []*bulkmoverpb.Move{{Partition: "1.0", DestinationGroup: 2}} }},
-		{name: "move limit", loads: [][]float64{{9, 9, 9, 9, 9, 9, 9, 9}, {}}, expectedMoves: "1.0>2 1.1>2", expectedNote: "limited to 2"},
+		{name: "move limit", loads: [][]float64{
+			{9, 9, 9, 9, 9, 9, 9, 9}, {},
+		}, expectedMoves: "1.0>2 1.1>2", expectedNote: "limited to 2"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			l := newLayout(test.loads...)
@@ -86,8 +101,10 @@ func TestPlanBalance(t *testing.T) {
 				test.edit(l)
 			}
 			plan := l.buildCluster().PlanBalance(2)
-			if formatMoves(plan) != test.expectedMoves || !strings.Contains(strings.Join(plan.Notes, " "), test.expectedNote) {
-				t.Fatalf("the plan is %q with notes %q; expected %q and %q", formatMoves(plan), plan.Notes, test.expectedMoves, test.expectedNote)
+			if formatMoves(plan) != test.expectedMoves ||
+				!strings.Contains(strings.Join(plan.Notes, " "), test.expectedNote) {
+				t.Fatalf("the plan is %q with notes %q; expected %q and %q",
+					formatMoves(plan), plan.Notes, test.expectedMoves, test.expectedNote)
 			}
 		})
 	}
@@ -133,10 +150,12 @@ func TestEveryMoveLowersHigherLoadAndPlanIsStable(t *testing.T) {
 			}
 		}
 		for _, move := range plan.Moves {
-			l.status.Moves = append(l.status.Moves, &bulkmoverpb.Move{Partition: move.Partition, DestinationGroup: move.DestinationGroup})
+			l.status.Moves = append(l.status.Moves,
+				&bulkmoverpb.Move{Partition: move.Partition, DestinationGroup: move.DestinationGroup})
 		}
 		if next := l.buildCluster().PlanBalance(math.MaxInt); len(next.Moves) > 0 {
-			t.Fatalf("seed %d: while plan %q runs, the next is %q; expected none", seed, formatMoves(plan), formatMoves(next))
+			t.Fatalf("seed %d: while plan %q runs, the next is %q; expected none",
+				seed, formatMoves(plan), formatMoves(next))
 		}
 		moveCount += len(plan.Moves)
 	}
@@ -153,13 +172,16 @@ func TestPlanDrain(t *testing.T) {
 		t.Fatal(err)
 	}
 	plan, err := cluster.PlanDrain(1)
-	if expected := "1.2>3 1.1>2 1.0>3 1.3>3"; err != nil || formatMoves(plan) != expected || plan.Groups[0].After != (GroupState{}) {
+	if expected := "1.2>3 1.1>2 1.0>3 1.3>3"; err != nil || formatMoves(plan) != expected ||
+		plan.Groups[0].After != (GroupState{}) {
 		t.Fatalf("the plan is %+v, %v; expected %s and an empty group", plan, err, expected)
 	}
 	for _, each := range l.status.Groups[1:] {
 		each.Nodes[0].AvailableDiskBytes = 1.5 * partitionBytes
 	}
-	for id, expected := range map[uint64]string{0: "does not exist", 1: "1.1 kB of disk space", 2: "move 9 is bringing"} {
+	for id, expected := range map[uint64]string{
+		0: "does not exist", 1: "1.1 kB of disk space", 2: "move 9 is bringing",
+	} {
 		if _, err := l.buildCluster().PlanDrain(id); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("draining group %d returned %v; expected %q", id, err, expected)
 		}
@@ -175,7 +197,8 @@ func TestReadPlan(t *testing.T) {
 	plan.Moves = slices.Repeat(plan.Moves, 2)
 	repeated, _ := json.Marshal(plan)
 	for expected, input := range map[string]string{
-		"--output": "PARTITION  FROM  TO", "format_version 3": `{"format_version": 3, "new": 1}`, "no id": `{"format_version": 1}`,
+		"--output": "PARTITION  FROM  TO", "format_version 3": `{"format_version": 3, "new": 1}`,
+		"no id":                `{"format_version": 1}`,
 		`"move"`:               `{"format_version": 2, "id": "a", "move": []}`,
 		`no "moves"`:           `{"format_version": 2, "id": "a"}`,
 		`"cutover"`:            strings.Replace(string(encoded), `"partition":`, `"cutover":"manual","partition":`, 1),
@@ -203,15 +226,19 @@ func BenchmarkPlanQuality(b *testing.B) {
 				plan := l.buildCluster().PlanBalance(1000)
 				var total, highestBefore, highestAfter float64
 				for _, each := range plan.Groups {
-					total, highestBefore, highestAfter = total+each.Before.Load, max(highestBefore, each.Before.Load), max(highestAfter, each.After.Load)
+					total, highestBefore, highestAfter = total+each.Before.Load, max(highestBefore, each.Before.Load),
+						max(highestAfter, each.After.Load)
 				}
 				bound := max(1e5, total/float64(shape.groupCount))
-				before, after, moveCount = before+highestBefore/bound, after+highestAfter/bound, moveCount+float64(len(plan.Moves))
+				before, after, moveCount =
+					before+highestBefore/bound, after+highestAfter/bound, moveCount+float64(len(plan.Moves))
 				for _, move := range plan.Moves {
 					gigabytes += float64(move.LogicalBytes) / 1e9
 				}
 			}
-			for unit, sum := range map[string]float64{"peak-before": before, "peak-after": after, "moves": moveCount, "GB": gigabytes} {
+			for unit, sum := range map[string]float64{
+				"peak-before": before, "peak-after": after, "moves": moveCount, "GB": gigabytes,
+			} {
 				b.ReportMetric(sum/float64(b.N), unit)
 			}
 		})

@@ -108,7 +108,8 @@ func (a *appender) run(ctx context.Context) error {
 }
 
 func (a *appender) write(messages []*raftpb.Message, isSyncRequested bool) error {
-	hasEntries := slices.ContainsFunc(messages, func(message *raftpb.Message) bool { return len(message.GetEntries()) > 0 })
+	hasEntries := slices.ContainsFunc(messages,
+		func(message *raftpb.Message) bool { return len(message.GetEntries()) > 0 })
 	if hasEntries && a.replica.syncTimer.Start(0) {
 		defer a.replica.syncTimer.Stop()
 	}

@@ -37,7 +37,8 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 		l.catalogMutex.Lock()
 		var last decodedEntry
 		var isAccepted bool
-		for isWrite := true; isWrite && len(decoded) > 0 && decoded[0].GetTerm() == term; isWrite = last.command.GetWrite() != nil {
+		for isWrite := true; isWrite && len(decoded) > 0 &&
+			decoded[0].GetTerm() == term; isWrite = last.command.GetWrite() != nil {
 			last, decoded = decoded[0], decoded[1:]
 			isAccepted = l.applyEntryLocked(last, now)
 		}
@@ -75,7 +76,9 @@ func (l *loop) announceCommand(command *clusterpb.Command, configurationChange *
 }
 
 // applyCommandLocked applies the command at appliedIndex, and completes waiter, which may be nil.
-func (l *loop) applyCommandLocked(command *clusterpb.Command, sizeBytes int, waiter *proposal, now time.Time) (isAccepted bool) {
+func (l *loop) applyCommandLocked(
+	command *clusterpb.Command, sizeBytes int, waiter *proposal, now time.Time,
+) (isAccepted bool) {
 	effect, err := l.catalog.Apply(l.appliedIndex, command)
 	if err != nil {
 		waiter.complete(Result{}, err)
@@ -115,7 +118,8 @@ func (r *Replica) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 		return err
 	}
 	r.catalogMutex.Lock()
-	r.catalog, r.appliedIndex, r.appliedTerm = restored, snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
+	r.catalog, r.appliedIndex, r.appliedTerm =
+		restored, snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
 	r.peers.observeMembers(restored.GetMembers(), r.appliedIndex)
 	r.copies.Restore(restored.GetLastIndexes())
 	r.catalogMutex.Unlock()
@@ -134,5 +138,7 @@ func newSnapshot(current *catalog.Catalog, index, term uint64) (*raftpb.Snapshot
 		}
 	}
 	data, err := current.Encode()
-	return &raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{ConfState: configuration, Index: &index, Term: &term}}, err
+	return &raftpb.Snapshot{
+		Data: data, Metadata: &raftpb.SnapshotMetadata{ConfState: configuration, Index: &index, Term: &term},
+	}, err
 }

@@ -65,7 +65,8 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			return nil
 		}
 		request := &clusterpb.GetGroupProgressRequest{
-			Group: r.config.Group, NodeId: r.config.NodeID, Incarnation: r.getIncarnation(), RestoreCount: r.peers.restoreCount,
+			Group: r.config.Group, NodeId: r.config.NodeID, Incarnation: r.getIncarnation(),
+			RestoreCount: r.peers.restoreCount,
 		}
 		if fenceReason != nil {
 			request.FenceReason = *fenceReason

@@ -33,7 +33,9 @@ func TestStartIsCheckedAgainstControlRecord(t *testing.T) {
 		"a later index":                 {setState(5, 21), true},
 		"a retired replica ID":          {func(p *clusterpb.GroupProgress) { p.MembersIndex = 10 }, true},
 		"a record from before the join": {func(p *clusterpb.GroupProgress) { p.MembersIndex = 9 }, false},
-		"an earlier incarnation":        {func(p *clusterpb.GroupProgress) { p.Incarnation, p.MembersIndex = 7, 99 }, false},
+		"an earlier incarnation": {
+			func(p *clusterpb.GroupProgress) { p.Incarnation, p.MembersIndex = 7, 99 }, false,
+		},
 		"a later incarnation": {func(p *clusterpb.GroupProgress) {
 			p.Incarnation, p.SupersededIncarnations = 7, []uint64{incarnation}
 		}, true},
@@ -70,7 +72,9 @@ func TestDataReplicaNeedsControlGroupOrEveryPeer(t *testing.T) {
 		},
 	} {
 		r, _ := newTestReplica(t, newVoters(3))
-		r.config.GetGroupProgress = func(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error) {
+		r.config.GetGroupProgress = func(
+			context.Context, *clusterpb.GetGroupProgressRequest,
+		) (*clusterpb.GroupProgress, error) {
 			return nil, errors.ErrUnsupported
 		}
 		r.control.isChecked.Store(false)

@@ -43,7 +43,10 @@ func (r *Replica) measureDisk() error {
 	if err != nil {
 		return fmt.Errorf("measure the free space of %s: %w", r.config.Directory, err)
 	}
-	space := &diskSpace{freeBytes: usage.AvailBytes, marginBytes: min(max(usage.TotalBytes/marginDivisor, minMarginBytes), maxMarginBytes)}
+	space := &diskSpace{
+		freeBytes:   usage.AvailBytes,
+		marginBytes: min(max(usage.TotalBytes/marginDivisor, minMarginBytes), maxMarginBytes),
+	}
 	space.fileSystemID = durablefs.GetFileSystemID(r.config.FS, r.config.Directory)
 	var members []*clusterpb.Member
 	var incoming []*clusterpb.PartitionRecord
@@ -85,7 +88,8 @@ func (r *Replica) CheckSpaceForStaging(priority clusterpb.Priority) error {
 	}
 	if space.freeBytes < space.marginBytes {
 		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-			"node %d has %d bytes of free disk space; transfers need more than %d", r.config.NodeID, space.freeBytes, space.marginBytes)
+			"node %d has %d bytes of free disk space; transfers need more than %d",
+			r.config.NodeID, space.freeBytes, space.marginBytes)
 	}
 	return nil
 }
@@ -117,10 +121,11 @@ func (r *Replica) lacksSpaceToAppend(message *raftpb.Message) bool {
 	if r.disk.Load().freeBytes >= minFreeBytesForAppends {
 		return false
 	}
-	return message.GetType() == raftpb.MsgSnap || slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool {
-		_, command, _, _ := decodeRaftEntry(entry)
-		return command.GetWrite() != nil || command.GetIngest() != nil
-	})
+	return message.GetType() == raftpb.MsgSnap ||
+		slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool {
+			_, command, _, _ := decodeRaftEntry(entry)
+			return command.GetWrite() != nil || command.GetIngest() != nil
+		})
 }
 
 // runDiskMeasurement is separate from runDiskMaintenance, which waits for flushes and paced deletions.

@@ -41,10 +41,12 @@ func setEntryHeader(data []byte, header entryHeader) {
 
 func decodeEntry(data []byte) (entryHeader, *clusterpb.Command, error) {
 	if len(data) < entryHeaderBytes {
-		return entryHeader{}, nil, fmt.Errorf("log entry is %d bytes; its header alone is %d", len(data), entryHeaderBytes)
+		return entryHeader{}, nil, fmt.Errorf("log entry is %d bytes; its header alone is %d",
+			len(data), entryHeaderBytes)
 	}
 	if data[0] != entryFormatVersion {
-		return entryHeader{}, nil, fmt.Errorf("log entry has format version %d; this binary reads version %d", data[0], entryFormatVersion)
+		return entryHeader{}, nil, fmt.Errorf("log entry has format version %d; this binary reads version %d",
+			data[0], entryFormatVersion)
 	}
 	command := &clusterpb.Command{}
 	header := entryHeader{term: binary.BigEndian.Uint64(data[1:]), proposalID: binary.BigEndian.Uint64(data[9:])}
@@ -52,7 +54,9 @@ func decodeEntry(data []byte) (entryHeader, *clusterpb.Command, error) {
 }
 
 // decodeRaftEntry returns a zero header for an entry without a command, and a nil change for a normal entry.
-func decodeRaftEntry(entry *raftpb.Entry) (header entryHeader, command *clusterpb.Command, change *raftpb.ConfChangeV2, err error) {
+func decodeRaftEntry(
+	entry *raftpb.Entry,
+) (header entryHeader, command *clusterpb.Command, change *raftpb.ConfChangeV2, err error) {
 	data := entry.GetData()
 	if entry.GetType() == raftpb.EntryConfChangeV2 {
 		change = &raftpb.ConfChangeV2{}

@@ -9,12 +9,17 @@ import (
 )
 
 func FuzzDecodeEntry(f *testing.F) {
-	valid, err := encodeEntry(&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: &clusterpb.Write{Partition: "users"}}})
+	valid, err := encodeEntry(&clusterpb.Command{
+		Kind: &clusterpb.Command_Write{Write: &clusterpb.Write{Partition: "users"}},
+	})
 	if err != nil {
 		f.Fatal(err)
 	}
 	setEntryHeader(valid, entryHeader{term: 3, proposalID: 1 << 63})
-	for _, seed := range [][]byte{valid, valid[:entryHeaderBytes-1], valid[:len(valid)-1], append([]byte{entryFormatVersion + 1}, valid[1:]...), nil} {
+	for _, seed := range [][]byte{
+		valid, valid[:entryHeaderBytes-1], valid[:len(valid)-1],
+		append([]byte{entryFormatVersion + 1}, valid[1:]...), nil,
+	} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -32,7 +37,8 @@ func FuzzDecodeEntry(f *testing.F) {
 		setEntryHeader(encoded, header)
 		decodedHeader, decoded, err := decodeEntry(encoded)
 		if err != nil || decodedHeader != header || !proto.Equal(decoded, command) {
-			t.Fatalf("the round trip gives %v, %v and error %v; expected %v, %v", decodedHeader, decoded, err, header, command)
+			t.Fatalf("the round trip gives %v, %v and error %v; expected %v, %v",
+				decodedHeader, decoded, err, header, command)
 		}
 	})
 }

@@ -77,7 +77,8 @@ func (l *loop) stepOrDefer(message *raftpb.Message) {
 
 func (l *loop) hasUnansweredProbe(replicaID uint64) (isUnanswered bool) {
 	l.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isUnanswered = isUnanswered || id == replicaID && progress.State == tracker.StateProbe && progress.MsgAppFlowPaused
+		isUnanswered = isUnanswered ||
+			id == replicaID && progress.State == tracker.StateProbe && progress.MsgAppFlowPaused
 	})
 	return isUnanswered
 }

@@ -22,7 +22,9 @@ func (s *steppedLoop) commitAsFollower(command *clusterpb.Command) {
 	requireNoError(s.t, err)
 	setEntryHeader(data, entryHeader{term: 2})
 	entry := &raftpb.Entry{Index: new(s.appliedIndex + 1), Term: new(uint64(2)), Data: data}
-	s.receiveFrom(2, raftpb.MsgApp, &raftpb.Message{Index: new(s.appliedIndex), LogTerm: new(s.appliedTerm), Commit: entry.Index, Entries: []*raftpb.Entry{entry}})
+	s.receiveFrom(2, raftpb.MsgApp, &raftpb.Message{
+		Index: new(s.appliedIndex), LogTerm: new(s.appliedTerm), Commit: entry.Index, Entries: []*raftpb.Entry{entry},
+	})
 	s.runUntilIdle()
 }
 
@@ -34,12 +36,13 @@ func TestLogOfReplicaThatCannotFlushIsBounded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const retentionBytes = 64 << 10
 			r, fs := newTestReplica(t, newVoters(3))
-			engine := partition.NewEngine(partition.EngineConfig{Logger: r.logger, FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
-					return createTable(t.Context())
-				}
-				return nil
-			}))})
+			engine := partition.NewEngine(partition.EngineConfig{Logger: r.logger,
+				FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
+						return createTable(t.Context())
+					}
+					return nil
+				}))})
 			t.Cleanup(engine.Close)
 			r.config.Engine, r.config.LogRetentionBytes = engine, retentionBytes
 			r.copies = r.newCopySet()
@@ -58,8 +61,12 @@ func TestLogOfReplicaThatCannotFlushIsBounded(t *testing.T) {
 				}
 			}
 
-			s.commitAsFollower(&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{CreatePartition: &clusterpb.CreatePartition{Id: 1, Partition: "p"}}})
-			write := &clusterpb.Write{Partition: "p", Mutations: []*bulkmoverpb.Mutation{{Key: []byte("key"), Value: make([]byte, retentionBytes)}}}
+			s.commitAsFollower(&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
+				CreatePartition: &clusterpb.CreatePartition{Id: 1, Partition: "p"},
+			}})
+			write := &clusterpb.Write{Partition: "p", Mutations: []*bulkmoverpb.Mutation{
+				{Key: []byte("key"), Value: make([]byte, retentionBytes)},
+			}}
 			for range 2 * LogCapFactor {
 				s.commitAsFollower(&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}})
 				step()
@@ -69,7 +76,8 @@ func TestLogOfReplicaThatCannotFlushIsBounded(t *testing.T) {
 			}
 			for range LogCapFactor {
 				s.commitAsFollower(&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}})
-				setPeerStatus(r, 2, &clusterpb.ReplicaStatus{DurableIndex: s.appliedIndex, TruncatedIndex: s.appliedIndex})
+				setPeerStatus(r, 2,
+					&clusterpb.ReplicaStatus{DurableIndex: s.appliedIndex, TruncatedIndex: s.appliedIndex})
 				if step(); r.log.GetSizeBytes() > LogCapFactor*retentionBytes {
 					t.Fatalf("the log has %d bytes; its cap is %d", r.log.GetSizeBytes(), LogCapFactor*retentionBytes)
 				}

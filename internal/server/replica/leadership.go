@@ -42,7 +42,8 @@ func (r *Replica) hasLaggingPartition() bool {
 // so the slowest replica can lag until the cutover.
 func (r *Replica) canLead(member *clusterpb.Member) bool {
 	status := r.peers.getStatus(member)
-	return status != nil && r.peers.getPeer(member.NodeId).isCatalogCurrent && !r.containsOwnedStore(status.LaggingStoreIds)
+	return status != nil && r.peers.getPeer(member.NodeId).isCatalogCurrent &&
+		!r.containsOwnedStore(status.LaggingStoreIds)
 }
 
 func (r *Replica) containsOwnedStore(storeIDs []uint64) bool {
@@ -101,7 +102,8 @@ func (r *Replica) handOver(ctx context.Context, nodeID uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*r.config.ElectionTimeout)
 	defer cancel()
 	if r.changed.WaitUntil(ctx, func() bool { return r.GetLeadership().NodeID == target.NodeId }) != nil {
-		return bulkmoverpb.NewUnavailable("node %d did not become the leader of group %d", target.NodeId, r.config.Group)
+		return bulkmoverpb.NewUnavailable("node %d did not become the leader of group %d",
+			target.NodeId, r.config.Group)
 	}
 	return nil
 }

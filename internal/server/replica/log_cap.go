@@ -36,9 +36,11 @@ func (t *truncator) enforceLogCap(ctx context.Context, now time.Time) {
 	logBytes, retentionBytes := r.log.GetSizeBytes(), r.config.LogRetentionBytes
 	chargedBytes := logBytes + r.peerLogBytes.Load()
 	isOverNormalCap := chargedBytes > LogCapFactor*retentionBytes
-	// A replica that has returned needs time to apply the log, so a raised cap lasts until the log is below the normal one.
+	// A replica that has returned needs time to apply the log, so a raised cap lasts until the log is below the normal
+	// one.
 	if len(blockingIDs) > 0 || isOverNormalCap && r.raisedLogCapBytes.Load() > 0 {
-		r.raisedLogCapBytes.Store(min(chargedBytes+getLeastAvailableDiskBytes(own.Members, getStatus), maxRaisedLogCapBytes))
+		r.raisedLogCapBytes.Store(min(chargedBytes+getLeastAvailableDiskBytes(own.Members, getStatus),
+			maxRaisedLogCapBytes))
 	} else {
 		r.raisedLogCapBytes.Store(0)
 	}

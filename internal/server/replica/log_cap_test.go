@@ -14,7 +14,9 @@ func TestLogCapIsRaisedOnlyWhileAStoreLacksAMajority(t *testing.T) {
 	r.config.LogRetentionBytes = retentionBytes
 	truncator, now := &truncator{replica: r}, time.Now()
 	setPeer := func(nodeID, availableBytes uint64, laggingIDs ...uint64) {
-		setPeerStatus(r, nodeID, &clusterpb.ReplicaStatus{LaggingStoreIds: laggingIDs, Node: &bulkmoverpb.NodeStatus{AvailableDiskBytes: availableBytes}})
+		setPeerStatus(r, nodeID, &clusterpb.ReplicaStatus{
+			LaggingStoreIds: laggingIDs, Node: &bulkmoverpb.NodeStatus{AvailableDiskBytes: availableBytes},
+		})
 	}
 	// logBytes stands for the log's size, to which it is added.
 	requireCap := func(state string, logBytes, expectedBytes uint64) {

@@ -52,7 +52,8 @@ func (s *steppedLoop) runUntilIdle() {
 
 // receiveFrom delivers a message of term 2.
 func (s *steppedLoop) receiveFrom(nodeID uint64, kind raftpb.MessageType, message *raftpb.Message) {
-	message.Type, message.From, message.To, message.Term = kind.Enum(), new(getTestReplicaID(nodeID)), &s.replicaID, new(uint64(2))
+	message.Type, message.From, message.To, message.Term =
+		kind.Enum(), new(getTestReplicaID(nodeID)), &s.replicaID, new(uint64(2))
 	requireNoError(s.t, s.receiveMessage(message))
 	s.runWithoutDisk()
 }
@@ -74,7 +75,8 @@ func (s *steppedLoop) proposeWrites(writeCount, valueBytes int) {
 	for range writeCount {
 		data, err := encodeEntry(&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}})
 		requireNoError(s.t, err)
-		s.unproposed = append(s.unproposed, &proposal{data: data, term: 2, release: func() {}, done: make(chan struct{})})
+		s.unproposed = append(s.unproposed,
+			&proposal{data: data, term: 2, release: func() {}, done: make(chan struct{})})
 	}
 	s.submitProposals()
 	s.runUntilIdle()
@@ -113,7 +115,8 @@ func TestDelayedAcknowledgementsCauseOneSnapshot(t *testing.T) {
 	// The snapshot is lost. After the timeout, the follower rejects a probe at its index.
 	s.config.ElectionTimeout = -time.Second
 	s.tick()
-	s.receiveFrom(3, raftpb.MsgAppResp, &raftpb.Message{Index: &captured.index, Reject: new(true), RejectHint: new(uint64(11))})
+	s.receiveFrom(3, raftpb.MsgAppResp,
+		&raftpb.Message{Index: &captured.index, Reject: new(true), RejectHint: new(uint64(11))})
 	if count := len(s.takeEmitted(3, raftpb.MsgSnap)); count != 1 {
 		t.Errorf("a lost snapshot was repeated %d times; expected 1", count)
 	}
@@ -161,7 +164,8 @@ func TestRestartedSingleVoterReadsItsWholeLog(t *testing.T) {
 	batch := s.reads.join(done)
 	s.startReadBatch()
 	if s.runWithoutDisk(); isClosed(done) {
-		t.Fatalf("the read ended at applied index %d with error %v; expected it to wait for index 2", s.appliedIndex, batch.err)
+		t.Fatalf("the read ended at applied index %d with error %v; expected it to wait for index 2",
+			s.appliedIndex, batch.err)
 	}
 	if s.runUntilIdle(); !isClosed(done) || batch.err != nil {
 		t.Errorf("the read has not succeeded at applied index %d; its error is %v", s.appliedIndex, batch.err)

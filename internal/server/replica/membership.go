@@ -65,7 +65,9 @@ func (r *Replica) RemoveMember(ctx context.Context, nodeID uint64) error {
 
 // changeMember makes one configuration change. If it changes the voters, a majority of the new ones
 // must be current, so that the change costs neither availability nor the last copies of a store.
-func (r *Replica) changeMember(ctx context.Context, action clusterpb.ChangeMember_Action, member *clusterpb.Member) error {
+func (r *Replica) changeMember(
+	ctx context.Context, action clusterpb.ChangeMember_Action, member *clusterpb.Member,
+) error {
 	r.membershipMutex.Lock()
 	defer r.membershipMutex.Unlock()
 	leader := r.GetLeadership()
@@ -86,11 +88,14 @@ func (r *Replica) changeMember(ctx context.Context, action clusterpb.ChangeMembe
 	case clusterpb.ChangeMember_ACTION_PROMOTE:
 		changeType = raftpb.ConfChangeAddNode
 	}
-	if (member.Voter || changeType == raftpb.ConfChangeAddNode) && !catalog.HasMajority(preview.GetMembers(), r.isCurrent) {
-		return bulkmoverpb.NewUnavailable("after this change to node %d, no majority of group %d would be current", member.NodeId, r.config.Group)
+	if (member.Voter || changeType == raftpb.ConfChangeAddNode) &&
+		!catalog.HasMajority(preview.GetMembers(), r.isCurrent) {
+		return bulkmoverpb.NewUnavailable("after this change to node %d, no majority of group %d would be current",
+			member.NodeId, r.config.Group)
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
 	defer cancel()
-	_, err := r.propose(ctx, command, leader.Term, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: &member.ReplicaId})
+	_, err := r.propose(ctx, command, leader.Term,
+		&raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: &member.ReplicaId})
 	return err
 }

@@ -25,14 +25,17 @@ func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
 	if err != nil {
 		return nil, err
 	}
-	metadata := &clusterpb.ReplicaMetadata{FormatVersion: metadataFormatVersion, ReplicaId: newReplicaID(r.config.NodeID)}
+	metadata := &clusterpb.ReplicaMetadata{
+		FormatVersion: metadataFormatVersion, ReplicaId: newReplicaID(r.config.NodeID),
+	}
 	data := r.log.GetMetadata()
 	// The control group has no record of its own replicas, or of a replica ID that was drawn just now.
 	r.control.isChecked.Store(r.config.GetGroupProgress == nil || data == nil)
 	if data == nil {
 		err = writeMetadata(r.log, metadata)
 	} else if err = proto.Unmarshal(data, metadata); err == nil && metadata.FormatVersion != metadataFormatVersion {
-		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d", metadata.FormatVersion, metadataFormatVersion)
+		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d",
+			metadata.FormatVersion, metadataFormatVersion)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.log.Close())

@@ -116,7 +116,9 @@ func (r *Replica) Read(ctx context.Context, name string, read func(*partition.St
 }
 
 // ReadLocally is the part of Read that follows WaitForReadIndex.
-func (r *Replica) ReadLocally(ctx context.Context, name string, read func(*partition.Store) error) (catalog.Ownership, error) {
+func (r *Replica) ReadLocally(
+	ctx context.Context, name string, read func(*partition.Store) error,
+) (catalog.Ownership, error) {
 	r.catalogMutex.RLock()
 	owned, err := r.catalog.ResolveRead(name)
 	local := r.copies.Get(owned.StoreID)

@@ -19,7 +19,9 @@ type roundModel struct {
 }
 
 func newRoundModel(voterIDs ...uint64) *roundModel {
-	return &roundModel{heartbeats: newFlowControl().readHeartbeats, voterIDs: voterIDs, answeredRounds: map[uint64]uint64{}}
+	return &roundModel{
+		heartbeats: newFlowControl().readHeartbeats, voterIDs: voterIDs, answeredRounds: map[uint64]uint64{},
+	}
 }
 
 func (m *roundModel) countUnconfirmedRounds() uint64 {
@@ -51,7 +53,8 @@ func (m *roundModel) startRound() {
 
 // answerHeartbeat answers the oldest heartbeat in flight to any of replicaIDs, and reports whether there was one.
 func (m *roundModel) answerHeartbeat(replicaIDs ...uint64) bool {
-	index := slices.IndexFunc(m.inFlight, func(message *raftpb.Message) bool { return slices.Contains(replicaIDs, message.GetTo()) })
+	index := slices.IndexFunc(m.inFlight,
+		func(message *raftpb.Message) bool { return slices.Contains(replicaIDs, message.GetTo()) })
 	if index < 0 {
 		return false
 	}
@@ -102,7 +105,8 @@ func TestAnyQuorumConfirmsEveryReadRoundWithoutATick(t *testing.T) {
 		}
 		for model.countUnconfirmedRounds() > 0 {
 			if !model.answerHeartbeat(liveIDs...) {
-				t.Fatalf("seed %d: followers %v have answered everything, and round %d is unconfirmed", seed, liveIDs, model.confirmedRound+1)
+				t.Fatalf("seed %d: followers %v have answered everything, and round %d is unconfirmed",
+					seed, liveIDs, model.confirmedRound+1)
 			}
 		}
 	}

@@ -61,7 +61,8 @@ type Config struct {
 	// Resources is nil for the budget of defaultLimits.
 	Resources *resources.Budget
 	Logger    *slog.Logger
-	// GetGroupProgress calls the control group. It is nil in that group, whose replicas have only each other as witnesses.
+	// GetGroupProgress calls the control group. It is nil in that group, whose replicas have only each other as
+	// witnesses.
 	GetGroupProgress func(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
 	// DiskProbe times the Engine's reads from the disk. It is nil if nothing does.
 	DiskProbe *leadership.DiskProbe
@@ -152,9 +153,12 @@ func Open(config Config) (*Replica, error) {
 	r := &Replica{
 		heartbeats: make(chan *raftpb.Message, inboxLength),
 		config:     config, logger: config.Logger, catalog: catalog.New(nil), stopped: notify.NewLatch(),
-		messages: make(chan *raftpb.Message, inboxLength), proposals: make(chan *proposal, inboxLength), requests: make(chan func(*loop)),
-		reads:        readQueue{wake: make(chan struct{}, 1)},
-		writeLimiter: writelimit.Limiter{MaxCount: config.Resources.WriteCount, MaxWaitingBytes: config.Resources.WaitingWriteBytes},
+		messages: make(chan *raftpb.Message, inboxLength), proposals: make(chan *proposal, inboxLength),
+		requests: make(chan func(*loop)),
+		reads:    readQueue{wake: make(chan struct{}, 1)},
+		writeLimiter: writelimit.Limiter{
+			MaxCount: config.Resources.WriteCount, MaxWaitingBytes: config.Resources.WaitingWriteBytes,
+		},
 	}
 	r.leadership.Store(&Leadership{})
 	r.disk.Store(&diskSpace{})
@@ -187,8 +191,9 @@ func (r *Replica) newCopySet() *storecopy.Set {
 	config := r.config
 	return storecopy.NewSet(storecopy.Config{
 		Address: clusterpb.NewPeerAddress(config.Group, config.NodeID, config.Address),
-		FS:      config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging, Downloader: config.Bulk,
-		Pool: config.Pool, Budget: config.Budget, Logger: config.Logger, MaxChunkBytes: config.MaxChunkBytes,
+		FS:      config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging,
+		Downloader: config.Bulk,
+		Pool:       config.Pool, Budget: config.Budget, Logger: config.Logger, MaxChunkBytes: config.MaxChunkBytes,
 		MaxQueuedBytes: config.Resources.ApplyQueueBytes,
 	}, r)
 }
@@ -310,7 +315,8 @@ func (r *Replica) newRedirect(nodeID uint64) error {
 	route.LeaderAddress = r.peers.getAddress(nodeID).GetHostPort()
 	message := fmt.Sprintf("group %d has no leader that node %d knows of", r.config.Group, r.config.NodeID)
 	if route.LeaderAddress != "" {
-		message = fmt.Sprintf("node %d does not serve this request; send it to %s", r.config.NodeID, route.LeaderAddress)
+		message = fmt.Sprintf("node %d does not serve this request; send it to %s",
+			r.config.NodeID, route.LeaderAddress)
 	}
 	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "%s", message)
 }

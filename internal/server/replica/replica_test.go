@@ -49,7 +49,8 @@ func newTestReplica(t *testing.T, members []*clusterpb.Member) (*Replica, *vfs.M
 	engine := partition.NewEngine(partition.EngineConfig{FS: fs, Logger: logger})
 	t.Cleanup(engine.Close)
 	r, err := Open(Config{
-		NodeID: 1, FS: fs, Directory: "/data", Staging: area, Budget: pacing.NewBudget(pacing.Config{Logger: logger}), Logger: logger,
+		NodeID: 1, FS: fs, Directory: "/data", Staging: area,
+		Budget: pacing.NewBudget(pacing.Config{Logger: logger}), Logger: logger,
 		Bulk: bulk.NewService(bulk.Config{}), Engine: engine, ElectionTimeout: time.Minute,
 	})
 	requireNoError(t, err)
@@ -70,7 +71,9 @@ func TestAcknowledgedStateExposesOldLog(t *testing.T) {
 		acknowledged *clusterpb.AcknowledgedState
 		isLost       bool
 	}{
-		"the same state":            {&clusterpb.AcknowledgedState{Term: 5, Vote: getTestReplicaID(2), MatchIndex: 2}, false},
+		"the same state": {
+			&clusterpb.AcknowledgedState{Term: 5, Vote: getTestReplicaID(2), MatchIndex: 2}, false,
+		},
 		"a vote in an earlier term": {&clusterpb.AcknowledgedState{Term: 4, Vote: getTestReplicaID(3)}, false},
 		"a later term":              {&clusterpb.AcknowledgedState{Term: 6}, true},
 		"a later index":             {&clusterpb.AcknowledgedState{Term: 5, MatchIndex: 3}, true},
@@ -79,7 +82,11 @@ func TestAcknowledgedStateExposesOldLog(t *testing.T) {
 		r, _ := newTestReplica(t, newVoters(3))
 		hardState := &raftpb.HardState{Term: new(uint64(5)), Vote: new(getTestReplicaID(2))}
 		requireNoError(t, r.log.Append(hardState, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(5))}}))
-		_, err := r.ExchangeStatus(&clusterpb.ReplicaStatus{NodeId: 2, AcknowledgedStates: map[uint64]*clusterpb.AcknowledgedState{getTestReplicaID(1): test.acknowledged}})
+		_, err := r.ExchangeStatus(&clusterpb.ReplicaStatus{
+			NodeId: 2, AcknowledgedStates: map[uint64]*clusterpb.AcknowledgedState{
+				getTestReplicaID(1): test.acknowledged,
+			},
+		})
 		requireNoError(t, err)
 		if err := r.checkLostState(); errors.Is(err, errLostState) != test.isLost {
 			t.Errorf("%s: the check returns %v; expected lost state: %t", name, err, test.isLost)
@@ -106,7 +113,8 @@ func TestStartedReplicaSupportsNoCandidateBehindLiveVoter(t *testing.T) {
 	isSafe := func(term, index uint64) bool {
 		return raftLoop.isVoteSafe(&raftpb.Message{Type: raftpb.MsgVote.Enum(), LogTerm: &term, Index: &index})
 	}
-	if actual, expected := [4]bool{isSafe(3, 9), isSafe(2, 11), isSafe(3, 10), isSafe(4, 1)}, [4]bool{false, false, true, true}; actual != expected {
+	if actual, expected := [4]bool{isSafe(3, 9), isSafe(2, 11), isSafe(3, 10), isSafe(4, 1)},
+		[4]bool{false, false, true, true}; actual != expected {
 		t.Errorf("the votes are safe: %v; expected %v", actual, expected)
 	}
 }
@@ -115,8 +123,12 @@ func TestVoterThatLacksOnlyIncomingPartitionCanLead(t *testing.T) {
 	const ownedID, incomingID = 7, 8
 	r, _ := newTestReplica(t, newVoters(3))
 	for index, command := range []*clusterpb.Command{
-		{Kind: &clusterpb.Command_CreatePartition{CreatePartition: &clusterpb.CreatePartition{Id: ownedID, Partition: "owned"}}},
-		{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{MoveId: incomingID, Partition: "incoming"}}},
+		{Kind: &clusterpb.Command_CreatePartition{
+			CreatePartition: &clusterpb.CreatePartition{Id: ownedID, Partition: "owned"},
+		}},
+		{Kind: &clusterpb.Command_BeginIncoming{
+			BeginIncoming: &clusterpb.BeginIncoming{MoveId: incomingID, Partition: "incoming"},
+		}},
 	} {
 		_, err := r.catalog.Apply(uint64(index+2), command)
 		requireNoError(t, err)
@@ -126,7 +138,8 @@ func TestVoterThatLacksOnlyIncomingPartitionCanLead(t *testing.T) {
 		r.peers.peers[2] = &peer{status: status, isLive: true, isCatalogCurrent: isCatalogCurrent}
 		return r.canLead(newVoters(3)[1])
 	}
-	if actual, expected := [3]bool{canLead(true, incomingID), canLead(true, ownedID), canLead(false, incomingID)}, [3]bool{true, false, false}; actual != expected {
+	if actual, expected := [3]bool{canLead(true, incomingID), canLead(true, ownedID), canLead(false, incomingID)},
+		[3]bool{true, false, false}; actual != expected {
 		t.Errorf("the voter can lead: %v; expected %v", actual, expected)
 	}
 }
@@ -144,7 +157,10 @@ func startLoop(t *testing.T, raftLoop *loop) <-chan error {
 }
 
 func newMessageFromLeader(kind raftpb.MessageType, commitIndex uint64) *raftpb.Message {
-	return &raftpb.Message{Type: kind.Enum(), From: new(getTestReplicaID(2)), To: new(getTestReplicaID(1)), Term: new(uint64(2)), Commit: &commitIndex}
+	return &raftpb.Message{
+		Type: kind.Enum(), From: new(getTestReplicaID(2)), To: new(getTestReplicaID(1)), Term: new(uint64(2)),
+		Commit: &commitIndex,
+	}
 }
 
 func TestHeartbeatPastTheLogIsLostState(t *testing.T) {
@@ -165,11 +181,13 @@ func (unreadableStorage) Entries(_, _, _ uint64) ([]*raftpb.Entry, error) {
 
 func TestUnreadableLogIsLostState(t *testing.T) {
 	r, _ := newTestReplica(t, newVoters(3))
-	requireNoError(t, r.log.Append(&raftpb.HardState{Term: new(uint64(2)), Commit: new(uint64(2))}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(2))}}))
+	requireNoError(t, r.log.Append(&raftpb.HardState{Term: new(uint64(2)), Commit: new(uint64(2))},
+		[]*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(2))}}))
 	raftLoop, err := newLoop(r)
 	requireNoError(t, err)
 	raftLoop.raw, err = raft.NewRawNode(&raft.Config{
-		ID: raftLoop.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1, MaxSizePerMsg: maxMessageBytes,
+		ID: raftLoop.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1,
+		MaxSizePerMsg:      maxMessageBytes,
 		AsyncStorageWrites: true, Applied: 1, Storage: raftStorage{unreadableStorage{r.log}, r},
 	})
 	requireNoError(t, err)
@@ -196,22 +214,28 @@ func TestCommittedPromotionSurvivesPowerLoss(t *testing.T) {
 			if recoveredIndex == lastIndex && hardState.GetCommit() == commitIndex {
 				return
 			} else if time.Now().After(deadline) {
-				t.Fatalf("a power loss keeps index %d and commit index %d; expected %d and %d", recoveredIndex, hardState.GetCommit(), lastIndex, commitIndex)
+				t.Fatalf("a power loss keeps index %d and commit index %d; expected %d and %d",
+					recoveredIndex, hardState.GetCommit(), lastIndex, commitIndex)
 			}
 		}
 	}
 	command, err := encodeEntry(&clusterpb.Command{Kind: &clusterpb.Command_ChangeMember{
-		ChangeMember: &clusterpb.ChangeMember{Action: clusterpb.ChangeMember_ACTION_PROMOTE, NodeId: 1, ReplicaId: raftLoop.replicaID},
+		ChangeMember: &clusterpb.ChangeMember{
+			Action: clusterpb.ChangeMember_ACTION_PROMOTE, NodeId: 1, ReplicaId: raftLoop.replicaID,
+		},
 	}})
 	requireNoError(t, err)
 	setEntryHeader(command, entryHeader{term: 2})
 	data, err := proto.Marshal(&raftpb.ConfChangeV2{
-		Changes: []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &raftLoop.replicaID}}, Context: command,
+		Changes: []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &raftLoop.replicaID}},
+		Context: command,
 	})
 	requireNoError(t, err)
 	message := newMessageFromLeader(raftpb.MsgApp, 1)
 	message.Index, message.LogTerm = new(uint64(1)), new(uint64(1))
-	message.Entries = []*raftpb.Entry{{Type: raftpb.EntryConfChangeV2.Enum(), Index: new(uint64(2)), Term: new(uint64(2)), Data: data}}
+	message.Entries = []*raftpb.Entry{
+		{Type: raftpb.EntryConfChangeV2.Enum(), Index: new(uint64(2)), Term: new(uint64(2)), Data: data},
+	}
 	r.messages <- message
 	waitUntilDurable(2, 1)
 	r.messages <- newMessageFromLeader(raftpb.MsgHeartbeat, 2)
@@ -235,7 +259,9 @@ func TestRestartKeepsMembershipAndAcknowledgedStatesPastTheSnapshot(t *testing.T
 	requireNoError(t, err)
 	defer restarted.Close()
 	for _, member := range members[1:] {
-		restarted.peers.peers[member.NodeId] = &peer{status: &clusterpb.ReplicaStatus{ReplicaId: member.ReplicaId}, isLive: true, hasEnded: true}
+		restarted.peers.peers[member.NodeId] = &peer{
+			status: &clusterpb.ReplicaStatus{ReplicaId: member.ReplicaId}, isLive: true, hasEnded: true,
+		}
 	}
 	if waitReason, err := restarted.tryAdmission(t.Context()); waitReason != "" || err != nil {
 		t.Errorf("admission waits because %q, with error %v; expected neither", waitReason, err)

@@ -90,7 +90,9 @@ func (s *steppedLoop) reverseMove() {
 	for _, command := range []*clusterpb.Command{
 		{Kind: &clusterpb.Command_MarkDelivered{MarkDelivered: &clusterpb.MarkDelivered{MoveId: testMoveID}}},
 		{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}},
-		{Kind: &clusterpb.Command_Ingest{Ingest: &clusterpb.Ingest{MoveId: id, Partition: testPartition, PrepareAttempt: 1}}},
+		{Kind: &clusterpb.Command_Ingest{
+			Ingest: &clusterpb.Ingest{MoveId: id, Partition: testPartition, PrepareAttempt: 1},
+		}},
 		{Kind: &clusterpb.Command_Activate{Activate: &clusterpb.Activate{MoveId: id, Partition: testPartition}}},
 	} {
 		s.applyCommand(command, 2, 2)

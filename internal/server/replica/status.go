@@ -22,15 +22,18 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	metadata, copies, disk := r.peers.getMetadata(), r.copies.GetStatus(appliedIndex), r.disk.Load()
 	files := r.config.Bulk.GetCounters()
 	status := &clusterpb.ReplicaStatus{
-		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId, RestoreCount: metadata.RestoreCount,
+		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId,
+		RestoreCount:   metadata.RestoreCount,
 		InitialMembers: metadata.InitialMembers, AcknowledgedStates: metadata.AcknowledgedStates,
 		Members: members, LeaderNodeId: r.GetLeadership().NodeID, AppliedIndex: appliedIndex,
-		DurableIndex: copies.DurableIndex, TruncatedIndex: r.truncatedIndex.Load(), LaggingStoreIds: copies.LaggingIDs, Pacing: r.config.Budget.GetReport(),
+		DurableIndex: copies.DurableIndex, TruncatedIndex: r.truncatedIndex.Load(), LaggingStoreIds: copies.LaggingIDs,
+		Pacing: r.config.Budget.GetReport(),
 		Node: &bulkmoverpb.NodeStatus{
 			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
 			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
 			ReservedDiskBytes: disk.reservedBytes, FileSystemId: disk.fileSystemID,
-			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: files.ReceivedMoveBytes, ReceivedRepairBytes: files.ReceivedRepairBytes,
+			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: files.ReceivedMoveBytes,
+			ReceivedRepairBytes: files.ReceivedRepairBytes,
 		},
 	}
 	status.Node.Scrub = r.scrubber.GetStatus()
@@ -39,7 +42,8 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	status.Node.SlowReason = r.getSlowReason(status.Leadership.Delay)
 	status.Node.SyncedTerm, status.Node.SyncedIndex = r.getSyncedState(metadata)
 	cache := r.config.Engine.GetCacheMetrics()
-	status.Node.CacheBytes, status.Node.CacheHitCount, status.Node.CacheMissCount = uint64(cache.Size), uint64(cache.Hits), uint64(cache.Misses)
+	status.Node.CacheBytes, status.Node.CacheHitCount, status.Node.CacheMissCount =
+		uint64(cache.Size), uint64(cache.Hits), uint64(cache.Misses)
 	status.Node.NetworkSentBytes, status.Node.NetworkReceivedBytes = transport.GetMessageBytes()
 	status.Node.SentFileBytes = files.SentBytes
 	status.Node.NetworkSentBytes += files.SentBytes
@@ -77,7 +81,10 @@ func (r *Replica) describeMembers(own *clusterpb.ReplicaStatus) []*bulkmoverpb.N
 	var nodes []*bulkmoverpb.NodeStatus
 	for _, member := range own.Members {
 		status := r.newStatusGetter(own)(member)
-		node := &bulkmoverpb.NodeStatus{Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: status != nil, Current: r.isCurrent(member)}
+		node := &bulkmoverpb.NodeStatus{
+			Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: status != nil,
+			Current: r.isCurrent(member),
+		}
 		proto.Merge(node, status.GetNode())
 		node.ReplicaId = member.ReplicaId
 		nodes = append(nodes, node)

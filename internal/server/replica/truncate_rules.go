@@ -20,7 +20,9 @@ func (r *Replica) newStatusGetter(own *clusterpb.ReplicaStatus) StatusGetter {
 }
 
 // IsTruncationSafe reports whether the replica with status own may truncate its log through index.
-func IsTruncationSafe(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index, logBytes, retentionBytes uint64) bool {
+func IsTruncationSafe(
+	own *clusterpb.ReplicaStatus, getStatus StatusGetter, index, logBytes, retentionBytes uint64,
+) bool {
 	isOverRetention := logBytes > retentionBytes
 	if isOverRetention && canFollowPeerTruncation(own, getStatus, index) {
 		// Past the cap, a peer's truncation replaces the local flush. As after a snapshot, a store that
@@ -40,14 +42,16 @@ func canTruncate(members []*clusterpb.Member, getStatus StatusGetter, index uint
 			return member.ReplicaId != 0 && (status.GetDurableIndex() < index || len(status.LaggingStoreIds) > 0)
 		})
 	}
-	return catalog.HasMajority(members, func(member *clusterpb.Member) bool { return getStatus(member).GetDurableIndex() >= index }) &&
+	return catalog.HasMajority(members,
+		func(member *clusterpb.Member) bool { return getStatus(member).GetDurableIndex() >= index }) &&
 		len(ListUnderReplicatedStores(members, getStatus, index)) == 0
 }
 
 // canFollowPeerTruncation reports whether a peer has truncated through index. That peer has seen a
 // durable majority, which this replica may be cut off from, most of all while its own store lags.
 func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index uint64) bool {
-	return slices.ContainsFunc(own.Members, func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index })
+	return slices.ContainsFunc(own.Members,
+		func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index })
 }
 
 // getPeerLogBytes returns an upper bound on what a peer still holds of the log through index: the least

@@ -28,7 +28,8 @@ func TestDescriptorSharesFitTheLimit(t *testing.T) {
 				total++
 			}
 			if total > limit || b.StoreCount < max(existingStoreCount, 1) {
-				t.Errorf("a limit of %d with %d stores has shares that sum to %d: %+v", limit, existingStoreCount, total, *b)
+				t.Errorf("a limit of %d with %d stores has shares that sum to %d: %+v",
+					limit, existingStoreCount, total, *b)
 			}
 		}
 	}
@@ -71,7 +72,8 @@ func TestHeapLimitLeavesRoomForMalloc(t *testing.T) {
 	b := NewBudget(Limits{MemoryBytes: MinMemoryBytes})
 	for mallocBytes := int64(0); mallocBytes <= MinMemoryBytes/2; mallocBytes += 32 << 20 {
 		heapBytes := b.GetHeapLimit(false, mallocBytes)
-		if heapBytes+max(mallocBytes, b.CacheBytes+b.MemtableBytes) > MinMemoryBytes*9/10 || heapBytes < MinMemoryBytes/4 {
+		if heapBytes+max(mallocBytes, b.CacheBytes+b.MemtableBytes) > MinMemoryBytes*9/10 ||
+			heapBytes < MinMemoryBytes/4 {
 			t.Errorf("with %d bytes from malloc the heap may have %d", mallocBytes, heapBytes)
 		}
 	}

@@ -27,7 +27,9 @@ func ReadEnvironment() (Environment, error) {
 	if err != nil {
 		return Environment{}, fmt.Errorf("read the machine's memory size: %w", err)
 	}
-	environment := Environment{MachineBytes: int64(machineBytes), DescriptorCount: int(min(descriptors.Cur, math.MaxInt32))}
+	environment := Environment{
+		MachineBytes: int64(machineBytes), DescriptorCount: int(min(descriptors.Cur, math.MaxInt32)),
+	}
 	// Any error means that no limit is visible, as in a sandbox that does not mount the cgroup file system.
 	if cgroupBytes, err := memlimit.FromCgroup(); err == nil && cgroupBytes < machineBytes {
 		environment.CgroupBytes = int64(cgroupBytes)

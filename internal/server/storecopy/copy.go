@@ -112,7 +112,9 @@ func (c *Copy) WaitForChange(ctx context.Context, index uint64) error {
 // waitForIndex returns the usable period in which the copy has applied index. It refuses once the
 // copy is lagging or removed.
 func (c *Copy) waitForIndex(ctx context.Context, index uint64) (*usablePeriod, error) {
-	if err := c.changed.WaitUntil(ctx, func() bool { return c.hasApplied(index) || c.IsLagging() || c.ctx.Err() != nil }); err != nil {
+	if err := c.changed.WaitUntil(ctx, func() bool {
+		return c.hasApplied(index) || c.IsLagging() || c.ctx.Err() != nil
+	}); err != nil {
 		return nil, err
 	}
 	if period := c.usable.Load(); period != nil && period.store.GetState().AppliedIndex >= index {
@@ -256,7 +258,8 @@ func (c *Copy) openStore() error {
 	}
 	defer release()
 	// Open writes a manifest, and would wait for the space without a way to cancel it.
-	if usage, err := c.set.config.FS.GetDiskUsage(c.set.config.Directory); err == nil && usage.AvailBytes < minFreeBytesForOpen {
+	if usage, err := c.set.config.FS.GetDiskUsage(c.set.config.Directory); err == nil &&
+		usage.AvailBytes < minFreeBytesForOpen {
 		return fmt.Errorf("the disk has %d bytes free; opening a store needs %d", usage.AvailBytes, minFreeBytesForOpen)
 	}
 	store, err := c.set.config.Engine.Open(c.set.getDirectory(c.id))

@@ -74,7 +74,9 @@ func openSet(t testing.TB, fs vfs.FS, directory string) (set *Set, closeSet func
 }
 
 func newWriteEntry(index uint64) storemachine.Entry {
-	write := &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{{Key: fmt.Append(nil, "key", index), Value: []byte("value")}}}
+	write := &clusterpb.Write{
+		Mutations: []*bulkmoverpb.Mutation{{Key: fmt.Append(nil, "key", index), Value: []byte("value")}},
+	}
 	return storemachine.Entry{Index: index, Command: &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}}
 }
 
@@ -84,7 +86,8 @@ func createStore(t *testing.T) string {
 	directory := t.TempDir()
 	set, closeSet := openSet(t, vfs.Default, directory)
 	defer closeSet()
-	set.Enqueue(testStoreID, storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{}}})
+	set.Enqueue(testStoreID,
+		storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{}}})
 	for index := uint64(2); index <= testLastIndex; index++ {
 		set.Enqueue(testStoreID, newWriteEntry(index))
 		requireNoError(t, set.Flush(t.Context(), index, map[uint64]uint64{testStoreID: index}))
@@ -128,7 +131,8 @@ func TestDamagedFileGivesExactCopyOrRepair(t *testing.T) {
 			offset := position * (len(content) - 1) / (positionCount - 1)
 			inverted := slices.Clone(content)
 			inverted[offset] ^= 0xff
-			variants[fmt.Sprint("inverted at ", offset)], variants[fmt.Sprint("truncated at ", offset)] = inverted, content[:offset]
+			variants[fmt.Sprint("inverted at ", offset)], variants[fmt.Sprint("truncated at ", offset)] =
+				inverted, content[:offset]
 		}
 		for name, damaged := range variants {
 			t.Run(file.Name()+" "+name, func(t *testing.T) {
@@ -146,7 +150,8 @@ func TestDamagedFileGivesExactCopyOrRepair(t *testing.T) {
 				local := set.Get(testStoreID)
 				if keyCount, err := countKeys(t.Context(), local); err != nil {
 					waitUntil(t, "a repair after "+err.Error(), func() bool {
-						return set.Maintain(t.Context(), true) == nil && (local.isRepairing.Load() || hasDamagedTable(local))
+						return set.Maintain(t.Context(), true) == nil &&
+							(local.isRepairing.Load() || hasDamagedTable(local))
 					})
 				} else if keyCount != testLastIndex-1 {
 					t.Errorf("the copy serves %d keys; expected %d", keyCount, testLastIndex-1)
@@ -213,8 +218,10 @@ func TestFailingCopyIsLaggingUntilItRecovers(t *testing.T) {
 
 func TestMissingCommandStartsRepair(t *testing.T) {
 	for name, skipCommand := range map[string]func(*Set){
-		"a snapshot is past it":  func(set *Set) { set.Restore(map[uint64]uint64{testStoreID: testLastIndex + 1}) },
-		"the log cannot be read": func(set *Set) { set.Enqueue(testStoreID, storemachine.Entry{Index: testLastIndex + 1}) },
+		"a snapshot is past it": func(set *Set) { set.Restore(map[uint64]uint64{testStoreID: testLastIndex + 1}) },
+		"the log cannot be read": func(set *Set) {
+			set.Enqueue(testStoreID, storemachine.Entry{Index: testLastIndex + 1})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			set, closeSet := openSet(t, vfs.Default, createStore(t))
@@ -223,7 +230,8 @@ func TestMissingCommandStartsRepair(t *testing.T) {
 			skipCommand(set)
 			set.Enqueue(testStoreID, newWriteEntry(testLastIndex+2))
 			waitUntil(t, "a repair", set.Get(testStoreID).isRepairing.Load)
-			if status := set.GetStatus(testLastIndex + 2); status.AppliedIndex > testLastIndex || len(status.LaggingIDs) != 1 {
+			if status := set.GetStatus(testLastIndex + 2); status.AppliedIndex > testLastIndex ||
+				len(status.LaggingIDs) != 1 {
 				t.Errorf("the status is %+v; expected one lagging store and no index past %d", status, testLastIndex)
 			}
 		})

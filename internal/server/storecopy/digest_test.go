@@ -60,8 +60,10 @@ func TestCopyServesOnlyWithTheCommittedSummary(t *testing.T) {
 			command := &clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: activate}}
 			local.set.Enqueue(testStoreID, storemachine.Entry{Index: testLastIndex + 1, Command: command})
 			expected := name == "the same"
-			if actual := isServing(t, local, testLastIndex+1); actual != expected || local.isRepairing.Load() == expected {
-				t.Errorf("serving: %t, repairing: %t; expected %t and %t", actual, local.isRepairing.Load(), expected, !expected)
+			if actual := isServing(t, local, testLastIndex+1); actual != expected ||
+				local.isRepairing.Load() == expected {
+				t.Errorf("serving: %t, repairing: %t; expected %t and %t",
+					actual, local.isRepairing.Load(), expected, !expected)
 			}
 		})
 	}
@@ -177,7 +179,9 @@ func BenchmarkDigestComparison(b *testing.B) {
 	defer closeSet()
 	lastIndexes := map[uint64]uint64{}
 	for id := uint64(1); id <= storeCount; id++ {
-		set.Enqueue(id, storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{}}})
+		set.Enqueue(id, storemachine.Entry{
+			Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{}},
+		})
 		set.Enqueue(id, newWriteEntry(1e9))
 		lastIndexes[id] = 1e9
 		requireNoError(b, set.Get(id).WaitForChange(b.Context(), 1e9))

@@ -29,7 +29,8 @@ func (c *Copy) fetchMissingFile(index uint64, file *clusterpb.File, stagedBytesP
 		// The first peer varies with the file, which spreads the load.
 		address := addresses[(file.ChecksumLow%uint64(len(addresses))+uint64(offset))%uint64(len(addresses))]
 		request := &clusterpb.StageFileRequest{
-			StoreId: c.id, File: file, Holder: address.Encode(), Priority: clusterpb.Priority_PRIORITY_REPAIR, MinBytesPerSecond: fetchRateFactor * stagedBytesPerSecond,
+			StoreId: c.id, File: file, Holder: address.Encode(), Priority: clusterpb.Priority_PRIORITY_REPAIR,
+			MinBytesPerSecond: fetchRateFactor * stagedBytesPerSecond,
 		}
 		if c.set.config.Downloader.StageFile(c.ctx, request, new(atomic.Uint64)) == nil {
 			return nil
@@ -38,7 +39,8 @@ func (c *Copy) fetchMissingFile(index uint64, file *clusterpb.File, stagedBytesP
 	execute := transfer.NewPeerExecutor(c.set.config.Pool)
 	for _, address := range addresses {
 		ctx, cancel := context.WithTimeout(c.ctx, peerCallTimeout)
-		response, err := execute(ctx, transfer.Call{Address: address, Request: &clusterpb.WatchStoreRequest{StoreId: c.id}})
+		response, err := execute(ctx,
+			transfer.Call{Address: address, Request: &clusterpb.WatchStoreRequest{StoreId: c.id}})
 		cancel()
 		if report, _ := response.(*clusterpb.StoreReport); err == nil && report.GetState().GetAppliedIndex() >= index {
 			c.dropCommands(index)

@@ -44,10 +44,14 @@ func TestMissingFileIsFetchedFasterThanItsCatchUp(t *testing.T) {
 	})
 
 	ingest := &clusterpb.Ingest{Transfer: &clusterpb.Transfer{Changes: changes}, MinBytesPerSecond: 15e6}
-	set.Enqueue(testStoreID, storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{StartIndex: 1}}}})
-	set.Enqueue(testStoreID, storemachine.Entry{Index: 2, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
+	set.Enqueue(testStoreID, storemachine.Entry{Index: 1, Command: &clusterpb.Command{
+		Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{StartIndex: 1}},
+	}})
+	set.Enqueue(testStoreID,
+		storemachine.Entry{Index: 2, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
 	waitUntil(t, "the batch is applied", func() bool { return set.Get(testStoreID).hasApplied(2) })
 	if rate := requestedRate.Load(); rate != 30e6 {
-		t.Errorf("the fetch requested at least %d bytes/s, expected twice the batch's %d", rate, ingest.MinBytesPerSecond)
+		t.Errorf("the fetch requested at least %d bytes/s, expected twice the batch's %d",
+			rate, ingest.MinBytesPerSecond)
 	}
 }

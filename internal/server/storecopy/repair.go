@@ -56,12 +56,14 @@ func (c *Copy) runRepair() error {
 		return local
 	}
 	startedAt := time.Now()
-	c.logger.Info("repair started", "applied_index", getLocal().State.GetAppliedIndex(), "required_index", c.getRequiredIndex())
+	c.logger.Info("repair started", "applied_index", getLocal().State.GetAppliedIndex(),
+		"required_index", c.getRequiredIndex())
 	config := repair.Config{Address: c.set.config.Address, StoreID: c.id, MaxChunkBytes: c.set.config.MaxChunkBytes}
 	if err := repair.Run(ctx, config, execute, getLocal); err != nil {
 		return fmt.Errorf("the repair made no progress for %s: %w", repairStallTimeout, err)
 	}
-	c.logger.Info("repair finished", "applied_index", getLocal().State.GetAppliedIndex(), "duration", time.Since(startedAt))
+	c.logger.Info("repair finished", "applied_index", getLocal().State.GetAppliedIndex(),
+		"duration", time.Since(startedAt))
 	return nil
 }
 
@@ -110,7 +112,8 @@ func (c *Copy) applyRepair(request *clusterpb.ApplyRepairRequest) error {
 func (c *Copy) restartRepair(index uint64) error {
 	c.isDamaged.Store(true)
 	c.closeStore()
-	if err := c.set.config.Engine.Remove(c.ctx, c.set.getDirectory(c.id), c.set.config.Budget.NewDeletionPacer()); err != nil {
+	if err := c.set.config.Engine.Remove(c.ctx, c.set.getDirectory(c.id),
+		c.set.config.Budget.NewDeletionPacer()); err != nil {
 		return err
 	}
 	if err := c.openStore(); err != nil {

@@ -50,7 +50,8 @@ func newChart(samples []*bulkmoverpb.LoadSample) *chart {
 	// A few spikes are clipped, since they would flatten the rest of the lines.
 	slices.Sort(latencies)
 	highestLatency := latencies[len(latencies)-1]
-	maxRate, maxLatency := roundAxisLimit(maxRate), roundAxisLimit(min(highestLatency, 3*latencies[len(latencies)*9/10]))
+	maxRate, maxLatency :=
+		roundAxisLimit(maxRate), roundAxisLimit(min(highestLatency, 3*latencies[len(latencies)*9/10]))
 	endUnixMs := samples[len(samples)-1].UnixMs
 	spanMs := max(endUnixMs-samples[0].UnixMs, minSpanMs)
 	getX := func(sample *bulkmoverpb.LoadSample) float64 {
@@ -73,14 +74,16 @@ func newChart(samples []*bulkmoverpb.LoadSample) *chart {
 				command = 'M'
 				continue
 			}
-			fmt.Fprintf(&path, "%c%.1f %.1fh0", command, getX(sample), plotHeight*max(0, 1-float64(getLatency(sample))/maxLatency))
+			fmt.Fprintf(&path, "%c%.1f %.1fh0",
+				command, getX(sample), plotHeight*max(0, 1-float64(getLatency(sample))/maxLatency))
 			command = 'L'
 		}
 		return path.String()
 	}
 	c := &chart{
 		IncomingRatePath: drawArea((*bulkmoverpb.LoadSample).GetIncomingRate), TotalRatePath: drawArea(getTotalRate),
-		ReadPath: drawLine((*bulkmoverpb.LoadSample).GetReadP99Ms), WritePath: drawLine((*bulkmoverpb.LoadSample).GetWriteP99Ms),
+		ReadPath:  drawLine((*bulkmoverpb.LoadSample).GetReadP99Ms),
+		WritePath: drawLine((*bulkmoverpb.LoadSample).GetWriteP99Ms),
 	}
 	if highestLatency > maxLatency {
 		c.ClippedLatencyMs = highestLatency

@@ -27,7 +27,8 @@ const (
 	maxOpenMoves  = 200
 	maxEndedMoves = 10
 
-	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'"
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src " +
+		"data:; frame-ancestors 'none'"
 )
 
 //go:embed page.html static
@@ -41,7 +42,9 @@ var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMa
 	"formatMilliseconds": textformat.FormatMilliseconds,
 	"formatCount":        func(value float64) string { return humanize.Comma(int64(value)) },
 	"formatPercent":      func(fraction float64) string { return fmt.Sprintf("%d%%", int(100*fraction)) },
-	"formatTime":         func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format("2006-01-02 15:04:05 UTC") },
+	"formatTime": func(unixMs int64) string {
+		return time.UnixMilli(unixMs).UTC().Format("2006-01-02 15:04:05 UTC")
+	},
 }).ParseFS(files, "page.html"))
 
 type page struct {
@@ -102,7 +105,8 @@ func fetchPage(ctx context.Context, admin bulkmoverpb.AdminClient, groupID uint6
 		groupID = cmp.Or(groupID, move.DestinationGroup)
 	}
 	content.ChartGroupID = cmp.Or(groupID, 1)
-	if content.Cluster, err = admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{HistoryGroup: content.ChartGroupID}); err != nil {
+	if content.Cluster, err = admin.GetStatus(ctx,
+		&bulkmoverpb.GetStatusRequest{HistoryGroup: content.ChartGroupID}); err != nil {
 		return nil, err
 	}
 	content.Chart = newChart(content.Cluster.LoadHistory)

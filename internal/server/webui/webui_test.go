@@ -21,19 +21,30 @@ type fakeAdmin struct {
 	err error
 }
 
-func (a fakeAdmin) ListMoves(context.Context, *bulkmoverpb.ListMovesRequest, ...grpc.CallOption) (*bulkmoverpb.ListMovesResponse, error) {
+func (a fakeAdmin) ListMoves(
+	context.Context, *bulkmoverpb.ListMovesRequest, ...grpc.CallOption,
+) (*bulkmoverpb.ListMovesResponse, error) {
 	return &bulkmoverpb.ListMovesResponse{Moves: []*bulkmoverpb.Move{
-		{Partition: markup, DestinationGroup: 1, Progress: &bulkmoverpb.MoveProgress{State: bulkmoverpb.MoveState_MOVE_STATE_ABORTED, AbortReason: markup}},
+		{Partition: markup, DestinationGroup: 1, Progress: &bulkmoverpb.MoveProgress{
+			State: bulkmoverpb.MoveState_MOVE_STATE_ABORTED, AbortReason: markup,
+		}},
 		{Partition: markup, DestinationGroup: 2, Progress: &bulkmoverpb.MoveProgress{
-			State: bulkmoverpb.MoveState_MOVE_STATE_COPYING, LimitedBy: markup, CopiedBytes: 1e9, TotalBytes: 4e9, Rate: 200e6,
+			State: bulkmoverpb.MoveState_MOVE_STATE_COPYING, LimitedBy: markup, CopiedBytes: 1e9,
+			TotalBytes: 4e9, Rate: 200e6,
 			Replicas: []*bulkmoverpb.MoveProgress_Replica{{NodeId: 7, CopiedBytes: 2e9}},
 		}},
 	}}, a.err
 }
 
-func (a fakeAdmin) GetStatus(context.Context, *bulkmoverpb.GetStatusRequest, ...grpc.CallOption) (*bulkmoverpb.ClusterStatus, error) {
+func (a fakeAdmin) GetStatus(
+	context.Context, *bulkmoverpb.GetStatusRequest, ...grpc.CallOption,
+) (*bulkmoverpb.ClusterStatus, error) {
 	return &bulkmoverpb.ClusterStatus{ClusterId: markup, Groups: []*bulkmoverpb.GroupStatus{
-		{Id: 1}, {Id: 2, LeaderNodeId: 7, Nodes: []*bulkmoverpb.NodeStatus{{Id: 7, Address: markup}}, HotPartitions: []*bulkmoverpb.Partition{{Name: markup}}},
+		{
+			Id: 1,
+		}, {Id: 2, LeaderNodeId: 7, Nodes: []*bulkmoverpb.NodeStatus{
+			{Id: 7, Address: markup},
+		}, HotPartitions: []*bulkmoverpb.Partition{{Name: markup}}},
 	}}, nil
 }
 
@@ -44,7 +55,9 @@ func TestPageResponses(t *testing.T) {
 		expectedCode  int
 		expectedParts []string
 	}{
-		{"GET", "/", nil, http.StatusOK, []string{"Group 2: move rate", "15s", "7: 50% down", "no leader", "&lt;script&gt;&#34;"}},
+		{"GET", "/", nil, http.StatusOK, []string{
+			"Group 2: move rate", "15s", "7: 50% down", "no leader", "&lt;script&gt;&#34;",
+		}},
 		{"GET", "/?group=1", nil, http.StatusOK, []string{"Group 1: move rate", "no samples"}},
 		{"GET", "/", errors.New(markup), http.StatusServiceUnavailable, []string{"The control group does not answer"}},
 		{"GET", "/?group=%3Cscript%3E", nil, http.StatusBadRequest, nil},
@@ -57,7 +70,8 @@ func TestPageResponses(t *testing.T) {
 		mux.ServeHTTP(response, httptest.NewRequest(test.method, test.path, nil))
 		body := response.Body.String()
 		if response.Code != test.expectedCode || strings.Contains(body, "<script>") || strings.Contains(body, "://") {
-			t.Errorf("%s %s returned %d; expected %d, without injected markup or an external URL:\n%s", test.method, test.path, response.Code, test.expectedCode, body)
+			t.Errorf("%s %s returned %d; expected %d, without injected markup or an external URL:\n%s",
+				test.method, test.path, response.Code, test.expectedCode, body)
 		}
 		for _, expected := range test.expectedParts {
 			if !strings.Contains(body, expected) {
@@ -69,7 +83,8 @@ func TestPageResponses(t *testing.T) {
 
 func TestChartScalesSamplesAndLeavesGaps(t *testing.T) {
 	drawn := newChart([]*bulkmoverpb.LoadSample{
-		{UnixMs: 0, WriteP99Ms: 2}, {UnixMs: 60_000, IncomingRate: 100e6, OutgoingRate: 50e6}, {UnixMs: 120_000, WriteP99Ms: 3},
+		{UnixMs: 0, WriteP99Ms: 2}, {UnixMs: 60_000, IncomingRate: 100e6, OutgoingRate: 50e6},
+		{UnixMs: 120_000, WriteP99Ms: 3},
 	})
 	for actual, expected := range map[string]string{
 		drawn.IncomingRatePath: "M0.0 220L0.0 220.0L450.0 110.0L900.0 220.0V220Z",
@@ -90,6 +105,7 @@ func TestChartClipsRareSpike(t *testing.T) {
 		samples = append(samples, &bulkmoverpb.LoadSample{ReadP99Ms: 3})
 	}
 	if drawn := newChart(samples); drawn.ClippedLatencyMs != 700 || drawn.Ticks[tickCount].Latency != "10 ms" {
-		t.Fatalf("the axis ends at %s with %v ms clipped; expected 10 ms and 700 ms", drawn.Ticks[tickCount].Latency, drawn.ClippedLatencyMs)
+		t.Fatalf("the axis ends at %s with %v ms clipped; expected 10 ms and 700 ms",
+			drawn.Ticks[tickCount].Latency, drawn.ClippedLatencyMs)
 	}
 }
