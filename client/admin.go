@@ -19,7 +19,9 @@ func (c *Client) Admin() bulkmoverpb.AdminClient {
 
 // WaitForMove polls the move until it has ended, and returns it. An aborted move is not an error:
 // check its progress.state. onProgress, unless nil, receives every poll's result, the last included.
-func (c *Client) WaitForMove(ctx context.Context, id uint64, onProgress func(*bulkmoverpb.Move)) (*bulkmoverpb.Move, error) {
+func (c *Client) WaitForMove(
+	ctx context.Context, id uint64, onProgress func(*bulkmoverpb.Move),
+) (*bulkmoverpb.Move, error) {
 	for {
 		move, err := c.Admin().GetMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
 		if err != nil {

@@ -217,12 +217,15 @@ func TestStartMoveIsRepeatedWithOneRequestID(t *testing.T) {
 	_, err := newTestClient(t, control.getAddresses()).Admin().StartMove(newTestContext(t), request)
 	requireSuccess(t, err)
 	if first, second := <-requestIDs, <-requestIDs; first == "" || first != second || request.RequestId != "" {
-		t.Fatalf("request IDs are %q and %q, and the caller's is %q; expected two equal IDs and an unchanged request", first, second, request.RequestId)
+		t.Fatalf("request IDs are %q and %q, and the caller's is %q; expected two equal IDs and an unchanged request",
+			first, second, request.RequestId)
 	}
 }
 
 func TestGroupChangesGetRequestID(t *testing.T) {
-	for _, request := range []any{&bulkmoverpb.ReplaceNodeRequest{}, &bulkmoverpb.RemoveNodeRequest{}, (*bulkmoverpb.TransferLeaderRequest)(nil)} {
+	for _, request := range []any{
+		&bulkmoverpb.ReplaceNodeRequest{}, &bulkmoverpb.RemoveNodeRequest{}, (*bulkmoverpb.TransferLeaderRequest)(nil),
+	} {
 		if addRequestID(request).(interface{ GetRequestId() string }).GetRequestId() == "" {
 			t.Errorf("a %T has no request ID", request)
 		}
@@ -232,7 +235,8 @@ func TestGroupChangesGetRequestID(t *testing.T) {
 func TestCreateAndDropAreNotRepeated(t *testing.T) {
 	control := startMockGroup(t, 0, failWith(errMockUnknownOutcome))
 	admin := newTestClient(t, control.getAddresses()).Admin()
-	_, err := admin.CreatePartition(newTestContext(t), &bulkmoverpb.CreatePartitionRequest{Name: testPartition, Group: 1})
+	_, err := admin.CreatePartition(newTestContext(t),
+		&bulkmoverpb.CreatePartitionRequest{Name: testPartition, Group: 1})
 	requireErrorClass(t, err, ErrOutcomeUnknown)
 	requireCallCount(t, control, "CreatePartition", 1)
 	_, err = admin.DropPartition(newTestContext(t), &bulkmoverpb.PartitionRequest{Name: testPartition})
@@ -241,8 +245,10 @@ func TestCreateAndDropAreNotRepeated(t *testing.T) {
 
 func TestRefusalAfterUnknownOutcomeStaysUnknown(t *testing.T) {
 	control := startMockGroup(t, 0, respondWith(nil))
-	control.setHandler(switchAfter(1, failWith(errMockUnknownOutcome), refuseWith(bulkmoverpb.Refusal_REASON_UNAVAILABLE, nil)))
-	_, err := newTestClient(t, control.getAddresses(), WithoutRetries()).Admin().CancelMove(newTestContext(t), &bulkmoverpb.MoveRequest{Id: 7})
+	control.setHandler(switchAfter(1, failWith(errMockUnknownOutcome),
+		refuseWith(bulkmoverpb.Refusal_REASON_UNAVAILABLE, nil)))
+	_, err := newTestClient(t, control.getAddresses(), WithoutRetries()).Admin().CancelMove(newTestContext(t),
+		&bulkmoverpb.MoveRequest{Id: 7})
 	requireErrorClass(t, err, ErrOutcomeUnknown)
 	if refusal := bulkmoverpb.GetRefusal(err); refusal != nil {
 		t.Fatalf("error has refusal %v, expected none", refusal)
@@ -250,15 +256,18 @@ func TestRefusalAfterUnknownOutcomeStaysUnknown(t *testing.T) {
 }
 
 func TestWaitForMoveReportsUntilEnd(t *testing.T) {
-	expected := []bulkmoverpb.MoveState{bulkmoverpb.MoveState_MOVE_STATE_COPYING, bulkmoverpb.MoveState_MOVE_STATE_ABORTED}
+	expected := []bulkmoverpb.MoveState{
+		bulkmoverpb.MoveState_MOVE_STATE_COPYING, bulkmoverpb.MoveState_MOVE_STATE_ABORTED,
+	}
 	respondWithState := func(state bulkmoverpb.MoveState) mockHandler {
 		return respondWith(&bulkmoverpb.Move{Progress: &bulkmoverpb.MoveProgress{State: state}})
 	}
 	control := startMockGroup(t, 0, switchAfter(1, respondWithState(expected[0]), respondWithState(expected[1])))
 	var states []bulkmoverpb.MoveState
-	move, err := newTestClient(t, control.getAddresses()).WaitForMove(newTestContext(t), 7, func(move *bulkmoverpb.Move) {
-		states = append(states, move.Progress.State)
-	})
+	move, err := newTestClient(t, control.getAddresses()).WaitForMove(newTestContext(t), 7,
+		func(move *bulkmoverpb.Move) {
+			states = append(states, move.Progress.State)
+		})
 	if err != nil || !HasEnded(move) || !slices.Equal(states, expected) {
 		t.Fatalf("WaitForMove reported %v and returned %v, %v; expected %v", states, move, err, expected)
 	}
@@ -283,7 +292,8 @@ func TestScanAllJoinsPagesUpToLimit(t *testing.T) {
 	})
 	for limit, expected := range map[uint32]string{0: "abcde", 2: "ab", 3: "abc", 9: "abcde"} {
 		keys := ""
-		for record, err := range c.ScanAll(newTestContext(t), &bulkmoverpb.ScanRequest{Partition: testPartition, Limit: limit}) {
+		for record, err := range c.ScanAll(newTestContext(t),
+			&bulkmoverpb.ScanRequest{Partition: testPartition, Limit: limit}) {
 			requireSuccess(t, err)
 			keys += string(record.Key)
 		}
@@ -315,7 +325,10 @@ func BenchmarkGet(b *testing.B) {
 
 func TestInterceptorFromDialOptionsSeesOnlyUnaryCalls(t *testing.T) {
 	var putCount atomic.Int64
-	countPuts := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	countPuts := func(
+		ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
 		if method == bulkmoverpb.KV_Put_FullMethodName {
 			putCount.Add(1)
 		}
@@ -325,7 +338,8 @@ func TestInterceptorFromDialOptionsSeesOnlyUnaryCalls(t *testing.T) {
 	for expectedCount, valueBytes := range []int{0, multiplex.MaxPayloadBytes} {
 		requireSuccess(t, c.Put(newTestContext(t), testPartition, testKey, make([]byte, valueBytes)))
 		if count := putCount.Load(); count != int64(expectedCount) {
-			t.Errorf("the interceptor saw %d calls after a Put of %d bytes, expected %d", count, valueBytes, expectedCount)
+			t.Errorf("the interceptor saw %d calls after a Put of %d bytes, expected %d",
+				count, valueBytes, expectedCount)
 		}
 	}
 }

@@ -19,7 +19,8 @@ func startClusterNode(t *testing.T, clusterID string, groupID uint64, handler mo
 	n.setHandler(handler)
 	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall}, testBudget)
 	t.Cleanup(multiplexer.Close)
-	n.server = transport.NewServer(transport.Config{ClusterID: clusterID}, grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.serveCall))
+	n.server = transport.NewServer(transport.Config{ClusterID: clusterID}, grpc.WaitForHandlers(true),
+		grpc.UnaryInterceptor(n.serveCall))
 	bulkmoverpb.RegisterKVServer(n.server, mockKVServer{multiplexer: multiplexer})
 	bulkmoverpb.RegisterDirectoryServer(n.server, bulkmoverpb.UnimplementedDirectoryServer{})
 	go func() { _ = n.server.Serve(listener) }()
@@ -28,7 +29,8 @@ func startClusterNode(t *testing.T, clusterID string, groupID uint64, handler mo
 }
 
 func TestClientKeepsTheClusterOfItsFirstAnswer(t *testing.T) {
-	owner, otherOwner := startClusterNode(t, "öwn", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
+	owner, otherOwner :=
+		startClusterNode(t, "öwn", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
 	control := startClusterNode(t, "öwn", 0, respondWith(otherOwner.getRoute(0, 1)))
 	c := newTestClient(t, control.getAddresses(), WithoutRetries())
 	// The first write is unary and tries to open the stream, which the later ones would use.
@@ -49,7 +51,8 @@ func TestClientKeepsTheClusterOfItsFirstAnswer(t *testing.T) {
 }
 
 func TestConfiguredClusterSkipsAnEndpointOfAnother(t *testing.T) {
-	owner, otherOwner := startClusterNode(t, "own", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
+	owner, otherOwner :=
+		startClusterNode(t, "own", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
 	control := startClusterNode(t, "own", 0, respondWith(owner.getRoute(0, 1)))
 	otherControl := startClusterNode(t, "other", 0, respondWith(otherOwner.getRoute(0, 1)))
 	c := newTestClient(t, append(otherControl.getAddresses(), control.getAddresses()...), WithClusterID("own"))

@@ -108,7 +108,8 @@ func (c *Client) getLeader(route *bulkmoverpb.Route) *node {
 // followRedirect handles a REASON_NOT_LEADER refusal by refuser, and returns the node to try next.
 func (c *Client) followRedirect(g *group, refuser *node, route *bulkmoverpb.Route) *node {
 	next := c.getLeader(route)
-	if addresses := route.GetAddresses(); next == nil && len(addresses) > 0 && !slices.Contains(addresses, refuser.address) {
+	if addresses := route.GetAddresses(); next == nil && len(addresses) > 0 &&
+		!slices.Contains(addresses, refuser.address) {
 		next = c.getLeader(&bulkmoverpb.Route{LeaderAddress: addresses[rand.IntN(len(addresses))]})
 	}
 	if next == nil || next == refuser {

@@ -17,7 +17,8 @@ func (c *Client) Get(ctx context.Context, partition string, key []byte) (value [
 
 // MultiGet returns one result per key, in order, from one snapshot.
 func (c *Client) MultiGet(ctx context.Context, partition string, keys [][]byte) ([]*bulkmoverpb.GetResponse, error) {
-	response, err := bulkmoverpb.NewKVClient(c).MultiGet(ctx, &bulkmoverpb.MultiGetRequest{Partition: partition, Keys: keys})
+	response, err := bulkmoverpb.NewKVClient(c).MultiGet(ctx,
+		&bulkmoverpb.MultiGetRequest{Partition: partition, Keys: keys})
 	return response.GetResults(), err
 }
 
@@ -49,7 +50,8 @@ func (c *Client) PutIfAbsent(ctx context.Context, partition string, key, value [
 
 // Batch applies all of mutations, in order, or none.
 func (c *Client) Batch(ctx context.Context, partition string, mutations []*bulkmoverpb.Mutation) error {
-	_, err := bulkmoverpb.NewKVClient(c).Batch(ctx, &bulkmoverpb.BatchRequest{Partition: partition, Mutations: mutations})
+	_, err := bulkmoverpb.NewKVClient(c).Batch(ctx,
+		&bulkmoverpb.BatchRequest{Partition: partition, Mutations: mutations})
 	return err
 }
 

@@ -62,7 +62,9 @@ func startMockNode(t testing.TB, handler mockHandler) *mockNode {
 	return n
 }
 
-func (n *mockNode) serveCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+func (n *mockNode) serveCall(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, _ grpc.UnaryHandler,
+) (any, error) {
 	if len(metadata.ValueFromIncomingContext(ctx, DirectHeader)) == 0 {
 		return nil, bulkmoverpb.NewInvalid("call has no %s header", DirectHeader)
 	}
@@ -78,7 +80,9 @@ func (s mockKVServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
 	return s.multiplexer.Serve(stream)
 }
 
-func (n *mockNode) serveMultiplexedCall(ctx context.Context, method multiplex.Method, encoded []byte) (proto.Message, error) {
+func (n *mockNode) serveMultiplexedCall(
+	ctx context.Context, method multiplex.Method, encoded []byte,
+) (proto.Message, error) {
 	var request proto.Message
 	switch method {
 	case bulkmoverpb.CallBatch_Call_METHOD_GET:
@@ -166,7 +170,9 @@ func (g *mockGroup) getAddresses() (addresses []string) {
 }
 
 func (g *mockGroup) getRoute(leaderIndex int, epoch uint64) *bulkmoverpb.Route {
-	return &bulkmoverpb.Route{Group: g.id, Addresses: g.getAddresses(), LeaderAddress: g.nodes[leaderIndex].address, Epoch: epoch}
+	return &bulkmoverpb.Route{
+		Group: g.id, Addresses: g.getAddresses(), LeaderAddress: g.nodes[leaderIndex].address, Epoch: epoch,
+	}
 }
 
 func (g *mockGroup) setLeader(leaderIndex int, handler mockHandler) {
@@ -190,7 +196,8 @@ func (g *mockGroup) stopNodes(t *testing.T) {
 		requireSuccess(t, err)
 		t.Cleanup(func() { _ = syscall.Close(socket) })
 		requireSuccess(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
-		requireSuccess(t, syscall.Bind(socket, &syscall.SockaddrInet4{Port: int(address.Port()), Addr: address.Addr().As4()}))
+		requireSuccess(t, syscall.Bind(socket,
+			&syscall.SockaddrInet4{Port: int(address.Port()), Addr: address.Addr().As4()}))
 	}
 }
 

@@ -63,7 +63,8 @@ func (c *call) send(ctx context.Context, watcher stallWatcher, method multiplex.
 	var started *multiplex.Call
 	if method != notMultiplexed && isRequestMessage && isResponseMessage {
 		var err error
-		if started, err = watcher.connection.multiplexer.Start(ctx, method, request); errors.Is(err, multiplex.ErrQueueFull) {
+		if started, err = watcher.connection.multiplexer.Start(ctx, method, request); errors.Is(err,
+			multiplex.ErrQueueFull) {
 			c.client.probeGroup(watcher.group, c.entry) // The node may be paused.
 			return watcher.node.queueFull
 		}

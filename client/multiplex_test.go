@@ -27,7 +27,8 @@ func TestOnlyCallsThatAreLikelySmallAreMultiplexed(t *testing.T) {
 	} {
 		routed := &call{method: test.method, request: test.request}
 		if isMultiplexed := routed.getMultiplexedMethod() != notMultiplexed; isMultiplexed != test.isMultiplexed {
-			t.Errorf("%s {%v}: multiplexed = %t; expected %t", test.method, test.request, isMultiplexed, test.isMultiplexed)
+			t.Errorf("%s {%v}: multiplexed = %t; expected %t",
+				test.method, test.request, isMultiplexed, test.isMultiplexed)
 		}
 	}
 }

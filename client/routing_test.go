@@ -111,7 +111,8 @@ func TestWarmCacheFollowsMoveWithoutControlGroup(t *testing.T) {
 	c := cluster.newWarmClient(t)
 	cluster.control.stopNodes(t)
 	cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
-	cluster.destination.setLeader(0, switchAfter(2, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil), respondWith(nil)))
+	cluster.destination.setLeader(0,
+		switchAfter(2, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil), respondWith(nil)))
 	requireSuccess(t, putTestKey(t, c))
 }
 
@@ -124,7 +125,8 @@ func TestColdCacheAsksEndpointsWithoutControlGroup(t *testing.T) {
 			redirectLookups := func(handler mockHandler) mockHandler {
 				return func(ctx context.Context, request any) (proto.Message, error) {
 					if _, isLookup := request.(*bulkmoverpb.LookupRequest); isLookup {
-						return refuseWith(bulkmoverpb.Refusal_REASON_NOT_LEADER, cluster.control.getRoute(0, 0))(ctx, request)
+						return refuseWith(bulkmoverpb.Refusal_REASON_NOT_LEADER, cluster.control.getRoute(0, 0))(ctx,
+							request)
 					}
 					return handler(ctx, request)
 				}
@@ -132,7 +134,8 @@ func TestColdCacheAsksEndpointsWithoutControlGroup(t *testing.T) {
 			cluster.destination.setHandler(redirectLookups(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil)))
 			owner := cluster.source.nodes[ownerIndex]
 			owner.setHandler(redirectLookups(*owner.handler.Load()))
-			c := newTestClient(t, slices.Concat(cluster.control.getAddresses(), cluster.destination.getAddresses(), []string{owner.address}))
+			c := newTestClient(t, slices.Concat(cluster.control.getAddresses(), cluster.destination.getAddresses(),
+				[]string{owner.address}))
 			requireSuccess(t, putTestKey(t, c))
 			requireCallCount(t, cluster.source, "Put", 1)
 
@@ -194,7 +197,8 @@ func TestStalledWriteIsResentToTheNewOwner(t *testing.T) {
 			cluster.source.setLeader(1, recorder.wrapHandler(respondWith(nil)))
 			cluster.destination.setLeader(0, recorder.wrapHandler(respondWith(nil)))
 			if event == "move" {
-				cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
+				cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED,
+					cluster.destination.getRoute(0, 2)))
 			}
 			cluster.source.nodes[0].setHandler(recorder.wrapHandler(blockUntilCancelled))
 			requireSuccess(t, putTestKey(t, c))
@@ -238,7 +242,8 @@ func TestUnreachableClusterNamesEndpoints(t *testing.T) {
 	_, statusError := c.Admin().GetStatus(newTestContext(t), &bulkmoverpb.GetStatusRequest{})
 	for _, err := range []error{putTestKey(t, c), statusError} {
 		requireErrorClass(t, err, ErrRetryable)
-		if !strings.Contains(err.Error(), "cannot reach the cluster through endpoints "+strings.Join(stopped.getAddresses(), ",")) {
+		if !strings.Contains(err.Error(),
+			"cannot reach the cluster through endpoints "+strings.Join(stopped.getAddresses(), ",")) {
 			t.Errorf("error %q does not name the endpoints", err)
 		}
 	}

@@ -33,9 +33,12 @@ func TestShortCallsLeaveAStaleRoute(t *testing.T) {
 	}{
 		"retired":               {cachedEpoch + 1, stopSource},
 		"recreated and retired": {1, stopSource},
-		"silent":                {cachedEpoch + 1, func(_ *testing.T, cluster *mockCluster) { cluster.source.setHandler(blockUntilCancelled) }},
+		"silent": {cachedEpoch + 1, func(_ *testing.T, cluster *mockCluster) {
+			cluster.source.setHandler(blockUntilCancelled)
+		}},
 		"recreated and moved": {cachedEpoch, func(_ *testing.T, cluster *mockCluster) {
-			cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, cachedEpoch)))
+			cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED,
+				cluster.destination.getRoute(0, cachedEpoch)))
 		}},
 	}
 	for triggerName, trigger := range triggers {

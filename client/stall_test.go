@@ -58,8 +58,10 @@ func BenchmarkRecoveryFromStall(b *testing.B) {
 		})
 		var calls sync.WaitGroup
 		var inFlightCount atomic.Int64
-		for scheduledCount := 0.0; time.Now().Before(resumeAt) || inFlightCount.Load() > drainedCount; time.Sleep(time.Millisecond) {
-			for dueCount := callsPerSecond * time.Since(startedAt).Seconds(); scheduledCount < dueCount; scheduledCount++ {
+		for scheduledCount := 0.0; time.Now().Before(resumeAt) ||
+			inFlightCount.Load() > drainedCount; time.Sleep(time.Millisecond) {
+			for dueCount := callsPerSecond * time.Since(startedAt).Seconds(); scheduledCount <
+				dueCount; scheduledCount++ {
 				if inFlightCount.Load() == maxInFlightCount {
 					continue
 				}

@@ -113,14 +113,17 @@ func TestWriteLimitTimeoutIsReportedAsOverload(t *testing.T) {
 	ctx := deadlineHookContext{newTestContext(t), func() { requireSuccess(t, putTestKey(t, c)) }}
 	err := c.Put(ctx, testPartition, testKey, make([]byte, 3<<20))
 	requireErrorClass(t, err, ErrRetryable)
-	if bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED || strings.Contains(err.Error(), "cannot reach") {
+	if bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED ||
+		strings.Contains(err.Error(), "cannot reach") {
 		t.Fatalf("error is %q, expected REASON_OVERLOADED from a reachable cluster", err)
 	}
 }
 
 func TestOverloadedWriteHasFewRetriesAndNoneNearItsDeadline(t *testing.T) {
 	overloaded := newNode(t.Context(), "", nil).queueFull
-	for timeout, margin := range map[time.Duration]time.Duration{time.Second: 250 * time.Millisecond, 5 * time.Second: 2 * time.Second} {
+	for timeout, margin := range map[time.Duration]time.Duration{
+		time.Second: 250 * time.Millisecond, 5 * time.Second: 2 * time.Second,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
@@ -129,8 +132,11 @@ func TestOverloadedWriteHasFewRetriesAndNoneNearItsDeadline(t *testing.T) {
 			for ; err == nil; err = routed.waitForNextRound(ctx) {
 				retryCount++
 			}
-			if elapsed := time.Since(routed.startedAt); !errors.Is(err, context.DeadlineExceeded) || retryCount > 12 || elapsed < timeout/3 || elapsed > timeout-margin {
-				t.Errorf("with a timeout of %s, %d retries ended after %s with %q; expected at most 12, and a margin of %s", timeout, retryCount, elapsed, err, margin)
+			if elapsed := time.Since(routed.startedAt); !errors.Is(err, context.DeadlineExceeded) || retryCount > 12 ||
+				elapsed < timeout/3 || elapsed > timeout-margin {
+				t.Errorf(
+					"with a timeout of %s, %d retries ended after %s with %q; expected at most 12, and a margin of %s",
+					timeout, retryCount, elapsed, err, margin)
 			}
 		})
 	}

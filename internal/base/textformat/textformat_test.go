@@ -7,7 +7,8 @@ import (
 
 func TestEscapeText(t *testing.T) {
 	for text, expected := range map[string]string{
-		"http://a/é <b>": "http://a/é <b>", "a\tb\n": `"a\tb\n"`, "\x1b[2J": `"\x1b[2J"`, "\xff": `"\xff"`, "\u202e": `"\u202e"`, `"a"`: `"\"a\""`,
+		"http://a/é <b>": "http://a/é <b>", "a\tb\n": `"a\tb\n"`, "\x1b[2J": `"\x1b[2J"`, "\xff": `"\xff"`,
+		"\u202e": `"\u202e"`, `"a"`: `"\"a\""`,
 	} {
 		if actual := EscapeText(text); actual != expected {
 			t.Errorf("EscapeText(%q) is %s, expected %s", text, actual, expected)
@@ -16,7 +17,9 @@ func TestEscapeText(t *testing.T) {
 }
 
 func TestFormatMilliseconds(t *testing.T) {
-	for milliseconds, expected := range map[uint64]string{1540: "1.5s", 75_400: "1m15s", 900_000_000: "10 days", math.MaxUint64: "over a year"} {
+	for milliseconds, expected := range map[uint64]string{
+		1540: "1.5s", 75_400: "1m15s", 900_000_000: "10 days", math.MaxUint64: "over a year",
+	} {
 		if actual := FormatMilliseconds(milliseconds); actual != expected {
 			t.Errorf("FormatMilliseconds(%d) is %s, expected %s", milliseconds, actual, expected)
 		}

@@ -60,7 +60,8 @@ func (c *Call) Wait(ctx context.Context, response proto.Message) error {
 	case len(c.result.Status) > 0:
 		failure := &statuspb.Status{}
 		if err := proto.Unmarshal(c.result.Status, failure); err != nil || failure.Code == int32(codes.OK) {
-			return status.Errorf(codes.Internal, "the result's status of %d bytes does not encode an error", len(c.result.Status))
+			return status.Errorf(codes.Internal, "the result's status of %d bytes does not encode an error",
+				len(c.result.Status))
 		}
 		return status.ErrorProto(failure)
 	}

@@ -75,7 +75,9 @@ func (c *Client) Start(ctx context.Context, method Method, request proto.Message
 	if err != nil {
 		return nil, ErrRequiresUnary
 	}
-	call := &Call{stream: stream, message: bulkmoverpb.CallBatch_Call{Method: method, Request: encoded}, done: make(chan struct{})}
+	call := &Call{stream: stream, message: bulkmoverpb.CallBatch_Call{
+		Method: method, Request: encoded,
+	}, done: make(chan struct{})}
 	call.deadline, _ = ctx.Deadline()
 	if err := stream.enqueueCall(call); err != nil {
 		return nil, err
@@ -101,7 +103,8 @@ func (c *Client) runStream() {
 	c.stream.Store(stream)
 	err = stream.receiveResults()
 	c.stream.Store(nil)
-	stream.close(status.Errorf(codes.Unavailable, "the stream ended before the call was answered: %s", status.Convert(err).Message()))
+	stream.close(status.Errorf(codes.Unavailable, "the stream ended before the call was answered: %s",
+		status.Convert(err).Message()))
 }
 
 type clientStream struct {

@@ -38,7 +38,8 @@ func computeCallBytes(call *bulkmoverpb.CallBatch_Call) int64 {
 
 func isRead(call *bulkmoverpb.CallBatch_Call) bool {
 	switch call.Method {
-	case bulkmoverpb.CallBatch_Call_METHOD_GET, bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET, bulkmoverpb.CallBatch_Call_METHOD_SCAN:
+	case bulkmoverpb.CallBatch_Call_METHOD_GET, bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET,
+		bulkmoverpb.CallBatch_Call_METHOD_SCAN:
 		return true
 	}
 	return false

@@ -65,7 +65,8 @@ func connectToService(t *testing.T, serve serveFunction) *grpc.ClientConn {
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	connection, err := grpc.NewClient(listener.Addr().String(),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(1<<20))
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(1<<20))
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return connection
@@ -119,8 +120,10 @@ func TestCallsGetTheirOwnResultsWhileOneIsBlocked(t *testing.T) {
 		callers.Go(func() {
 			for callIndex := range 100 {
 				expected := bytes.Repeat(fmt.Appendf(nil, "%d/%d", callerIndex, callIndex), callIndex*10)
-				if actual, err := invokeWithValue(t.Context(), client, methodGet, expected); err != nil || !bytes.Equal(actual, expected) {
-					t.Errorf("call %d of caller %d returned %d bytes and %v, expected its request", callIndex, callerIndex, len(actual), err)
+				if actual, err := invokeWithValue(t.Context(), client, methodGet, expected); err != nil ||
+					!bytes.Equal(actual, expected) {
+					t.Errorf("call %d of caller %d returned %d bytes and %v, expected its request",
+						callIndex, callerIndex, len(actual), err)
 				}
 			}
 		})
@@ -137,7 +140,9 @@ func TestDeadlineEndsTheCallAndItsHandler(t *testing.T) {
 	if _, err := invokeWithValue(ctx, client, methodPut, nil); status.Code(err) != codes.DeadlineExceeded {
 		t.Fatalf("error is %v, expected DeadlineExceeded", err)
 	}
-	waitUntil(t, "the handler has returned", func() bool { return putCount.Load() == 1 && server.runningBytes.Load() == 0 })
+	waitUntil(t, "the handler has returned", func() bool {
+		return putCount.Load() == 1 && server.runningBytes.Load() == 0
+	})
 }
 
 func TestStreamStatusIsNotTheRefusalOfASentCall(t *testing.T) {
@@ -146,7 +151,8 @@ func TestStreamStatusIsNotTheRefusalOfASentCall(t *testing.T) {
 		_, _ = stream.Recv()
 		return bulkmoverpb.NewUnavailable("mock refusal of the stream")
 	})
-	if _, err := invokeWithValue(t.Context(), client, methodPut, nil); status.Code(err) != codes.Unavailable || bulkmoverpb.GetRefusal(err) != nil {
+	if _, err := invokeWithValue(t.Context(), client, methodPut, nil); status.Code(err) != codes.Unavailable ||
+		bulkmoverpb.GetRefusal(err) != nil {
 		t.Fatalf("error is %v, expected Unavailable without a refusal", err)
 	}
 }
@@ -190,7 +196,8 @@ func TestCallsReportedAsUnsentNeverArrive(t *testing.T) {
 	var errs []error
 	for index := 0; index == 0 || !errors.Is(errs[index-1], ErrQueueFull); index++ {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Millisecond)
-		_, err := invokeWithValue(ctx, client, methodPut, append([]byte{byte(index >> 8), byte(index)}, make([]byte, 60<<10)...))
+		_, err := invokeWithValue(ctx, client, methodPut,
+			append([]byte{byte(index >> 8), byte(index)}, make([]byte, 60<<10)...))
 		cancel()
 		errs = append(errs, err)
 	}
@@ -235,7 +242,8 @@ func TestBurstWaitsInTheClient(t *testing.T) {
 	waitUntil(t, "every call is sent or queued", func() bool {
 		stream.mutex.Lock()
 		defer stream.mutex.Unlock()
-		return len(stream.pending) == maxArrivedCount+100 && !stream.canSendLocked() && callCount.Load() == int64(stream.sentCount)
+		return len(stream.pending) == maxArrivedCount+100 && !stream.canSendLocked() &&
+			callCount.Load() == int64(stream.sentCount)
 	})
 	if actual := callCount.Load(); actual > maxArrivedCount {
 		t.Errorf("%d calls arrived before any result, expected at most %d", actual, maxArrivedCount)
@@ -300,7 +308,8 @@ func TestServerRefusesCallsOverItsLimit(t *testing.T) {
 		requireNoError(t, stream.Send(newBatch(bulkmoverpb.MaxMultiplexedCalls, methodPut, nil)))
 	}
 	waitUntil(t, "every Put is blocked", func() bool { return putCount.Load() == maxCallCount })
-	if _, err := invokeWithValue(t.Context(), client, methodPut, nil); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
+	if _, err := invokeWithValue(t.Context(), client, methodPut,
+		nil); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
 		t.Fatalf("error is %v, expected REASON_OVERLOADED", err)
 	}
 }
@@ -317,7 +326,8 @@ func TestUnreceivedResultsAreBounded(t *testing.T) {
 	waitUntil(t, "every Get has returned", func() bool {
 		return callCount.Load() == bulkmoverpb.MaxMultiplexedCalls && server.runningBytes.Load() == 0
 	})
-	if responseBytes := receiveResponseBytes(t, stream, bulkmoverpb.MaxMultiplexedCalls); responseBytes > 2*maxQueuedResultBytes {
+	if responseBytes := receiveResponseBytes(t, stream,
+		bulkmoverpb.MaxMultiplexedCalls); responseBytes > 2*maxQueuedResultBytes {
 		t.Fatalf("the server held %d bytes of responses, expected at most %d", responseBytes, 2*maxQueuedResultBytes)
 	}
 }
@@ -365,7 +375,8 @@ func TestServerChecksMessageLimits(t *testing.T) {
 }
 
 func TestUnreceivedResultsOfAllStreamsAreBounded(t *testing.T) {
-	const streamCount, callsPerStream = 3 * maxBacklogBytes / maxQueuedResultBytes, maxQueuedResultBytes / MaxPayloadBytes
+	const streamCount, callsPerStream = 3 * maxBacklogBytes /
+		maxQueuedResultBytes, maxQueuedResultBytes / MaxPayloadBytes
 	var callCount atomic.Int64
 	response := &bulkmoverpb.Record{Value: make([]byte, MaxPayloadBytes)}
 	server := newTestServer(t, func(context.Context, Method, []byte) (proto.Message, error) {
@@ -390,7 +401,8 @@ func TestUnreceivedResultsOfAllStreamsAreBounded(t *testing.T) {
 	}
 	// The clients' receive windows hold some of the responses.
 	if responseBytes > 2*maxBacklogBytes || server.backlogBytes.Load() != 0 {
-		t.Fatalf("%d bytes of responses were held and %d are still counted; expected at most %d and 0", responseBytes, server.backlogBytes.Load(), 2*maxBacklogBytes)
+		t.Fatalf("%d bytes of responses were held and %d are still counted; expected at most %d and 0",
+			responseBytes, server.backlogBytes.Load(), 2*maxBacklogBytes)
 	}
 }
 

@@ -89,7 +89,8 @@ func LoadAuthority(directory string) (*Authority, error) {
 		return nil, fmt.Errorf("load the CA in %s: %w", directory, err)
 	}
 	if !signer.Leaf.IsCA || len(signer.Leaf.Subject.Organization) != 1 {
-		return nil, fmt.Errorf("%s in %s is not a CA certificate with the cluster ID as its organization", caCertificateFile, directory)
+		return nil, fmt.Errorf("%s in %s is not a CA certificate with the cluster ID as its organization",
+			caCertificateFile, directory)
 	}
 	return &Authority{signer: signer, trustedPEM: contents[0]}, nil
 }
@@ -101,7 +102,8 @@ func OpenAuthority(directory, clusterID string) (*Authority, error) {
 		authority, err = LoadAuthority(directory)
 	}
 	if err == nil && authority.GetClusterID() != clusterID {
-		return nil, fmt.Errorf("the CA in %s belongs to cluster %q, not %q", directory, authority.GetClusterID(), clusterID)
+		return nil, fmt.Errorf("the CA in %s belongs to cluster %q, not %q",
+			directory, authority.GetClusterID(), clusterID)
 	}
 	return authority, err
 }
@@ -128,7 +130,8 @@ func (a *Authority) Issue(directory string, request Request) error {
 		return fmt.Errorf("%s holds a CA; a certificate needs its own directory", directory)
 	}
 	if expiry := a.signer.Leaf.NotAfter; time.Now().Add(request.Lifetime).After(expiry) {
-		return fmt.Errorf("the CA expires at %s, within the certificate's lifetime of %v", expiry.Format(time.RFC3339), request.Lifetime)
+		return fmt.Errorf("the CA expires at %s, within the certificate's lifetime of %v",
+			expiry.Format(time.RFC3339), request.Lifetime)
 	}
 	certificatePEM, keyPEM, err := createCertificate(template, request.Lifetime, &a.signer)
 	if err != nil {
@@ -148,10 +151,14 @@ func (r Request) newTemplate(clusterID string) (*x509.Certificate, error) {
 		return nil, err
 	}
 	if (r.Role == RoleNode) != (len(r.Hosts) > 0) {
-		return nil, fmt.Errorf("the role is %s and the hosts are %q; a node certificate needs hosts, and no other has any", r.Role, r.Hosts)
+		return nil, fmt.Errorf(
+			"the role is %s and the hosts are %q; a node certificate needs hosts, and no other has any",
+			r.Role, r.Hosts)
 	}
 	template := &x509.Certificate{
-		Subject:  pkix.Name{Organization: []string{clusterID}, OrganizationalUnit: []string{string(r.Role)}, CommonName: r.Name},
+		Subject: pkix.Name{
+			Organization: []string{clusterID}, OrganizationalUnit: []string{string(r.Role)}, CommonName: r.Name,
+		},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if r.Role == RoleNode {
@@ -181,14 +188,18 @@ func ValidateHost(host string) error {
 }
 
 func validateName(kind, name string) error {
-	if name == "" || utf8.RuneCountInString(name) > maxNameLength || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
-		return fmt.Errorf("%s %q is not 1 to %d characters of UTF-8 without control characters", kind, name, maxNameLength)
+	if name == "" || utf8.RuneCountInString(name) > maxNameLength || !utf8.ValidString(name) ||
+		strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%s %q is not 1 to %d characters of UTF-8 without control characters",
+			kind, name, maxNameLength)
 	}
 	return nil
 }
 
 // createCertificate generates a P-256 key and its certificate. A nil issuer makes it self-signed.
-func createCertificate(template *x509.Certificate, lifetime time.Duration, issuer *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
+func createCertificate(
+	template *x509.Certificate, lifetime time.Duration, issuer *tls.Certificate,
+) (certificatePEM, keyPEM []byte, err error) {
 	if lifetime <= 0 {
 		return nil, nil, fmt.Errorf("the lifetime is %v; it must be positive", lifetime)
 	}
@@ -207,5 +218,6 @@ func createCertificate(template *x509.Certificate, lifetime time.Duration, issue
 		return nil, nil, err
 	}
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), err
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), err
 }

@@ -32,7 +32,8 @@ func DescribeCaller(ctx context.Context) string {
 	if identity.Name != "" {
 		description = identity.Name + " at " + description
 	}
-	if origins := metadata.ValueFromIncomingContext(ctx, forwardedCallerHeader); len(origins) > 0 && identity.Role == RoleNode {
+	if origins := metadata.ValueFromIncomingContext(ctx, forwardedCallerHeader); len(origins) > 0 &&
+		identity.Role == RoleNode {
 		return origins[0] + " through " + description
 	}
 	return description

@@ -42,7 +42,8 @@ func (c *connection) closeIfInvalid(current *bundle, logger *slog.Logger) {
 		return
 	}
 	if err := c.verifyPeer(current); err != nil {
-		logger.Warn("closing a connection whose certificate is no longer valid", "peer", c.RemoteAddr().String(), "error", err)
+		logger.Warn("closing a connection whose certificate is no longer valid",
+			"peer", c.RemoteAddr().String(), "error", err)
 		_ = c.Close()
 	}
 }

@@ -78,7 +78,8 @@ func (c *Credentials) reload() error {
 		return nil
 	}
 	next, err := parseBundle(contents)
-	if err == nil && previous != nil && (next.identity.ClusterID != previous.identity.ClusterID || next.identity.Role != previous.identity.Role) {
+	if err == nil && previous != nil &&
+		(next.identity.ClusterID != previous.identity.ClusterID || next.identity.Role != previous.identity.Role) {
 		err = fmt.Errorf("the new certificate has role %s in cluster %q; expected role %s in cluster %q",
 			next.identity.Role, next.identity.ClusterID, previous.identity.Role, previous.identity.ClusterID)
 	}
@@ -126,12 +127,16 @@ func parseBundle(contents [][]byte) (b *bundle, err error) {
 }
 
 // verifyChain authenticates a caller if serverHost is empty, and otherwise the node at serverHost.
-func (b *bundle) verifyChain(chain []*x509.Certificate, serverHost string) (identity Identity, expiry time.Time, err error) {
+func (b *bundle) verifyChain(
+	chain []*x509.Certificate, serverHost string,
+) (identity Identity, expiry time.Time, err error) {
 	if len(chain) == 0 {
 		return Identity{}, time.Time{}, errors.New("a client certificate is required")
 	}
 	leaf := chain[0]
-	options := x509.VerifyOptions{Roots: b.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{
+		Roots: b.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
@@ -142,7 +147,8 @@ func (b *bundle) verifyChain(chain []*x509.Certificate, serverHost string) (iden
 	switch {
 	case err != nil:
 	case identity.ClusterID != b.identity.ClusterID:
-		err = fmt.Errorf("certificate %q belongs to cluster %q, not %q", identity.Name, identity.ClusterID, b.identity.ClusterID)
+		err = fmt.Errorf("certificate %q belongs to cluster %q, not %q",
+			identity.Name, identity.ClusterID, b.identity.ClusterID)
 	case time.Now().After(leaf.NotAfter):
 		err = fmt.Errorf("certificate %q expired at %s", identity.Name, leaf.NotAfter.Format(time.RFC3339))
 	case serverHost != "":

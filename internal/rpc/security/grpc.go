@@ -45,11 +45,13 @@ func (c *Credentials) NewTransportCredentials() credentials.TransportCredentials
 // newTLSConfig leaves the verification of the peer's chain to the caller, which uses verifyChain.
 func (b *bundle) newTLSConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		Certificates:         []tls.Certificate{b.certificate},
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &b.certificate, nil },
-		ClientAuth:           tls.RequireAnyClientCert,
-		InsecureSkipVerify:   true,
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{b.certificate},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &b.certificate, nil
+		},
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true,
 		// Connections are long-lived, and no peer shows a partly received message.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -69,7 +71,9 @@ func (c *Credentials) newHandshake(serverHost string) (*connection, *tls.Config)
 	return secured, config
 }
 
-func (t transportCredentials) ClientHandshake(ctx context.Context, address string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (t transportCredentials) ClientHandshake(
+	ctx context.Context, address string, socket net.Conn,
+) (net.Conn, credentials.AuthInfo, error) {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil || host == "" {
 		return nil, nil, fmt.Errorf("address %q has no host to verify the node's certificate against", address)
@@ -95,7 +99,9 @@ func (t transportCredentials) ServerHandshake(socket net.Conn) (net.Conn, creden
 		return secured.register()
 	}
 	if !errors.Is(err, io.EOF) {
-		refusalLog.Do(func() { slog.Warn("TLS handshake failed", "caller", socket.RemoteAddr().String(), "error", err) })
+		refusalLog.Do(func() {
+			slog.Warn("TLS handshake failed", "caller", socket.RemoteAddr().String(), "error", err)
+		})
 	}
 	if !errors.As(err, &tls.RecordHeaderError{}) {
 		// A close with unread data sends a reset, which the client would report in place of the TLS alert.

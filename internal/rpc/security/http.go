@@ -12,12 +12,13 @@ func (c *Credentials) SecureHTTP(listener net.Listener, handler http.Handler) (n
 	if c == nil {
 		return listener, handler
 	}
-	listener = tls.NewListener(listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		config := c.current.Load().newTLSConfig()
-		// The handshake proves possession of the key; the chain is verified for each request.
-		config.ClientAuth = tls.RequestClientCert
-		return config, nil
-	}})
+	listener = tls.NewListener(listener,
+		&tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			config := c.current.Load().newTLSConfig()
+			// The handshake proves possession of the key; the chain is verified for each request.
+			config.ClientAuth = tls.RequestClientCert
+			return config, nil
+		}})
 	return listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := c.authorizeRequest(request); err != nil {
 			http.Error(writer, err.Error(), http.StatusForbidden)

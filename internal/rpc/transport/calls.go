@@ -90,7 +90,9 @@ func (l *CallLimiter) newReservations(ctx context.Context) *callReservations {
 type responseReservationKey struct{}
 
 func (l *CallLimiter) wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
-	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+	return func(
+		service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor,
+	) (any, error) {
 		reserved := l.newReservations(ctx)
 		defer reserved.request.release()
 		receive := func(request any) error {
@@ -99,7 +101,8 @@ func (l *CallLimiter) wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHa
 			}
 			return reserved.response.tryGrow(smallResponseBytes)
 		}
-		response, err := handler(service, context.WithValue(ctx, responseReservationKey{}, &reserved.response), receive, interceptor)
+		response, err := handler(service, context.WithValue(ctx, responseReservationKey{}, &reserved.response),
+			receive, interceptor)
 		if err != nil {
 			reserved.response.release()
 			return nil, err
@@ -234,7 +237,8 @@ func receiveLength(reader messageReader) (int, error) {
 	case header[0] != 0:
 		return 0, bulkmoverpb.NewInvalid("the request is compressed, which is not supported")
 	case length > maxMessageBytes:
-		return 0, bulkmoverpb.NewInvalid("the request is %d bytes; the limit is %d", length, bulkmoverpb.MaxMessageBytes)
+		return 0, bulkmoverpb.NewInvalid("the request is %d bytes; the limit is %d",
+			length, bulkmoverpb.MaxMessageBytes)
 	default:
 		return int(length), nil
 	}

@@ -47,7 +47,8 @@ func startLimitedServer(t *testing.T) (service *blockingKVServer, limiter *CallL
 		limiter = NewCallLimiter(server, &resources.Budget{RequestBytes: testLimitBytes, ResponseBytes: testLimitBytes})
 		bulkmoverpb.RegisterKVServer(limiter, service)
 	})
-	connection, err := grpc.NewClient(address.GetHostPort(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	connection, err := grpc.NewClient(address.GetHostPort(), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(64<<10))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -136,7 +137,8 @@ func TestUnreceivedResponsesCountAgainstTheLimit(t *testing.T) {
 				for _, stream := range streams {
 					var response bulkmoverpb.GetResponse
 					if err := stream.RecvMsg(&response); err != nil || len(response.Value) != largeValueBytes {
-						t.Errorf("received %d bytes, error %v; expected %d bytes", len(response.Value), err, largeValueBytes)
+						t.Errorf("received %d bytes, error %v; expected %d bytes",
+							len(response.Value), err, largeValueBytes)
 					}
 				}
 			case "cancel":

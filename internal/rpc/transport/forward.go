@@ -41,7 +41,8 @@ func (p *Pool) NewForwarder(waitForOtherLeader LeaderWaiter) grpc.UnaryServerInt
 		}
 		refusal := bulkmoverpb.GetRefusal(err)
 		leader := clusterpb.FindLeaderAddress(refusal.GetRoute())
-		isUnreachable := slices.Contains(metadata.ValueFromIncomingContext(ctx, unreachableHeader), strconv.FormatUint(leader.GetNodeID(), 10))
+		isUnreachable := slices.Contains(metadata.ValueFromIncomingContext(ctx, unreachableHeader),
+			strconv.FormatUint(leader.GetNodeID(), 10))
 		if refusal.GetReason() != bulkmoverpb.Refusal_REASON_NOT_LEADER || leader.IsZero() || !isUnreachable {
 			return nil, err
 		}
@@ -56,7 +57,9 @@ func (p *Pool) NewForwarder(waitForOtherLeader LeaderWaiter) grpc.UnaryServerInt
 	}
 }
 
-func (p *Pool) forwardCall(ctx context.Context, leader clusterpb.PeerAddress, method string, request any) (proto.Message, error) {
+func (p *Pool) forwardCall(
+	ctx context.Context, leader clusterpb.PeerAddress, method string, request any,
+) (proto.Message, error) {
 	response, err := NewResponse(method)
 	if err != nil {
 		return nil, err
@@ -67,7 +70,8 @@ func (p *Pool) forwardCall(ctx context.Context, leader clusterpb.PeerAddress, me
 	}
 	// Only the leader's own answer is passed on. The caller would take any other failure for this node's.
 	if isUnreached(err) {
-		return nil, status.Errorf(codes.Unavailable, "forward the call to %v: %s", leader, status.Convert(err).Message())
+		return nil, status.Errorf(codes.Unavailable, "forward the call to %v: %s",
+			leader, status.Convert(err).Message())
 	}
 	return response, err
 }
@@ -84,11 +88,13 @@ func isUnreached(err error) bool {
 
 // NewResponse returns an empty response message of the gRPC method that has the full name method.
 func NewResponse(method string) (proto.Message, error) {
-	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(method[1:], "/", ".")))
+	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(
+		protoreflect.FullName(strings.ReplaceAll(method[1:], "/", ".")))
 	if err != nil {
 		return nil, err
 	}
-	responseType, err := protoregistry.GlobalTypes.FindMessageByName(descriptor.(protoreflect.MethodDescriptor).Output().FullName())
+	responseType, err := protoregistry.GlobalTypes.FindMessageByName(
+		descriptor.(protoreflect.MethodDescriptor).Output().FullName())
 	if err != nil {
 		return nil, err
 	}

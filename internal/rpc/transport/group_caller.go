@@ -46,7 +46,9 @@ type GroupCaller struct {
 
 // NewGroupCaller returns a caller for the group that has members at addresses.
 func (p *Pool) NewGroupCaller(addresses []clusterpb.PeerAddress) *GroupCaller {
-	return &GroupCaller{pool: p, reachability: reachability{failedAt: map[uint64]time.Time{}}, configured: slices.Clone(addresses)}
+	return &GroupCaller{
+		pool: p, reachability: reachability{failedAt: map[uint64]time.Time{}}, configured: slices.Clone(addresses),
+	}
 }
 
 // SetAddresses replaces the group's addresses, for calls in progress too.
@@ -63,7 +65,9 @@ func (c *GroupCaller) SetAddresses(addresses []clusterpb.PeerAddress) {
 }
 
 // NewStream fails: only unary calls can be retried.
-func (c *GroupCaller) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+func (c *GroupCaller) NewStream(
+	_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	return nil, status.Errorf(codes.Unimplemented, "GroupCaller does not support the streaming method %s", method)
 }
 
@@ -119,19 +123,23 @@ func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply 
 				proto.Merge(replyMessage, result.reply)
 				return result.err
 			}
-			reused[result.address] = bulkmoverpb.GetRefusal(result.err).GetReason() == bulkmoverpb.Refusal_REASON_WRONG_NODE
+			reused[result.address] = bulkmoverpb.GetRefusal(result.err).GetReason() ==
+				bulkmoverpb.Refusal_REASON_WRONG_NODE
 			if reused[result.address] && c.selectAddress(nil, reused).IsZero() {
 				return result.err
 			}
 			lastFailure = fmt.Sprintf("%v: %s", result.address, status.Convert(result.err).Message())
 		}
 		if err := ctx.Err(); err != nil {
-			return status.Errorf(status.FromContextError(err).Code(), "call %s on the group's leader: %v (%s)", method, err, lastFailure)
+			return status.Errorf(status.FromContextError(err).Code(), "call %s on the group's leader: %v (%s)",
+				method, err, lastFailure)
 		}
 	}
 }
 
-func (c *GroupCaller) invokeAddress(ctx context.Context, address clusterpb.PeerAddress, method string, request, reply any, options []grpc.CallOption) error {
+func (c *GroupCaller) invokeAddress(
+	ctx context.Context, address clusterpb.PeerAddress, method string, request, reply any, options []grpc.CallOption,
+) error {
 	connection, err := c.pool.Get(address, ClassControl)
 	if err != nil {
 		return err
@@ -166,7 +174,8 @@ func (c *GroupCaller) recordResult(result attemptResult) (shouldRetry bool) {
 		if leader := clusterpb.FindLeaderAddress(refusal.Route); !leader.IsZero() {
 			c.leader = leader
 		}
-	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_UNAVAILABLE, refusal.GetReason() == bulkmoverpb.Refusal_REASON_WRONG_NODE:
+	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_UNAVAILABLE,
+		refusal.GetReason() == bulkmoverpb.Refusal_REASON_WRONG_NODE:
 	case refusal == nil && status.Code(result.err) == codes.Unavailable:
 	default:
 		c.leader = result.address

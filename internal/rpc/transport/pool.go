@@ -35,7 +35,9 @@ const (
 )
 
 // reconnectBackoff reaches 200 ms at most, jitter included.
-var reconnectBackoff = backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 165 * time.Millisecond}
+var reconnectBackoff = backoff.Config{
+	BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 165 * time.Millisecond,
+}
 
 // ErrClosed is returned after Pool.Close.
 var ErrClosed = errors.New("the connection pool is closed")
@@ -92,10 +94,13 @@ func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(p.config.Credentials.NewTransportCredentials()),
 		grpc.WithPerRPCCredentials(p.config.NewTarget(key.address)),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes), grpc.MaxCallSendMsgSize(maxMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes),
+			grpc.MaxCallSendMsgSize(maxMessageBytes)),
 		experimental.WithBufferPool(buffers),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: connectTimeout}),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{
+			Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true,
+		}),
 		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithNoProxy(),
 		grpc.WithWriteBufferSize(writeBufferBytes),

@@ -14,7 +14,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-func startRaftServer(t *testing.T, deliver func(context.Context, *raftpb.Message) error) (address clusterpb.PeerAddress) {
+func startRaftServer(
+	t *testing.T, deliver func(context.Context, *raftpb.Message) error,
+) (address clusterpb.PeerAddress) {
 	return startServer(t, NewRaftSender(nil, deliver, nil).RegisterReceiver)
 }
 
@@ -39,7 +41,9 @@ func TestRaftSenderKeepsOrderAndCarriesLargestMessages(t *testing.T) {
 		return nil
 	})
 	sender := newTestSender(t, func(message *raftpb.Message) { t.Errorf("dropped a %v", message.GetType()) })
-	for _, large := range []*raftpb.Message{newSnapshot(30 << 20), newAppend(0, make([]byte, bulkmoverpb.MaxMessageBytes))} {
+	for _, large := range []*raftpb.Message{
+		newSnapshot(30 << 20), newAppend(0, make([]byte, bulkmoverpb.MaxMessageBytes)),
+	} {
 		var messages []*raftpb.Message
 		for index := range 1000 {
 			messages = append(messages, newAppend(uint64(index), make([]byte, index*7)))
@@ -73,7 +77,8 @@ func TestHeartbeatPassesFullAppendQueue(t *testing.T) {
 	for index := range messageCount {
 		sender.Send(address, newAppend(uint64(index), data))
 	}
-	if acceptedBytes := (messageCount - droppedCount.Load()) * messageBytes; acceptedBytes > appendQueueBytes+streamWindowBytes+4*messageBytes {
+	if acceptedBytes := (messageCount - droppedCount.Load()) * messageBytes; acceptedBytes >
+		appendQueueBytes+streamWindowBytes+4*messageBytes {
 		t.Errorf("the sender accepted %d bytes for a blocked receiver", acceptedBytes)
 	}
 	sender.Send(address, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum()})
@@ -119,7 +124,8 @@ func TestResponsesReturnOnTheStreamOfTheirRequest(t *testing.T) {
 	leaderAddress, failures := startFailingServer(t), make(chan *raftpb.Message, 1)
 	var follower *RaftSender
 	sendResponse := func(messageType raftpb.MessageType) {
-		follower.Send(leaderAddress, &raftpb.Message{Type: &messageType, From: new(uint64(followerID)), To: new(uint64(leaderID))})
+		follower.Send(leaderAddress,
+			&raftpb.Message{Type: &messageType, From: new(uint64(followerID)), To: new(uint64(leaderID))})
 	}
 	follower = NewRaftSender(newTestPool(t, testConfig), func(_ context.Context, request *raftpb.Message) error {
 		sendResponse(responseTypes[request.GetType()])
@@ -134,7 +140,8 @@ func TestResponsesReturnOnTheStreamOfTheirRequest(t *testing.T) {
 		return nil
 	}, func(message *raftpb.Message) { t.Errorf("dropped a %v", message.GetType()) })
 	for requestType, expectedType := range responseTypes {
-		leader.Send(followerAddress, &raftpb.Message{Type: &requestType, From: new(uint64(leaderID)), To: new(uint64(followerID))})
+		leader.Send(followerAddress,
+			&raftpb.Message{Type: &requestType, From: new(uint64(leaderID)), To: new(uint64(followerID))})
 		if responseType := receiveValue(t, responses).GetType(); responseType != expectedType {
 			t.Errorf("received a %v; expected a %v", responseType, expectedType)
 		}

@@ -23,7 +23,9 @@ type reachability struct {
 //
 // The call's duration says nothing about the link, since its handler may wait for a disk. So a call that is
 // unanswered after hedgeDelay starts a health check on the same connection, whose handler waits for nothing.
-func (r *reachability) invoke(ctx context.Context, nodeID uint64, connection *grpc.ClientConn, call func(context.Context) error) error {
+func (r *reachability) invoke(
+	ctx context.Context, nodeID uint64, connection *grpc.ClientConn, call func(context.Context) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(hedgeDelay, func() {

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// A peer first sends peerMarker for gRPC, or bulkMarker for files. No TLS record or HTTP/2 preface begins with either.
+	// A peer first sends peerMarker for gRPC, or bulkMarker for files. No TLS record or HTTP/2 preface begins with
+	// either.
 	peerMarker, bulkMarker = 0xB1, 0xB2
 	// firstByteTimeout closes a connection that sends nothing, as gRPC's handshake timeout would.
 	firstByteTimeout = 2 * time.Minute
@@ -54,13 +55,16 @@ func SplitListener(base net.Listener) (clients, peers, bulk net.Listener) {
 				clientBranch.deliverResult(acceptResult{err: err})
 				continue
 			}
-			go routeConnection(ctx, connection, clientBranch, map[byte]*branchListener{peerMarker: peerBranch, bulkMarker: bulkBranch})
+			go routeConnection(ctx, connection, clientBranch,
+				map[byte]*branchListener{peerMarker: peerBranch, bulkMarker: bulkBranch})
 		}
 	}()
 	return clientBranch, peerBranch, bulkBranch
 }
 
-func routeConnection(ctx context.Context, connection net.Conn, clients *branchListener, marked map[byte]*branchListener) {
+func routeConnection(
+	ctx context.Context, connection net.Conn, clients *branchListener, marked map[byte]*branchListener,
+) {
 	ctx, cancel := context.WithTimeout(ctx, firstByteTimeout)
 	defer cancel()
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })

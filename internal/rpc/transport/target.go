@@ -32,7 +32,10 @@ type Target struct {
 
 // NewTarget returns the target of a call from this node to address.
 func (c Config) NewTarget(address clusterpb.PeerAddress) Target {
-	return Target{ProtocolVersion: protocolVersion, ClusterID: c.ClusterID, Group: address.GetGroup(), NodeID: address.GetNodeID()}
+	return Target{
+		ProtocolVersion: protocolVersion, ClusterID: c.ClusterID, Group: address.GetGroup(),
+		NodeID: address.GetNodeID(),
+	}
 }
 
 // CheckTarget returns a refusal with REASON_WRONG_NODE unless target is this node. Every transport must call it
@@ -72,7 +75,8 @@ func (c Config) checkCallTarget(ctx context.Context, method string) error {
 	clusterID := strings.Join(clusterIDs, ",")
 	if !strings.HasPrefix(method, peerServicePrefix) {
 		if len(clusterIDs) > 0 && clusterID != c.ClusterID {
-			return bulkmoverpb.NewWrongNode(c.ClusterID, "the call is for cluster %q; this node is in cluster %q", clusterID, c.ClusterID)
+			return bulkmoverpb.NewWrongNode(c.ClusterID, "the call is for cluster %q; this node is in cluster %q",
+				clusterID, c.ClusterID)
 		}
 		return nil
 	}
@@ -84,7 +88,8 @@ func (c Config) checkCallTarget(ctx context.Context, method string) error {
 	})
 }
 
-// parseNumericHeader returns math.MaxUint64, which identifies no version, group or node, for a missing or malformed header.
+// parseNumericHeader returns math.MaxUint64, which identifies no version, group or node, for a missing or malformed
+// header.
 func parseNumericHeader(ctx context.Context, key string) uint64 {
 	value, err := strconv.ParseUint(strings.Join(metadata.ValueFromIncomingContext(ctx, key), ","), 10, 64)
 	if err != nil {

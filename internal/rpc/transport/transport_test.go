@@ -83,7 +83,10 @@ func TestPoolSeparatesClasses(t *testing.T) {
 	pool, address := newTestPool(t, testConfig), startFailingServer(t)
 	connections := map[*grpc.ClientConn]bool{}
 	for range 3 {
-		for _, key := range []connectionKey{{address: address, class: ClassRaft}, {address: address, class: ClassControl}, {address: address, class: classRaftAppend}} {
+		for _, key := range []connectionKey{
+			{address: address, class: ClassRaft}, {address: address, class: ClassControl},
+			{address: address, class: classRaftAppend},
+		} {
 			connection, err := pool.getConnection(key)
 			if err != nil {
 				t.Fatal(err)
@@ -121,12 +124,14 @@ func TestCodecRoundTripsAtPoolBoundaries(t *testing.T) {
 func BenchmarkSmallCall(b *testing.B) {
 	for name, config := range map[string]Config{"plaintext": testConfig, "tls": newTLSConfig(b)} {
 		b.Run(name, func(b *testing.B) {
-			address := startConfiguredServer(b, config, func(server *grpc.Server) { grpc_health_v1.RegisterHealthServer(server, health.NewServer()) })
+			address := startConfiguredServer(b, config,
+				func(server *grpc.Server) { grpc_health_v1.RegisterHealthServer(server, health.NewServer()) })
 			connection, err := newTestPool(b, config).Get(address, ClassControl)
 			startSeconds := getCPUSeconds()
 			for b.Loop() {
 				if err == nil {
-					_, err = grpc_health_v1.NewHealthClient(connection).Check(b.Context(), &grpc_health_v1.HealthCheckRequest{})
+					_, err = grpc_health_v1.NewHealthClient(connection).Check(b.Context(),
+						&grpc_health_v1.HealthCheckRequest{})
 				}
 			}
 			if err != nil {

@@ -34,7 +34,8 @@ func TestExecutorKeepsEachCallersOrderWithoutBlockingIt(t *testing.T) {
 			close(resumed)
 			synctest.Wait()
 			if orderedCount != callerCount*taskCount {
-				t.Errorf("with isBusy %t, %d tasks ran in order; expected %d", isBusy, orderedCount, callerCount*taskCount)
+				t.Errorf("with isBusy %t, %d tasks ran in order; expected %d",
+					isBusy, orderedCount, callerCount*taskCount)
 			}
 		})
 	}

@@ -17,7 +17,8 @@ const (
 	targetDelay                  = 250 * time.Millisecond
 	// maxPendingBytes bounds the writes that their flow's share admits over the limit.
 	maxPendingBytes = 2 * maxLimitBytes
-	// writeOverheadBytes is the cost of an admitted write beyond its size, and waiterOverheadBytes the stack of a waiting one.
+	// writeOverheadBytes is the cost of an admitted write beyond its size, and waiterOverheadBytes the stack of a
+	// waiting one.
 	writeOverheadBytes, waiterOverheadBytes = 2 << 10, 8 << 10
 	// maxWriteCostBytes lets two of the largest batches overlap, if one alone takes under 0.5 s.
 	maxWriteCostBytes = 20 << 20
@@ -49,7 +50,8 @@ type usage struct{ sizeBytes, costBytes, count int }
 
 // addWrites returns u with count more writes of sizeBytes each. count may be negative.
 func (u usage) addWrites(sizeBytes, count int) usage {
-	return usage{u.sizeBytes + count*sizeBytes, u.costBytes + count*min(sizeBytes+writeOverheadBytes, maxWriteCostBytes), u.count + count}
+	return usage{u.sizeBytes + count*sizeBytes, u.costBytes +
+		count*min(sizeBytes+writeOverheadBytes, maxWriteCostBytes), u.count + count}
 }
 
 // flowKey identifies a flow: the writes to one partition whose sizes are between the same powers of 4.

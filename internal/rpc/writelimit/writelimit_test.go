@@ -24,19 +24,23 @@ type queueModel struct {
 }
 
 // runFor offers and completes writes at rates per 10 ms.
-func (m *queueModel) runFor(duration time.Duration, offeredCount, capacity int) (longestDelay time.Duration, completedCount, refusedCount int) {
+func (m *queueModel) runFor(
+	duration time.Duration, offeredCount, capacity int,
+) (longestDelay time.Duration, completedCount, refusedCount int) {
 	for range duration / (10 * time.Millisecond) {
 		for range offeredCount {
 			if reservation := m.limiter.Reserve(context.Background(), hotPartition, 16<<10, 0); reservation == nil {
 				refusedCount++
 			} else {
 				admittedAt := time.Now()
-				m.releases = append(m.releases, func() time.Duration { reservation.Release(true); return time.Since(admittedAt) })
+				m.releases = append(m.releases,
+					func() time.Duration { reservation.Release(true); return time.Since(admittedAt) })
 			}
 		}
 		time.Sleep(10 * time.Millisecond)
 		for range min(capacity, len(m.releases)) {
-			longestDelay, completedCount, m.releases = max(longestDelay, m.releases[0]()), completedCount+1, m.releases[1:]
+			longestDelay, completedCount, m.releases =
+				max(longestDelay, m.releases[0]()), completedCount+1, m.releases[1:]
 		}
 	}
 	return longestDelay, completedCount, refusedCount
@@ -48,11 +52,13 @@ func TestOverloadedGroupRefusesWritesInsteadOfDelayingThem(t *testing.T) {
 			const capacity = 12
 			model := queueModel{limiter: Limiter{MaxCount: testMaxCount}}
 			if delay, _, _ := model.runFor(10*time.Second, offeredCount, capacity); delay > 600*time.Millisecond {
-				t.Errorf("with %d offered, writes took up to %s at the onset; expected at most 600 ms", offeredCount, delay)
+				t.Errorf("with %d offered, writes took up to %s at the onset; expected at most 600 ms",
+					offeredCount, delay)
 			}
 			delay, completedCount, _ := model.runFor(time.Minute, offeredCount, capacity)
 			if delay > 600*time.Millisecond || completedCount != 6000*capacity {
-				t.Errorf("with %d offered, %d writes took up to %s; expected %d within 600 ms", offeredCount, completedCount, delay, 6000*capacity)
+				t.Errorf("with %d offered, %d writes took up to %s; expected %d within 600 ms",
+					offeredCount, completedCount, delay, 6000*capacity)
 			}
 			model.runFor(time.Second, offeredCount, 2*offeredCount)
 			if _, _, refusedCount := model.runFor(time.Second, offeredCount, 2*offeredCount); refusedCount > 0 {
@@ -112,7 +118,8 @@ func TestOverloadDoesNotStarveOtherFlows(t *testing.T) {
 			for range 10 {
 				time.Sleep(20 * time.Millisecond)
 				startedAt := time.Now()
-				if isAdmitted := model.applyWrite(test.probePartition, test.probeBytes); !isAdmitted || time.Since(startedAt) > test.maxDelay {
+				if isAdmitted := model.applyWrite(test.probePartition, test.probeBytes); !isAdmitted ||
+					time.Since(startedAt) > test.maxDelay {
 					t.Errorf("%+v: the probe took %s, and isAdmitted is %t", test, time.Since(startedAt), isAdmitted)
 				}
 			}
@@ -126,7 +133,9 @@ func TestHealthyGroupTakesBurstAtFullSpeedAfterAStall(t *testing.T) {
 	const burstBytes, bytesPerSecond, latency = 128 << 20, 256 << 20, 10 * time.Millisecond
 	for _, sizeBytes := range []int{16 << 10, 32 << 20} {
 		synctest.Test(t, func(t *testing.T) {
-			model := linkModel{limiter: Limiter{MaxCount: testMaxCount}, bytesPerSecond: bytesPerSecond, latency: time.Second}
+			model := linkModel{
+				limiter: Limiter{MaxCount: testMaxCount}, bytesPerSecond: bytesPerSecond, latency: time.Second,
+			}
 			model.applyWrite(hotPartition, 1)
 			model.latency = latency
 			startedAt := time.Now()
@@ -140,8 +149,10 @@ func TestHealthyGroupTakesBurstAtFullSpeedAfterAStall(t *testing.T) {
 				})
 			}
 			writers.Wait()
-			if limit := time.Second*burstBytes/bytesPerSecond + 2*latency; refusedCount.Load() > 0 || time.Since(startedAt) > limit {
-				t.Errorf("writes of %d bytes took %s with %d refusals; expected at most %s and none", sizeBytes, time.Since(startedAt), refusedCount.Load(), limit)
+			if limit := time.Second*burstBytes/bytesPerSecond + 2*latency; refusedCount.Load() > 0 ||
+				time.Since(startedAt) > limit {
+				t.Errorf("writes of %d bytes took %s with %d refusals; expected at most %s and none",
+					sizeBytes, time.Since(startedAt), refusedCount.Load(), limit)
 			}
 		})
 	}
@@ -159,13 +170,16 @@ func reserveUntilRefused(l *Limiter, partition string, sizeBytes int) (reservati
 
 func TestCountLimitIsSharedBetweenPartitions(t *testing.T) {
 	limiter := &Limiter{MaxCount: 100}
-	if first, second := reserveUntilRefused(limiter, hotPartition, 1), reserveUntilRefused(limiter, "other", 1); len(first) != 100 || len(second) != 50 {
+	if first, second := reserveUntilRefused(limiter, hotPartition, 1), reserveUntilRefused(limiter,
+		"other", 1); len(first) != 100 || len(second) != 50 {
 		t.Errorf("%d and %d writes were admitted; expected 100 and 50", len(first), len(second))
 	}
 }
 
 func TestBytesInProgressAreBoundedAtAnyThroughput(t *testing.T) {
-	for _, test := range []struct{ partitionCount, sizeBytes, expectedBytes int }{{1, 1 << 20, 64 << 20}, {1, 32 << 20, 128 << 20}, {100, 1 << 20, 128 << 20}} {
+	for _, test := range []struct{ partitionCount, sizeBytes, expectedBytes int }{
+		{1, 1 << 20, 64 << 20}, {1, 32 << 20, 128 << 20}, {100, 1 << 20, 128 << 20},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			limiter, admittedBytes := &Limiter{MaxCount: testMaxCount}, 0
 			for range 1000 {
@@ -205,8 +219,10 @@ func TestWaitIsBoundedByDeadlineAndWaitingBytes(t *testing.T) {
 		for index, expected := range []time.Duration{time.Second, time.Second, 0} {
 			writers.Go(func() {
 				startedAt := time.Now()
-				if limiter.Reserve(ctx, hotPartition, 512<<10, time.Minute) != nil || time.Since(startedAt) != expected {
-					t.Errorf("write %d returned after %s; expected a refusal after %s", index, time.Since(startedAt), expected)
+				if limiter.Reserve(ctx, hotPartition, 512<<10, time.Minute) != nil ||
+					time.Since(startedAt) != expected {
+					t.Errorf("write %d returned after %s; expected a refusal after %s",
+						index, time.Since(startedAt), expected)
 				}
 			})
 			synctest.Wait()
@@ -224,8 +240,10 @@ func TestNothingRemainsAfterRandomWrites(t *testing.T) {
 			writers.Go(func() {
 				random := rand.New(rand.NewPCG(seed, 0))
 				for range 200 {
-					timeout, delay := time.Duration(random.IntN(8))*time.Millisecond, time.Duration(random.IntN(4))*time.Millisecond
-					if reservation := limiter.Reserve(t.Context(), fmt.Sprint(random.IntN(2)), 1<<(7*random.IntN(4)), timeout); reservation != nil {
+					timeout, delay := time.Duration(random.IntN(8))*time.Millisecond,
+						time.Duration(random.IntN(4))*time.Millisecond
+					if reservation := limiter.Reserve(t.Context(), fmt.Sprint(random.IntN(2)), 1<<(7*random.IntN(4)),
+						timeout); reservation != nil {
 						time.Sleep(delay)
 						reservation.Release(delay > 0)
 					}
@@ -234,7 +252,8 @@ func TestNothingRemainsAfterRandomWrites(t *testing.T) {
 		}
 		writers.Wait()
 		synctest.Wait()
-		if limiter.pending != (usage{}) || limiter.waitingBytes != 0 || len(limiter.flows) != 0 || limiter.waitingFlows.Len() != 0 {
+		if limiter.pending != (usage{}) || limiter.waitingBytes != 0 || len(limiter.flows) != 0 ||
+			limiter.waitingFlows.Len() != 0 {
 			t.Errorf("the limiter is not empty: %+v", limiter)
 		}
 	})
