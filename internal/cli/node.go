@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"log/slog"
 	"os/signal"
 	"strings"
@@ -12,6 +14,8 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/logbuffer"
 	"github.com/porchester-graph/bulkmover/internal/server/node"
 	"github.com/porchester-graph/bulkmover/internal/server/storecopy"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
 func init() { registerCommand(newNodeCommand) }
@@ -21,11 +25,13 @@ const logCloseTimeout = time.Second
 
 func newNodeCommand() *cobra.Command {
 	config := node.Config{LogRetentionBytes: node.DefaultLogRetentionBytes}
+	var faults faultinject.Config
 	var peers []string
 	var configFile string
 	var logLevel slog.Level
 	cmd := &cobra.Command{
-		Use:   "node (--config FILE | --cluster-id NAME --id N --group G --peers ID=HOST:PORT,... --control HOST:PORT,... --data-directory DIR)",
+		Use: "node (--config FILE | --cluster-id NAME --id N --group G --peers ID=HOST:PORT,... --control " +
+			"HOST:PORT,... --data-directory DIR)",
 		Short: "Run one node, or change a group's nodes",
 		Long: `Run one replica of one group until SIGINT or SIGTERM, which hand over its leadership first.
 
@@ -37,7 +43,8 @@ disk needs the same command line and no other step: it catches up before it vote
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if configFile != "" {
-				if err := applyConfigFile(cmd.Flags(), configFile, "certs", "data-directory", "fault-file"); err != nil {
+				if err := applyConfigFile(cmd.Flags(), configFile,
+					"certs", "data-directory", "fault-file"); err != nil {
 					return newUsageError("--config: %w", err)
 				}
 			}
@@ -52,48 +59,79 @@ disk needs the same command line and no other step: it catches up before it vote
 					config.ListenAddress = peer.Address
 				}
 			}
-			if err := config.Validate(); err != nil {
+			if err := cmp.Or(config.Validate(), faultinject.ValidateProfile(faults.Profile)); err != nil {
 				return newUsageError("%w", err)
 			}
 			// By default, a log line that is written after the reader of standard error has exited ends the process.
 			signal.Ignore(syscall.SIGPIPE)
 			logWriter := logbuffer.New(cmd.ErrOrStderr())
 			defer logWriter.Close(logCloseTimeout)
-			config.Logger = slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: logLevel})).With("node", config.ID)
+			config.Logger = slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: logLevel})).With(
+				"node", config.ID)
 			slog.SetDefault(config.Logger)
-			return node.Run(cmd.Context(), config)
+			return runNode(cmd.Context(), config, faults)
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&configFile, "config", "", "read flags from `FILE`, one KEY = VALUE per line; the command line overrides it")
+	flags.StringVar(&configFile, "config", "",
+		"read flags from `FILE`, one KEY = VALUE per line; the command line overrides it")
 	flags.StringVar(&config.ClusterID, "cluster-id", "", "the name that every node of the cluster shares")
 	flags.Uint64Var(&config.ID, "id", 0, "the node's ID, unique in the cluster")
 	flags.Uint64Var(&config.Group, "group", 0, "the node's group; 0 is the control group")
 	flags.StringSliceVar(&peers, "peers", nil, "the group's nodes, this one included, as `ID=HOST:PORT,...`")
 	flags.StringSliceVar(&config.ControlAddresses, "control", nil, "the control group's nodes, as `HOST:PORT,...`")
-	flags.StringVar(&config.DataDirectory, "data-directory", "", "the directory for the log, the stores and staged files")
+	flags.StringVar(&config.DataDirectory, "data-directory", "",
+		"the directory for the log, the stores and staged files")
 	flags.StringVar(&config.ListenAddress, "listen", "", "the gRPC address (default: this node's address in --peers)")
-	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "the address for health probes, metrics, the status page and profiling (default: none)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "",
+		"the address for health probes, metrics, the status page and profiling (default: none)")
 	addCertificatesFlag(cmd, &config.CertificateDirectory)
-	flags.BoolVar(&config.Insecure, "insecure", false, "permit plaintext beyond loopback, which gives anyone who can connect full access")
+	flags.BoolVar(&config.Insecure, "insecure", false,
+		"permit plaintext beyond loopback, which gives anyone who can connect full access")
 	flags.Var(newSizeValue(&config.MemoryLimitBytes), "memory-limit",
 		"the memory that sizes every cache and buffer (default: the cgroup's limit, or else half of the machine)")
 	flags.Var(newSizeValue(&config.CacheBytes), "cache-size",
 		"the block cache that the node's partitions share (default: up to two fifths of --memory-limit)")
-	flags.Var(newSizeValue(&config.LogRetentionBytes), "log-retention", "the Raft log kept for a lagging follower; past it the follower is repaired")
-	flags.DurationVar(&config.ScrubInterval, "scrub-interval", storecopy.DefaultScrubInterval, "the time between two checks of a partition's files")
-	flags.DurationVar(&config.ElectionTimeout, "election-timeout", node.DefaultElectionTimeout, "raise it for distant sites; the write gap rises with it")
-	flags.IntVar(&config.MaxMovesPerGroup, "max-moves-per-group", 2, "control nodes: the moves that run at once out of, and into, one group")
+	flags.Var(newSizeValue(&config.LogRetentionBytes), "log-retention",
+		"the Raft log kept for a lagging follower; past it the follower is repaired")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", storecopy.DefaultScrubInterval,
+		"the time between two checks of a partition's files")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", node.DefaultElectionTimeout,
+		"raise it for distant sites; the write gap rises with it")
+	flags.IntVar(&config.MaxMovesPerGroup, "max-moves-per-group", 2,
+		"control nodes: the moves that run at once out of, and into, one group")
 	flags.IntVar(&config.MaxMoves, "max-moves", 128, "control nodes: the moves that run at once in the cluster")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
-	flags.Var(newSizeValue(&config.ChangeIndexBytes), "change-index-size", "the limit on the list of written keys that a partition keeps for a move or its reversal (default 4GiB)")
-	flags.Var(newSizeValue(&config.MaxChunkBytes), "chunk-size", "for tests: a lower limit on the size of a transfer's files")
-	flags.Var(newSizeValue(&config.FixedBulkRate), "fixed-bulk-rate", "for benchmarks: a constant rate in place of the pacing controller")
-	flags.StringVar(&config.PacingMode, "pace-only-by", "", "for benchmarks: use one half of the pacing controller, capacity or pauses")
-	flags.BoolVar(&config.IsDirect, "direct-moves", false, "for benchmarks: every source replica exports, and no destination replica forwards")
-	flags.IntVar(&config.LogChunkCount, "log-chunks", 0, "for benchmarks: move data through the Raft log, with this many 1 MiB chunks in flight (1 to 16)")
-	flags.StringVar(&config.Profile, "profile", "", "for benchmarks: emulate the disk, network and cores of native, reference, cold or slow")
-	flags.StringVar(&config.FaultFile, "fault-file", "", "for tests: apply the faults that this file lists")
+	flags.Var(newSizeValue(&config.ChangeIndexBytes), "change-index-size",
+		"the limit on the list of written keys that a partition keeps for a move or its reversal (default 4GiB)")
+	flags.Var(newSizeValue(&config.MaxChunkBytes), "chunk-size",
+		"for tests: a lower limit on the size of a transfer's files")
+	flags.Var(newSizeValue(&config.FixedBulkRate), "fixed-bulk-rate",
+		"for benchmarks: a constant rate in place of the pacing controller")
+	flags.StringVar(&config.PacingMode, "pace-only-by", "",
+		"for benchmarks: use one half of the pacing controller, capacity or pauses")
+	flags.BoolVar(&config.IsDirect, "direct-moves", false,
+		"for benchmarks: every source replica exports, and no destination replica forwards")
+	flags.IntVar(&config.LogChunkCount, "log-chunks", 0,
+		"for benchmarks: move data through the Raft log, with this many 1 MiB chunks in flight (1 to 16)")
+	flags.StringVar(&faults.Profile, "profile", "",
+		"for benchmarks: emulate the disk, network and cores of native, reference, cold or slow")
+	flags.StringVar(&faults.FaultFile, "fault-file", "", "for tests: apply the faults that this file lists")
 	cmd.AddCommand(append(newNodeSubcommands(), newNodeExportCommand())...)
 	return cmd
+}
+
+// runNode runs a node on the system's disk and network. The injector wraps them only if faults has a profile or
+// a fault file.
+func runNode(ctx context.Context, config node.Config, faults faultinject.Config) error {
+	node.AddSpareProcessors() // A profile's core count replaces this setting.
+	faults.NodeID, faults.Group = config.ID, config.Group
+	injector, err := faultinject.New(faults)
+	if err != nil {
+		return err
+	}
+	defer injector.Close()
+	config.FS = injector.WrapFS(durablefs.NewSystemFS())
+	config.Dial, config.WrapListener = injector.Dial, injector.WrapListener
+	return node.Run(ctx, config)
 }

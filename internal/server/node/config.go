@@ -11,10 +11,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
-	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
@@ -75,9 +77,12 @@ type Config struct {
 	// MaxMovesPerGroup and MaxMoves apply on the control group's leader; 0 selects the default.
 	MaxMovesPerGroup, MaxMoves int
 
-	// Profile and FaultFile configure faultinject.
-	Profile, FaultFile string
-	Logger             *slog.Logger
+	// FS holds DataDirectory, Dial connects to other nodes, and WrapListener wraps the listener at ListenAddress.
+	// Run requires all three. They let the caller emulate hardware and inject faults.
+	FS           vfs.FS
+	Dial         transport.DialFunc
+	WrapListener func(net.Listener) net.Listener
+	Logger       *slog.Logger
 }
 
 // Validate checks the values that need no access to the system.
@@ -128,7 +133,7 @@ func (c *Config) Validate() error {
 			}
 		}
 	}
-	return faultinject.ValidateProfile(c.Profile)
+	return nil
 }
 
 // loadCredentials returns nil for plaintext.

@@ -44,9 +44,10 @@ func selectProcessorCount(currentCount, availableCount int, usedCount float64) i
 	return currentCount
 }
 
-// addSpareProcessors raises GOMAXPROCS on a small machine, unless $GOMAXPROCS or a CPU quota sets it. A
+// AddSpareProcessors raises GOMAXPROCS on a small machine, unless $GOMAXPROCS or a CPU quota sets it. A
 // thread keeps its processor at the start of a disk read or sync, so a few of those would stop all requests.
-func addSpareProcessors() {
+// Call it before Run, which sizes its read slots by GOMAXPROCS.
+func AddSpareProcessors() {
 	if coreCount := runtime.NumCPU(); os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == coreCount &&
 		coreCount < minProcessorCount {
 		runtime.GOMAXPROCS(min(2*coreCount, minProcessorCount))

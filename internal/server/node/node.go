@@ -18,9 +18,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/readlimit"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
-	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
-	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 	"github.com/porchester-graph/bulkmover/move/bulk"
 	"github.com/porchester-graph/bulkmover/move/mover"
 	"github.com/porchester-graph/bulkmover/move/pacing"
@@ -67,17 +65,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	addSpareProcessors()
-	injector, err := faultinject.New(faultinject.Config{
-		NodeID: config.ID, Group: config.Group, Profile: config.Profile, FaultFile: config.FaultFile,
-	})
-	if err != nil {
-		return err
-	}
-	defer injector.Close()
 	for {
 		err := runWithShutdownTimeout(ctx, func(beginShutdown context.CancelCauseFunc) error {
-			return runOnce(ctx, config, injector, beginShutdown)
+			return runOnce(ctx, config, beginShutdown)
 		})
 		switch {
 		case errors.Is(err, replica.ErrRemoved):
@@ -92,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 // runOnce opens the node, serves, and closes it. The ports are bound first, so that a node that cannot
 // listen does not change its data directory.
 func runOnce(
-	ctx context.Context, config Config, injector *faultinject.Injector, beginShutdown context.CancelCauseFunc,
+	ctx context.Context, config Config, beginShutdown context.CancelCauseFunc,
 ) (err error) {
 	credentials, err := config.loadCredentials()
 	if err != nil {
@@ -110,7 +100,7 @@ func runOnce(
 		}
 		defer httpListener.Close()
 	}
-	fs := injector.WrapFS(durablefs.NewSystemFS())
+	fs := config.FS
 	lock, err := lockDataDirectory(fs, config)
 	if err != nil {
 		return err
@@ -125,7 +115,7 @@ func runOnce(
 	address := clusterpb.NewPeerAddress(config.Group, config.ID, config.getAddress())
 	transportConfig := transport.Config{
 		ClusterID: config.ClusterID, Address: address, Credentials: credentials,
-		Dial: transport.AddPeerMarker(injector.Dial),
+		Dial: transport.AddPeerMarker(config.Dial),
 	}
 	n := &node{
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig),
@@ -138,7 +128,7 @@ func runOnce(
 	n.multiplexer = kvServer{node: n}.newMultiplexer()
 	defer n.multiplexer.Close()
 	defer n.pool.Close()
-	if n.router, err = newRouter(config, n.pool.AddLocalDialing(injector.Dial)); err != nil {
+	if n.router, err = newRouter(config, n.pool.AddLocalDialing(config.Dial)); err != nil {
 		return err
 	}
 	defer n.router.close()
@@ -147,7 +137,7 @@ func runOnce(
 		return err
 	}
 	bulkTransport := transportConfig
-	bulkTransport.Dial = transport.AddBulkMarker(injector.Dial)
+	bulkTransport.Dial = transport.AddBulkMarker(config.Dial)
 	n.bulk = bulk.NewService(bulk.Config{
 		Transport: bulkTransport, Staging: n.staging, Budget: n.budget,
 		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors,
@@ -203,5 +193,5 @@ func runOnce(
 			MaxRunningMoves: config.MaxMoves,
 		})
 	}
-	return n.serve(ctx, transportConfig, injector.WrapListener(listener), httpListener)
+	return n.serve(ctx, transportConfig, config.WrapListener(listener), httpListener)
 }
