@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // idRecorder keeps the write ID of each attempt that its handlers receive.
@@ -103,7 +104,7 @@ func TestFencedBatchKeepsItsIDWhenTheFenceChanges(t *testing.T) {
 	fence := []byte("0123456789abcdef")
 	checkFence := func(_ context.Context, request any) (proto.Message, error) {
 		if string(request.(*bulkmoverpb.BatchRequest).Fence) != string(fence) {
-			return nil, bulkmoverpb.NewStaleFenceRefusal(testPartition, fence)
+			return nil, bulkmoverpb.ConvertToStatus(messagepb.NewStaleFenceRefusal(testPartition, fence))
 		}
 		return nil, nil
 	}

@@ -1,12 +1,15 @@
-// Package bulkmoverpb is the public gRPC API: its messages, its limits and its error model.
+// Package bulkmoverpb is the public gRPC API: its services, its messages, its limits and its error model.
 package bulkmoverpb
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // ClusterIDHeader is the metadata key that names the cluster that a call is meant for. A node of any other
@@ -25,7 +28,29 @@ func NewRefusal(reason Refusal_Reason, route *Route, format string, arguments ..
 
 // NewWrongNode returns the refusal, by a node of cluster clusterID, of a call that is meant for another node.
 func NewWrongNode(clusterID, format string, arguments ...any) error {
-	return newRefusalError(&Refusal{Reason: Refusal_REASON_WRONG_NODE, ClusterId: []byte(clusterID)}, format, arguments...)
+	return ConvertToStatus(messagepb.NewWrongNode(clusterID, format, arguments...))
+}
+
+// ConvertToStatus returns the status error for a *messagepb.RefusalError, and any other error unchanged. A server
+// must apply it to the errors of package move, or its callers take a refusal for an unknown outcome.
+func ConvertToStatus(err error) error {
+	if refusal := messagepb.GetRefusal(err); refusal != nil {
+		return newRefusalError(refusal, "%s", err)
+	}
+	return err
+}
+
+// ConvertFromStatus returns a *messagepb.RefusalError for a status with a Refusal, and an error with only the
+// message for any other. It returns nil for nil.
+func ConvertFromStatus(err error) error {
+	if err == nil {
+		return nil
+	}
+	message := status.Convert(err).Message()
+	if refusal := GetRefusal(err); refusal != nil {
+		return &messagepb.RefusalError{Refusal: refusal, Message: message}
+	}
+	return errors.New(message)
 }
 
 func newRefusalError(refusal *Refusal, format string, arguments ...any) error {
@@ -65,15 +90,13 @@ func NewUnavailable(format string, arguments ...any) error {
 
 // GetRefusal returns the Refusal detail of err, or nil if err is nil or its outcome is unknown.
 func GetRefusal(err error) *Refusal {
+	if refusal := messagepb.GetRefusal(err); refusal != nil {
+		return refusal
+	}
 	for _, detail := range status.Convert(err).Details() {
 		if refusal, ok := detail.(*Refusal); ok {
 			return refusal
 		}
 	}
 	return nil
-}
-
-// IsRetryable reports whether the same request may succeed later or at another node.
-func (r *Refusal) IsRetryable() bool {
-	return r.GetReason() >= Refusal_REASON_NOT_LEADER
 }

@@ -90,9 +90,6 @@ func TruncateExcessElements(encoded []byte, message any) []byte {
 	return truncated
 }
 
-// DecodedElementBytes approximates the memory of a decoded mutation, key or call beyond its content.
-const DecodedElementBytes = 128
-
 // CountElements returns the number of elements that TruncateExcessElements keeps, or 0 for any other message.
 func CountElements(encoded []byte, message any) int {
 	_, count := scanElements(encoded, message)

@@ -5,9 +5,6 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// NonceBytes is the size of a WriteID's nonce.
-const NonceBytes = 16
-
 // validateWriteID checks the WriteID of request, if it has one.
 func validateWriteID(request any) error {
 	write, isWrite := request.(interface{ GetWriteId() *WriteID })

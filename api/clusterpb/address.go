@@ -1,12 +1,12 @@
 package clusterpb
 
-import "github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+import "github.com/porchester-graph/bulkmover/api/messagepb"
 
 // NewGroupAddress returns the address of a group with these members.
 func NewGroupAddress(group uint64, members []*Member) *GroupAddress {
 	address := &GroupAddress{Id: group}
 	for _, member := range members {
-		address.Nodes = append(address.Nodes, &bulkmoverpb.NodeAddress{Id: member.NodeId, Address: member.Address})
+		address.Nodes = append(address.Nodes, &messagepb.NodeAddress{Id: member.NodeId, Address: member.Address})
 	}
 	return address
 }
@@ -21,8 +21,8 @@ func (g *GroupAddress) ListAddresses() []PeerAddress {
 }
 
 // NewRoute returns a route to the group that names no leader.
-func (g *GroupAddress) NewRoute() *bulkmoverpb.Route {
-	route := &bulkmoverpb.Route{Group: g.GetId()}
+func (g *GroupAddress) NewRoute() *messagepb.Route {
+	route := &messagepb.Route{Group: g.GetId()}
 	for _, node := range g.GetNodes() {
 		route.Addresses, route.NodeIds = append(route.Addresses, node.Address), append(route.NodeIds, node.Id)
 	}
@@ -30,7 +30,7 @@ func (g *GroupAddress) NewRoute() *bulkmoverpb.Route {
 }
 
 // ListRouteAddresses returns the address of each node that route names by ID.
-func ListRouteAddresses(route *bulkmoverpb.Route) []PeerAddress {
+func ListRouteAddresses(route *messagepb.Route) []PeerAddress {
 	var addresses []PeerAddress
 	for index := range min(len(route.GetNodeIds()), len(route.GetAddresses())) {
 		addresses = append(addresses, NewPeerAddress(route.Group, route.NodeIds[index], route.Addresses[index]))
@@ -39,7 +39,7 @@ func ListRouteAddresses(route *bulkmoverpb.Route) []PeerAddress {
 }
 
 // FindLeaderAddress returns the address of the leader that route names, or the zero address.
-func FindLeaderAddress(route *bulkmoverpb.Route) PeerAddress {
+func FindLeaderAddress(route *messagepb.Route) PeerAddress {
 	for _, address := range ListRouteAddresses(route) {
 		if address.GetHostPort() == route.LeaderAddress {
 			return address

@@ -7,7 +7,7 @@
 package clusterpb
 
 import (
-	bulkmoverpb "github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	messagepb "github.com/porchester-graph/bulkmover/api/messagepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -350,9 +350,9 @@ func (x *Member) GetReplacesNodeId() uint64 {
 
 // GroupAddress is a group's membership as last known to another group.
 type GroupAddress struct {
-	state         protoimpl.MessageState     `protogen:"open.v1"`
-	Id            uint64                     `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Nodes         []*bulkmoverpb.NodeAddress `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Id            uint64                   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Nodes         []*messagepb.NodeAddress `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,7 +394,7 @@ func (x *GroupAddress) GetId() uint64 {
 	return 0
 }
 
-func (x *GroupAddress) GetNodes() []*bulkmoverpb.NodeAddress {
+func (x *GroupAddress) GetNodes() []*messagepb.NodeAddress {
 	if x != nil {
 		return x.Nodes
 	}
@@ -688,11 +688,11 @@ func (x *IncomingMove) GetCommittedSummary() *Summary {
 
 // MoveSpec is the control group's request to a source group.
 type MoveSpec struct {
-	state       protoimpl.MessageState   `protogen:"open.v1"`
-	Id          uint64                   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Partition   string                   `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	Destination *GroupAddress            `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
-	Options     *bulkmoverpb.MoveOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Partition   string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Destination *GroupAddress          `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Options     *messagepb.MoveOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
 	// Rises with each change to options or destination.nodes.
 	Revision       uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	ReversesMoveId uint64 `protobuf:"varint,6,opt,name=reverses_move_id,json=reversesMoveId,proto3" json:"reverses_move_id,omitempty"`
@@ -751,7 +751,7 @@ func (x *MoveSpec) GetDestination() *GroupAddress {
 	return nil
 }
 
-func (x *MoveSpec) GetOptions() *bulkmoverpb.MoveOptions {
+func (x *MoveSpec) GetOptions() *messagepb.MoveOptions {
 	if x != nil {
 		return x.Options
 	}
@@ -2317,9 +2317,9 @@ func (x *RevokeIncoming) GetPartition() string {
 
 // ExpectMember permits a node to join. It is idempotent.
 type ExpectMember struct {
-	state          protoimpl.MessageState   `protogen:"open.v1"`
-	Node           *bulkmoverpb.NodeAddress `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	ReplacesNodeId uint64                   `protobuf:"varint,2,opt,name=replaces_node_id,json=replacesNodeId,proto3" json:"replaces_node_id,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Node           *messagepb.NodeAddress `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	ReplacesNodeId uint64                 `protobuf:"varint,2,opt,name=replaces_node_id,json=replacesNodeId,proto3" json:"replaces_node_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2354,7 +2354,7 @@ func (*ExpectMember) Descriptor() ([]byte, []int) {
 	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *ExpectMember) GetNode() *bulkmoverpb.NodeAddress {
+func (x *ExpectMember) GetNode() *messagepb.NodeAddress {
 	if x != nil {
 		return x.Node
 	}
@@ -2730,46 +2730,46 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_clusterpb_catalog_proto_goTypes = []any{
-	(PartitionRecord_State)(0),      // 0: bulkmover.cluster.v1.PartitionRecord.State
-	(OutgoingMove_Decision)(0),      // 1: bulkmover.cluster.v1.OutgoingMove.Decision
-	(ChangeMember_Action)(0),        // 2: bulkmover.cluster.v1.ChangeMember.Action
-	(*Catalog)(nil),                 // 3: bulkmover.cluster.v1.Catalog
-	(*Member)(nil),                  // 4: bulkmover.cluster.v1.Member
-	(*GroupAddress)(nil),            // 5: bulkmover.cluster.v1.GroupAddress
-	(*PartitionRecord)(nil),         // 6: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),             // 7: bulkmover.cluster.v1.StoreRecord
-	(*IncomingMove)(nil),            // 8: bulkmover.cluster.v1.IncomingMove
-	(*MoveSpec)(nil),                // 9: bulkmover.cluster.v1.MoveSpec
-	(*OutgoingMove)(nil),            // 10: bulkmover.cluster.v1.OutgoingMove
-	(*Command)(nil),                 // 11: bulkmover.cluster.v1.Command
-	(*CreatePartition)(nil),         // 12: bulkmover.cluster.v1.CreatePartition
-	(*DropPartition)(nil),           // 13: bulkmover.cluster.v1.DropPartition
-	(*VerifyPartition)(nil),         // 14: bulkmover.cluster.v1.VerifyPartition
-	(*AdvanceFence)(nil),            // 15: bulkmover.cluster.v1.AdvanceFence
-	(*SampleDigests)(nil),           // 16: bulkmover.cluster.v1.SampleDigests
-	(*Freeze)(nil),                  // 17: bulkmover.cluster.v1.Freeze
-	(*Unfreeze)(nil),                // 18: bulkmover.cluster.v1.Unfreeze
-	(*CommitMove)(nil),              // 19: bulkmover.cluster.v1.CommitMove
-	(*AbortMove)(nil),               // 20: bulkmover.cluster.v1.AbortMove
-	(*MarkDelivered)(nil),           // 21: bulkmover.cluster.v1.MarkDelivered
-	(*ReleaseSource)(nil),           // 22: bulkmover.cluster.v1.ReleaseSource
-	(*BeginIncoming)(nil),           // 23: bulkmover.cluster.v1.BeginIncoming
-	(*Ingest)(nil),                  // 24: bulkmover.cluster.v1.Ingest
-	(*Activate)(nil),                // 25: bulkmover.cluster.v1.Activate
-	(*DiscardIncoming)(nil),         // 26: bulkmover.cluster.v1.DiscardIncoming
-	(*RevokeIncoming)(nil),          // 27: bulkmover.cluster.v1.RevokeIncoming
-	(*ExpectMember)(nil),            // 28: bulkmover.cluster.v1.ExpectMember
-	(*ChangeMember)(nil),            // 29: bulkmover.cluster.v1.ChangeMember
-	(*FenceStaleEpochs)(nil),        // 30: bulkmover.cluster.v1.FenceStaleEpochs
-	nil,                             // 31: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                             // 32: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                             // 33: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                             // 34: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	(*bulkmoverpb.NodeAddress)(nil), // 35: bulkmover.v1.NodeAddress
-	(*Summary)(nil),                 // 36: bulkmover.cluster.v1.Summary
-	(*bulkmoverpb.MoveOptions)(nil), // 37: bulkmover.v1.MoveOptions
-	(*Write)(nil),                   // 38: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),                // 39: bulkmover.cluster.v1.Transfer
+	(PartitionRecord_State)(0),    // 0: bulkmover.cluster.v1.PartitionRecord.State
+	(OutgoingMove_Decision)(0),    // 1: bulkmover.cluster.v1.OutgoingMove.Decision
+	(ChangeMember_Action)(0),      // 2: bulkmover.cluster.v1.ChangeMember.Action
+	(*Catalog)(nil),               // 3: bulkmover.cluster.v1.Catalog
+	(*Member)(nil),                // 4: bulkmover.cluster.v1.Member
+	(*GroupAddress)(nil),          // 5: bulkmover.cluster.v1.GroupAddress
+	(*PartitionRecord)(nil),       // 6: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),           // 7: bulkmover.cluster.v1.StoreRecord
+	(*IncomingMove)(nil),          // 8: bulkmover.cluster.v1.IncomingMove
+	(*MoveSpec)(nil),              // 9: bulkmover.cluster.v1.MoveSpec
+	(*OutgoingMove)(nil),          // 10: bulkmover.cluster.v1.OutgoingMove
+	(*Command)(nil),               // 11: bulkmover.cluster.v1.Command
+	(*CreatePartition)(nil),       // 12: bulkmover.cluster.v1.CreatePartition
+	(*DropPartition)(nil),         // 13: bulkmover.cluster.v1.DropPartition
+	(*VerifyPartition)(nil),       // 14: bulkmover.cluster.v1.VerifyPartition
+	(*AdvanceFence)(nil),          // 15: bulkmover.cluster.v1.AdvanceFence
+	(*SampleDigests)(nil),         // 16: bulkmover.cluster.v1.SampleDigests
+	(*Freeze)(nil),                // 17: bulkmover.cluster.v1.Freeze
+	(*Unfreeze)(nil),              // 18: bulkmover.cluster.v1.Unfreeze
+	(*CommitMove)(nil),            // 19: bulkmover.cluster.v1.CommitMove
+	(*AbortMove)(nil),             // 20: bulkmover.cluster.v1.AbortMove
+	(*MarkDelivered)(nil),         // 21: bulkmover.cluster.v1.MarkDelivered
+	(*ReleaseSource)(nil),         // 22: bulkmover.cluster.v1.ReleaseSource
+	(*BeginIncoming)(nil),         // 23: bulkmover.cluster.v1.BeginIncoming
+	(*Ingest)(nil),                // 24: bulkmover.cluster.v1.Ingest
+	(*Activate)(nil),              // 25: bulkmover.cluster.v1.Activate
+	(*DiscardIncoming)(nil),       // 26: bulkmover.cluster.v1.DiscardIncoming
+	(*RevokeIncoming)(nil),        // 27: bulkmover.cluster.v1.RevokeIncoming
+	(*ExpectMember)(nil),          // 28: bulkmover.cluster.v1.ExpectMember
+	(*ChangeMember)(nil),          // 29: bulkmover.cluster.v1.ChangeMember
+	(*FenceStaleEpochs)(nil),      // 30: bulkmover.cluster.v1.FenceStaleEpochs
+	nil,                           // 31: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                           // 32: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                           // 33: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                           // 34: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	(*messagepb.NodeAddress)(nil), // 35: bulkmover.v1.NodeAddress
+	(*Summary)(nil),               // 36: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil), // 37: bulkmover.v1.MoveOptions
+	(*Write)(nil),                 // 38: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),              // 39: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member

@@ -7,7 +7,7 @@
 package clusterpb
 
 import (
-	bulkmoverpb "github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	messagepb "github.com/porchester-graph/bulkmover/api/messagepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -358,9 +358,9 @@ type GroupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The membership that the group's leader last reported, in order of ID.
-	Nodes []*bulkmoverpb.NodeAddress `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []*messagepb.NodeAddress `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The membership that AddGroup registered, in order of ID.
-	RegisteredNodes []*bulkmoverpb.NodeAddress `protobuf:"bytes,3,rep,name=registered_nodes,json=registeredNodes,proto3" json:"registered_nodes,omitempty"`
+	RegisteredNodes []*messagepb.NodeAddress `protobuf:"bytes,3,rep,name=registered_nodes,json=registeredNodes,proto3" json:"registered_nodes,omitempty"`
 	// Set by RemoveGroup. The record remains, so that a restarted node cannot register the group again.
 	Removed       bool `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -404,14 +404,14 @@ func (x *GroupRecord) GetId() uint64 {
 	return 0
 }
 
-func (x *GroupRecord) GetNodes() []*bulkmoverpb.NodeAddress {
+func (x *GroupRecord) GetNodes() []*messagepb.NodeAddress {
 	if x != nil {
 		return x.Nodes
 	}
 	return nil
 }
 
-func (x *GroupRecord) GetRegisteredNodes() []*bulkmoverpb.NodeAddress {
+func (x *GroupRecord) GetRegisteredNodes() []*messagepb.NodeAddress {
 	if x != nil {
 		return x.RegisteredNodes
 	}
@@ -516,7 +516,7 @@ func (x *DirectoryEntry) GetCompletedMoveId() uint64 {
 type MoveRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// progress.state is QUEUED, COPYING for every running move, COMPLETED or ABORTED.
-	Move *bulkmoverpb.Move `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
+	Move *messagepb.Move `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
 	// The MoveSpec revision that the source must reach.
 	Revision  uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -558,7 +558,7 @@ func (*MoveRecord) Descriptor() ([]byte, []int) {
 	return file_clusterpb_control_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *MoveRecord) GetMove() *bulkmoverpb.Move {
+func (x *MoveRecord) GetMove() *messagepb.Move {
 	if x != nil {
 		return x.Move
 	}
@@ -656,16 +656,16 @@ func file_clusterpb_control_proto_rawDescGZIP() []byte {
 var file_clusterpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_clusterpb_control_proto_goTypes = []any{
-	(DirectoryEntry_State)(0),       // 0: bulkmover.cluster.v1.DirectoryEntry.State
-	(*ControlRecord)(nil),           // 1: bulkmover.cluster.v1.ControlRecord
-	(*GroupChanges)(nil),            // 2: bulkmover.cluster.v1.GroupChanges
-	(*GroupChange)(nil),             // 3: bulkmover.cluster.v1.GroupChange
-	(*GroupRecord)(nil),             // 4: bulkmover.cluster.v1.GroupRecord
-	(*DirectoryEntry)(nil),          // 5: bulkmover.cluster.v1.DirectoryEntry
-	(*MoveRecord)(nil),              // 6: bulkmover.cluster.v1.MoveRecord
-	(*GroupProgress)(nil),           // 7: bulkmover.cluster.v1.GroupProgress
-	(*bulkmoverpb.NodeAddress)(nil), // 8: bulkmover.v1.NodeAddress
-	(*bulkmoverpb.Move)(nil),        // 9: bulkmover.v1.Move
+	(DirectoryEntry_State)(0),     // 0: bulkmover.cluster.v1.DirectoryEntry.State
+	(*ControlRecord)(nil),         // 1: bulkmover.cluster.v1.ControlRecord
+	(*GroupChanges)(nil),          // 2: bulkmover.cluster.v1.GroupChanges
+	(*GroupChange)(nil),           // 3: bulkmover.cluster.v1.GroupChange
+	(*GroupRecord)(nil),           // 4: bulkmover.cluster.v1.GroupRecord
+	(*DirectoryEntry)(nil),        // 5: bulkmover.cluster.v1.DirectoryEntry
+	(*MoveRecord)(nil),            // 6: bulkmover.cluster.v1.MoveRecord
+	(*GroupProgress)(nil),         // 7: bulkmover.cluster.v1.GroupProgress
+	(*messagepb.NodeAddress)(nil), // 8: bulkmover.v1.NodeAddress
+	(*messagepb.Move)(nil),        // 9: bulkmover.v1.Move
 }
 var file_clusterpb_control_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord

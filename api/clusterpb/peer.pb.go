@@ -7,7 +7,7 @@
 package clusterpb
 
 import (
-	bulkmoverpb "github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	messagepb "github.com/porchester-graph/bulkmover/api/messagepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -141,8 +141,8 @@ type ReplicaStatus struct {
 	// By replica ID.
 	AcknowledgedStates map[uint64]*AcknowledgedState `protobuf:"bytes,10,rep,name=acknowledged_states,json=acknowledgedStates,proto3" json:"acknowledged_states,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Disk use and transfer counters.
-	Node   *bulkmoverpb.NodeStatus `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
-	Pacing *PacingReport           `protobuf:"bytes,12,opt,name=pacing,proto3" json:"pacing,omitempty"`
+	Node   *messagepb.NodeStatus `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
+	Pacing *PacingReport         `protobuf:"bytes,12,opt,name=pacing,proto3" json:"pacing,omitempty"`
 	// The last entry of the sender's log.
 	LastLogTerm  uint64 `protobuf:"varint,14,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
 	LastLogIndex uint64 `protobuf:"varint,15,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
@@ -256,7 +256,7 @@ func (x *ReplicaStatus) GetAcknowledgedStates() map[uint64]*AcknowledgedState {
 	return nil
 }
 
-func (x *ReplicaStatus) GetNode() *bulkmoverpb.NodeStatus {
+func (x *ReplicaStatus) GetNode() *messagepb.NodeStatus {
 	if x != nil {
 		return x.Node
 	}
@@ -824,7 +824,7 @@ type GetOutgoingMoveResponse struct {
 	// Absent if this replica's catalog has no such move.
 	Move *OutgoingMove `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
 	// The state is MOVE_STATE_COMPLETED only once the destination has activated the partition.
-	Progress *bulkmoverpb.MoveProgress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *messagepb.MoveProgress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The index of the catalog that move is from.
 	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -868,7 +868,7 @@ func (x *GetOutgoingMoveResponse) GetMove() *OutgoingMove {
 	return nil
 }
 
-func (x *GetOutgoingMoveResponse) GetProgress() *bulkmoverpb.MoveProgress {
+func (x *GetOutgoingMoveResponse) GetProgress() *messagepb.MoveProgress {
 	if x != nil {
 		return x.Progress
 	}
@@ -2406,60 +2406,60 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_clusterpb_peer_proto_goTypes = []any{
-	(Priority)(0),                              // 0: bulkmover.cluster.v1.Priority
-	(*RaftBatch)(nil),                          // 1: bulkmover.cluster.v1.RaftBatch
-	(*ReplicaStatus)(nil),                      // 2: bulkmover.cluster.v1.ReplicaStatus
-	(*PacingReport)(nil),                       // 3: bulkmover.cluster.v1.PacingReport
-	(*ReplicaMetadata)(nil),                    // 4: bulkmover.cluster.v1.ReplicaMetadata
-	(*WarmCacheRequest)(nil),                   // 5: bulkmover.cluster.v1.WarmCacheRequest
-	(*JoinRequest)(nil),                        // 6: bulkmover.cluster.v1.JoinRequest
-	(*ProposeResponse)(nil),                    // 7: bulkmover.cluster.v1.ProposeResponse
-	(*GetGroupStatusRequest)(nil),              // 8: bulkmover.cluster.v1.GetGroupStatusRequest
-	(*DescribePartitionsRequest)(nil),          // 9: bulkmover.cluster.v1.DescribePartitionsRequest
-	(*GetOutgoingMoveRequest)(nil),             // 10: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*GetOutgoingMoveResponse)(nil),            // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*VerifyStoreRequest)(nil),                 // 12: bulkmover.cluster.v1.VerifyStoreRequest
-	(*VerifyStoreResponse)(nil),                // 13: bulkmover.cluster.v1.VerifyStoreResponse
-	(*WatchStoreRequest)(nil),                  // 14: bulkmover.cluster.v1.WatchStoreRequest
-	(*StoreReport)(nil),                        // 15: bulkmover.cluster.v1.StoreReport
-	(*ChangeBacklog)(nil),                      // 16: bulkmover.cluster.v1.ChangeBacklog
-	(*SplitRangeRequest)(nil),                  // 17: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),                 // 18: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),                      // 19: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),                     // 20: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),               // 21: bulkmover.cluster.v1.ReleaseExportRequest
-	(*EncodedPeerAddress)(nil),                 // 22: bulkmover.cluster.v1.EncodedPeerAddress
-	(*StageFileRequest)(nil),                   // 23: bulkmover.cluster.v1.StageFileRequest
-	(*LimitStagingRateRequest)(nil),            // 24: bulkmover.cluster.v1.LimitStagingRateRequest
-	(*CallProgress)(nil),                       // 25: bulkmover.cluster.v1.CallProgress
-	(*ApplyRepairRequest)(nil),                 // 26: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                                        // 27: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	nil,                                        // 28: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	(*WarmCacheRequest_Reads)(nil),             // 29: bulkmover.cluster.v1.WarmCacheRequest.Reads
-	(*ExportRequest_Changes)(nil),              // 30: bulkmover.cluster.v1.ExportRequest.Changes
-	(*Member)(nil),                             // 31: bulkmover.cluster.v1.Member
-	(*bulkmoverpb.NodeStatus)(nil),             // 32: bulkmover.v1.NodeStatus
-	(*LeadershipReport)(nil),                   // 33: bulkmover.cluster.v1.LeadershipReport
-	(*LogState)(nil),                           // 34: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),                       // 35: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),                       // 36: bulkmover.cluster.v1.OutgoingMove
-	(*bulkmoverpb.MoveProgress)(nil),           // 37: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                            // 38: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),                    // 39: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),                        // 40: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                         // 41: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                           // 42: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                           // 43: bulkmover.cluster.v1.Transfer
-	(*File)(nil),                               // 44: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),                  // 45: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),                      // 46: bulkmover.cluster.v1.SnapshotBound
-	(*bulkmoverpb.RemoveNodeRequest)(nil),      // 47: bulkmover.v1.RemoveNodeRequest
-	(*bulkmoverpb.TransferLeaderRequest)(nil),  // 48: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                            // 49: bulkmover.cluster.v1.Command
-	(*bulkmoverpb.Empty)(nil),                  // 50: bulkmover.v1.Empty
-	(*bulkmoverpb.GroupStatus)(nil),            // 51: bulkmover.v1.GroupStatus
-	(*bulkmoverpb.ListPartitionsResponse)(nil), // 52: bulkmover.v1.ListPartitionsResponse
-	(*DigestSamples)(nil),                      // 53: bulkmover.cluster.v1.DigestSamples
+	(Priority)(0),                            // 0: bulkmover.cluster.v1.Priority
+	(*RaftBatch)(nil),                        // 1: bulkmover.cluster.v1.RaftBatch
+	(*ReplicaStatus)(nil),                    // 2: bulkmover.cluster.v1.ReplicaStatus
+	(*PacingReport)(nil),                     // 3: bulkmover.cluster.v1.PacingReport
+	(*ReplicaMetadata)(nil),                  // 4: bulkmover.cluster.v1.ReplicaMetadata
+	(*WarmCacheRequest)(nil),                 // 5: bulkmover.cluster.v1.WarmCacheRequest
+	(*JoinRequest)(nil),                      // 6: bulkmover.cluster.v1.JoinRequest
+	(*ProposeResponse)(nil),                  // 7: bulkmover.cluster.v1.ProposeResponse
+	(*GetGroupStatusRequest)(nil),            // 8: bulkmover.cluster.v1.GetGroupStatusRequest
+	(*DescribePartitionsRequest)(nil),        // 9: bulkmover.cluster.v1.DescribePartitionsRequest
+	(*GetOutgoingMoveRequest)(nil),           // 10: bulkmover.cluster.v1.GetOutgoingMoveRequest
+	(*GetOutgoingMoveResponse)(nil),          // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*VerifyStoreRequest)(nil),               // 12: bulkmover.cluster.v1.VerifyStoreRequest
+	(*VerifyStoreResponse)(nil),              // 13: bulkmover.cluster.v1.VerifyStoreResponse
+	(*WatchStoreRequest)(nil),                // 14: bulkmover.cluster.v1.WatchStoreRequest
+	(*StoreReport)(nil),                      // 15: bulkmover.cluster.v1.StoreReport
+	(*ChangeBacklog)(nil),                    // 16: bulkmover.cluster.v1.ChangeBacklog
+	(*SplitRangeRequest)(nil),                // 17: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),               // 18: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),                    // 19: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),                   // 20: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),             // 21: bulkmover.cluster.v1.ReleaseExportRequest
+	(*EncodedPeerAddress)(nil),               // 22: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),                 // 23: bulkmover.cluster.v1.StageFileRequest
+	(*LimitStagingRateRequest)(nil),          // 24: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*CallProgress)(nil),                     // 25: bulkmover.cluster.v1.CallProgress
+	(*ApplyRepairRequest)(nil),               // 26: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                                      // 27: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	nil,                                      // 28: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	(*WarmCacheRequest_Reads)(nil),           // 29: bulkmover.cluster.v1.WarmCacheRequest.Reads
+	(*ExportRequest_Changes)(nil),            // 30: bulkmover.cluster.v1.ExportRequest.Changes
+	(*Member)(nil),                           // 31: bulkmover.cluster.v1.Member
+	(*messagepb.NodeStatus)(nil),             // 32: bulkmover.v1.NodeStatus
+	(*LeadershipReport)(nil),                 // 33: bulkmover.cluster.v1.LeadershipReport
+	(*LogState)(nil),                         // 34: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),                     // 35: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),                     // 36: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),           // 37: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                          // 38: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),                  // 39: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),                      // 40: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                       // 41: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                         // 42: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                         // 43: bulkmover.cluster.v1.Transfer
+	(*File)(nil),                             // 44: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),                // 45: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),                    // 46: bulkmover.cluster.v1.SnapshotBound
+	(*messagepb.RemoveNodeRequest)(nil),      // 47: bulkmover.v1.RemoveNodeRequest
+	(*messagepb.TransferLeaderRequest)(nil),  // 48: bulkmover.v1.TransferLeaderRequest
+	(*Command)(nil),                          // 49: bulkmover.cluster.v1.Command
+	(*messagepb.Empty)(nil),                  // 50: bulkmover.v1.Empty
+	(*messagepb.GroupStatus)(nil),            // 51: bulkmover.v1.GroupStatus
+	(*messagepb.ListPartitionsResponse)(nil), // 52: bulkmover.v1.ListPartitionsResponse
+	(*DigestSamples)(nil),                    // 53: bulkmover.cluster.v1.DigestSamples
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	31, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member

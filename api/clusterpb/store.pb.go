@@ -7,7 +7,7 @@
 package clusterpb
 
 import (
-	bulkmoverpb "github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	messagepb "github.com/porchester-graph/bulkmover/api/messagepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -864,15 +864,15 @@ func (x *Transfer) GetChanges() *ChangeBatch {
 
 // Write is one atomic client write.
 type Write struct {
-	state     protoimpl.MessageState  `protogen:"open.v1"`
-	Partition string                  `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Mutations []*bulkmoverpb.Mutation `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Mutations []*messagepb.Mutation  `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// If present and not met, the write changes nothing but the applied index.
 	Condition *Write_Condition `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
 	// If present and not the partition's fence, the catalog refuses the write.
 	Fence []byte `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	// If present, the store applies the write at most once, and keeps its result.
-	Id *bulkmoverpb.WriteID `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	Id *messagepb.WriteID `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	// With id, the number of results in a full generation of the ResultTable. It is in the log entry so that every
 	// replica decides alike, whatever its binary and flags.
 	GenerationSize uint32 `protobuf:"varint,6,opt,name=generation_size,json=generationSize,proto3" json:"generation_size,omitempty"`
@@ -917,7 +917,7 @@ func (x *Write) GetPartition() string {
 	return ""
 }
 
-func (x *Write) GetMutations() []*bulkmoverpb.Mutation {
+func (x *Write) GetMutations() []*messagepb.Mutation {
 	if x != nil {
 		return x.Mutations
 	}
@@ -938,7 +938,7 @@ func (x *Write) GetFence() []byte {
 	return nil
 }
 
-func (x *Write) GetId() *bulkmoverpb.WriteID {
+func (x *Write) GetId() *messagepb.WriteID {
 	if x != nil {
 		return x.Id
 	}
@@ -1110,21 +1110,21 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 
 var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_clusterpb_store_proto_goTypes = []any{
-	(*KeyRange)(nil),             // 0: bulkmover.cluster.v1.KeyRange
-	(*Summary)(nil),              // 1: bulkmover.cluster.v1.Summary
-	(*ResultTable)(nil),          // 2: bulkmover.cluster.v1.ResultTable
-	(*Checkpoint)(nil),           // 3: bulkmover.cluster.v1.Checkpoint
-	(*SnapshotBound)(nil),        // 4: bulkmover.cluster.v1.SnapshotBound
-	(*StoreState)(nil),           // 5: bulkmover.cluster.v1.StoreState
-	(*File)(nil),                 // 6: bulkmover.cluster.v1.File
-	(*Chunk)(nil),                // 7: bulkmover.cluster.v1.Chunk
-	(*SnapshotBoundLimit)(nil),   // 8: bulkmover.cluster.v1.SnapshotBoundLimit
-	(*ChangeBatch)(nil),          // 9: bulkmover.cluster.v1.ChangeBatch
-	(*Transfer)(nil),             // 10: bulkmover.cluster.v1.Transfer
-	(*Write)(nil),                // 11: bulkmover.cluster.v1.Write
-	(*Write_Condition)(nil),      // 12: bulkmover.cluster.v1.Write.Condition
-	(*bulkmoverpb.Mutation)(nil), // 13: bulkmover.v1.Mutation
-	(*bulkmoverpb.WriteID)(nil),  // 14: bulkmover.v1.WriteID
+	(*KeyRange)(nil),           // 0: bulkmover.cluster.v1.KeyRange
+	(*Summary)(nil),            // 1: bulkmover.cluster.v1.Summary
+	(*ResultTable)(nil),        // 2: bulkmover.cluster.v1.ResultTable
+	(*Checkpoint)(nil),         // 3: bulkmover.cluster.v1.Checkpoint
+	(*SnapshotBound)(nil),      // 4: bulkmover.cluster.v1.SnapshotBound
+	(*StoreState)(nil),         // 5: bulkmover.cluster.v1.StoreState
+	(*File)(nil),               // 6: bulkmover.cluster.v1.File
+	(*Chunk)(nil),              // 7: bulkmover.cluster.v1.Chunk
+	(*SnapshotBoundLimit)(nil), // 8: bulkmover.cluster.v1.SnapshotBoundLimit
+	(*ChangeBatch)(nil),        // 9: bulkmover.cluster.v1.ChangeBatch
+	(*Transfer)(nil),           // 10: bulkmover.cluster.v1.Transfer
+	(*Write)(nil),              // 11: bulkmover.cluster.v1.Write
+	(*Write_Condition)(nil),    // 12: bulkmover.cluster.v1.Write.Condition
+	(*messagepb.Mutation)(nil), // 13: bulkmover.v1.Mutation
+	(*messagepb.WriteID)(nil),  // 14: bulkmover.v1.WriteID
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	2,  // 0: bulkmover.cluster.v1.Summary.results:type_name -> bulkmover.cluster.v1.ResultTable

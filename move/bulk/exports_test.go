@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
@@ -42,9 +42,9 @@ func runExportTest(t *testing.T, test func(t *testing.T, f *exportFixture)) {
 	defer store.Close()
 	var writes []partition.IndexedWrite
 	for index := uint64(11); index <= 20; index++ {
-		mutation := &bulkmoverpb.Mutation{Key: fmt.Append(nil, index), Value: make([]byte, 64<<10)}
+		mutation := &messagepb.Mutation{Key: fmt.Append(nil, index), Value: make([]byte, 64<<10)}
 		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(mutation.Value)
-		writes = append(writes, partition.IndexedWrite{Index: index, Write: &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{mutation}}})
+		writes = append(writes, partition.IndexedWrite{Index: index, Write: &clusterpb.Write{Mutations: []*messagepb.Mutation{mutation}}})
 	}
 	// A repair sets the change index floor.
 	peer := &clusterpb.StoreState{AppliedIndex: 10, Summary: &clusterpb.Summary{}, Coverage: keyrange.NewFull()}

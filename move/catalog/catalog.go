@@ -14,8 +14,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // A catalog of any version from minFormatVersion is also a valid one of formatVersion. Version 2 added states
@@ -145,7 +145,7 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 	case *clusterpb.Command_ChangeMember:
 		return Effect{}, c.changeMember(kind.ChangeMember)
 	default:
-		return Effect{}, bulkmoverpb.NewInvalid("the command has no known kind")
+		return Effect{}, messagepb.NewInvalid("the command has no known kind")
 	}
 }
 

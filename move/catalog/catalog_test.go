@@ -8,14 +8,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 const (
-	invalid = bulkmoverpb.Refusal_REASON_INVALID
-	moved   = bulkmoverpb.Refusal_REASON_MOVED
-	cutover = bulkmoverpb.Refusal_REASON_CUTOVER
+	invalid = messagepb.Refusal_REASON_INVALID
+	moved   = messagepb.Refusal_REASON_MOVED
+	cutover = messagepb.Refusal_REASON_CUTOVER
 )
 
 func TestCreateAndDrop(t *testing.T) {
@@ -52,7 +52,7 @@ func TestOutgoingMove(t *testing.T) {
 	c.requireAccepted(newCommit(5, attempt))
 	c.requireRefused(invalid, newAbort("p", 5), newUnfreeze(5, attempt), newFreeze(5), newRelease(5))
 	_, err := c.ResolveRead("p")
-	if refusal := bulkmoverpb.GetRefusal(err); refusal.GetReason() != moved || refusal.Route.GetGroup() != 2 || refusal.Route.GetEpoch() != 2 {
+	if refusal := messagepb.GetRefusal(err); refusal.GetReason() != moved || refusal.Route.GetGroup() != 2 || refusal.Route.GetEpoch() != 2 {
 		t.Fatalf("a read after the commit gave {%v}, expected a redirect to group 2 at epoch 2", refusal)
 	}
 	c.requireAccepted(newMarkDelivered(5))
@@ -88,7 +88,7 @@ func TestAbortUnfreezesAndExcludesTheCommit(t *testing.T) {
 func TestOnlyAHigherRevisionUpdatesAMove(t *testing.T) {
 	c := newTestCatalog(t)
 	c.requireAccepted(newCreate("p", 1), newPutMove(newSpec("p", 5)))
-	for revision, options := range []*bulkmoverpb.MoveOptions{{Paused: true}, {HoldCutover: true}} {
+	for revision, options := range []*messagepb.MoveOptions{{Paused: true}, {HoldCutover: true}} {
 		spec := newSpec("p", 5)
 		spec.Revision, spec.Options = uint64(revision+2), options
 		c.requireAccepted(newPutMove(spec), newPutMove(newSpec("p", 5)))
@@ -186,12 +186,12 @@ func TestMemberReplacement(t *testing.T) {
 	c.requireAccepted(newExpectMember(3, "node3", 1), newExpectMember(3, "node3", 1))
 	c.requireRefused(invalid, newExpectMember(0, "x", 0), newExpectMember(4, "", 0), newExpectMember(4, "node3", 0), newExpectMember(3, "x", 0),
 		newExpectMember(4, "node4", 1), newExpectMember(4, "node4", 9), newChangeMember(clusterpb.ChangeMember_ACTION_PROMOTE, 3, 0))
-	c.requireRefused(bulkmoverpb.Refusal_REASON_NOT_FOUND, newChangeMember(clusterpb.ChangeMember_ACTION_ADD_LEARNER, 9, 9))
+	c.requireRefused(messagepb.Refusal_REASON_NOT_FOUND, newChangeMember(clusterpb.ChangeMember_ACTION_ADD_LEARNER, 9, 9))
 	c.requireAccepted(newChangeMember(clusterpb.ChangeMember_ACTION_ADD_LEARNER, 3, 30))
 	if HasMajority(c.GetMembers(), func(member *clusterpb.Member) bool { return member.NodeId != 1 }) {
 		t.Fatal("a learner and one of two voters count as a majority")
 	}
-	c.requireRefused(bulkmoverpb.Refusal_REASON_UNAVAILABLE, newChangeMember(clusterpb.ChangeMember_ACTION_PROMOTE, 3, 31))
+	c.requireRefused(messagepb.Refusal_REASON_UNAVAILABLE, newChangeMember(clusterpb.ChangeMember_ACTION_PROMOTE, 3, 31))
 	c.requireAccepted(newChangeMember(clusterpb.ChangeMember_ACTION_PROMOTE, 3, 30), newChangeMember(clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, 1, 1),
 		newChangeMember(clusterpb.ChangeMember_ACTION_RETIRE_REPLICA, 2, 2))
 	c.requireRefused(invalid, newChangeMember(clusterpb.ChangeMember_ACTION_RETIRE_REPLICA, 3, 30), newChangeMember(clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, 3, 30))

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 type command = clusterpb.Command
@@ -23,7 +23,7 @@ func newDrop(name string, id uint64) *command {
 }
 
 func newSpec(name string, id uint64) *clusterpb.MoveSpec {
-	destination := &clusterpb.GroupAddress{Id: 2, Nodes: []*bulkmoverpb.NodeAddress{{Id: 7, Address: "node7"}}}
+	destination := &clusterpb.GroupAddress{Id: 2, Nodes: []*messagepb.NodeAddress{{Id: 7, Address: "node7"}}}
 	return &clusterpb.MoveSpec{Id: id, Partition: name, Destination: destination, Revision: 1}
 }
 
@@ -88,7 +88,7 @@ func newDiscard(name string, id uint64, failure string) *command {
 }
 
 func newExpectMember(nodeID uint64, address string, replacedID uint64) *command {
-	expect := &clusterpb.ExpectMember{Node: &bulkmoverpb.NodeAddress{Id: nodeID, Address: address}, ReplacesNodeId: replacedID}
+	expect := &clusterpb.ExpectMember{Node: &messagepb.NodeAddress{Id: nodeID, Address: address}, ReplacesNodeId: replacedID}
 	return &command{Kind: &clusterpb.Command_ExpectMember{ExpectMember: expect}}
 }
 
@@ -124,7 +124,7 @@ func (c *testCatalog) applyChecked(applied *command) (Effect, error) {
 	c.index++
 	effect, err := c.Apply(c.index, applied)
 	after := c.encodeState()
-	if err != nil && (bulkmoverpb.GetRefusal(err) == nil || effect != Effect{} || !bytes.Equal(before, after)) {
+	if err != nil && (messagepb.GetRefusal(err) == nil || effect != Effect{} || !bytes.Equal(before, after)) {
 		c.t.Fatalf("{%v} failed with %v, but is no refusal, has effect %+v or changed the state to {%v}", applied, err, effect, c.state)
 	}
 	restored, decodeError := Decode(after)
@@ -149,10 +149,10 @@ func (c *testCatalog) requireAccepted(commands ...*command) (effect Effect) {
 	return effect
 }
 
-func (c *testCatalog) requireRefused(reason bulkmoverpb.Refusal_Reason, commands ...*command) {
+func (c *testCatalog) requireRefused(reason messagepb.Refusal_Reason, commands ...*command) {
 	c.t.Helper()
 	for _, applied := range commands {
-		if _, err := c.applyChecked(applied); err == nil || bulkmoverpb.GetRefusal(err).Reason != reason {
+		if _, err := c.applyChecked(applied); err == nil || messagepb.GetRefusal(err).Reason != reason {
 			c.t.Fatalf("{%v} gave %v, expected %v", applied, err, reason)
 		}
 	}

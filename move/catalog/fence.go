@@ -5,15 +5,15 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // encodeFence returns the fence of a partition that the group owns: the ID of the move or creation that made
 // the group its owner, and the log index of the last AdvanceFence since then. The cluster uses no ID twice,
 // so a fence never returns, and a move does not need to carry it.
 func encodeFence(record *clusterpb.PartitionRecord) []byte {
-	fence := make([]byte, 0, bulkmoverpb.FenceBytes)
+	fence := make([]byte, 0, messagepb.FenceBytes)
 	fence = binary.BigEndian.AppendUint64(fence, cmp.Or(record.Incoming.GetId(), record.StoreId))
 	return binary.BigEndian.AppendUint64(fence, record.FenceIndex)
 }
@@ -42,7 +42,7 @@ func (c *Catalog) admitWrite(write *clusterpb.Write) (Effect, error) {
 	}
 	if len(write.GetFence()) > 0 {
 		if fence := encodeFence(c.state.Partitions[write.Partition]); !bytes.Equal(write.Fence, fence) {
-			return Effect{}, bulkmoverpb.NewStaleFenceRefusal(write.Partition, fence)
+			return Effect{}, messagepb.NewStaleFenceRefusal(write.Partition, fence)
 		}
 	}
 	return Effect{StoreID: owned.StoreID, IsStoreCommand: true}, nil

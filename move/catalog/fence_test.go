@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 func newAdvanceFence(name string) *command {
@@ -28,7 +28,7 @@ func TestEarlierFenceIsNeverAcceptedAgain(t *testing.T) {
 		c.requireAccepted(newFencedWrite("p", fence), newWrite("p"))
 		for _, earlier := range earlierFences {
 			_, err := c.applyChecked(newFencedWrite("p", earlier))
-			if refusal := bulkmoverpb.GetRefusal(err); refusal.IsRetryable() || !bytes.Equal(refusal.GetCurrentFence(), fence) {
+			if refusal := messagepb.GetRefusal(err); refusal.IsRetryable() || !bytes.Equal(refusal.GetCurrentFence(), fence) {
 				t.Fatalf("a write with fence %x gave %v; expected a final refusal with fence %x", earlier, err, fence)
 			}
 		}
@@ -40,13 +40,13 @@ func TestEarlierFenceIsNeverAcceptedAgain(t *testing.T) {
 	requireNewFence()
 
 	c.requireAccepted(newAdvanceFence("p"), newPutMove(newSpec("p", 2)), newFreeze(2))
-	c.requireRefused(bulkmoverpb.Refusal_REASON_CUTOVER, newAdvanceFence("p"))
+	c.requireRefused(messagepb.Refusal_REASON_CUTOVER, newAdvanceFence("p"))
 	c.requireAccepted(newAbort("p", 2), newMarkDelivered(2))
 	requireNewFence()
 
 	// A reverse move brings the partition back into the same store.
 	c.completeMove("p", 3)
-	c.requireRefused(bulkmoverpb.Refusal_REASON_MOVED, newAdvanceFence("p"))
+	c.requireRefused(messagepb.Refusal_REASON_MOVED, newAdvanceFence("p"))
 	c.requireAccepted(newBegin("p", 4, 3), newIngest("p", 4, 1), newActivate("p", 4))
 	requireNewFence()
 

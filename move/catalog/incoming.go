@@ -3,8 +3,8 @@ package catalog
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // The store of a restarted copy has the ID restartedStoreIDBase plus the restart's log index. Every other
@@ -22,7 +22,7 @@ func (c *Catalog) getIncoming(name string, id uint64) *clusterpb.PartitionRecord
 // newIncomingEndedRefusal explains why move id is not bringing name here.
 func (c *Catalog) newIncomingEndedRefusal(name string, id uint64) error {
 	if incoming := c.state.Partitions[name].GetIncoming(); incoming.GetId() == id && incoming.GetFailure() != "" {
-		return bulkmoverpb.NewInvalid("the destination gave move %d up: %s", id, incoming.Failure)
+		return messagepb.NewInvalid("the destination gave move %d up: %s", id, incoming.Failure)
 	}
 	return newEndedRefusal(id)
 }
@@ -84,7 +84,7 @@ func (c *Catalog) ingest(command *clusterpb.Ingest) (Effect, error) {
 		return Effect{}, err
 	}
 	if command.StoreId != 0 && command.StoreId != record.StoreId {
-		return Effect{}, bulkmoverpb.NewUnavailable("store %d has replaced store %d of move %d", record.StoreId, command.StoreId, command.MoveId)
+		return Effect{}, messagepb.NewUnavailable("store %d has replaced store %d of move %d", record.StoreId, command.StoreId, command.MoveId)
 	}
 	record.Incoming.PreparedAttempt = max(record.Incoming.PreparedAttempt, command.PrepareAttempt)
 	return Effect{StoreID: record.StoreId, IsStoreCommand: true}, nil
@@ -98,7 +98,7 @@ func (c *Catalog) activate(index uint64, command *clusterpb.Activate) (Effect, e
 		// A committed move is never discarded, so an earlier Activate ended it.
 		return Effect{}, nil
 	case record.GetIncoming().GetPreparedAttempt() == 0:
-		return Effect{}, bulkmoverpb.NewInvalid("move %d is not prepared at the destination", id)
+		return Effect{}, messagepb.NewInvalid("move %d is not prepared at the destination", id)
 	}
 	c.endRetention(record.StoreId)
 	record.State, record.Redirect = Serving, nil
@@ -121,7 +121,7 @@ func (c *Catalog) discardIncoming(command *clusterpb.DiscardIncoming) (Effect, e
 		return Effect{}, nil
 	}
 	if command.Failure != "" && record.Incoming.PreparedAttempt != 0 {
-		return Effect{}, bulkmoverpb.NewInvalid("move %d is prepared, so only its source can end it", id)
+		return Effect{}, messagepb.NewInvalid("move %d is prepared, so only its source can end it", id)
 	}
 	c.state.Partitions[name] = &clusterpb.PartitionRecord{
 		Epoch:     getRedirectEpoch(record),

@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // A kept copy is the store that a completed move has left at its source. A reverse move applies the later
@@ -44,7 +44,7 @@ func (c *Catalog) selectIfUnused(id uint64) uint64 {
 func (c *Catalog) beginReverseMove(command *clusterpb.BeginIncoming) (Effect, error) {
 	reversed := c.state.Moves[command.ReversesMoveId]
 	if !isRetainingSource(reversed) || reversed.Spec.Partition != command.Partition {
-		return Effect{}, bulkmoverpb.NewInvalid("the source of move %d no longer holds its copy", command.ReversesMoveId)
+		return Effect{}, messagepb.NewInvalid("the source of move %d no longer holds its copy", command.ReversesMoveId)
 	}
 	effect := c.installIncomingStore(reversed.StoreId, command)
 	if !command.PreservesPreviousMove {
@@ -61,7 +61,7 @@ func (c *Catalog) beginReverseMove(command *clusterpb.BeginIncoming) (Effect, er
 func (c *Catalog) releaseSource(command *clusterpb.ReleaseSource) (Effect, error) {
 	move := c.state.Moves[command.GetMoveId()]
 	if !isRetainingSource(move) {
-		return Effect{}, bulkmoverpb.NewInvalid("move %d has no source copy to release", command.GetMoveId())
+		return Effect{}, messagepb.NewInvalid("move %d has no source copy to release", command.GetMoveId())
 	}
 	move.Finished = true
 	return Effect{RemovedStoreID: c.selectIfUnused(move.StoreId)}, nil

@@ -3,7 +3,7 @@ package catalog
 import (
 	"testing"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // newReversingCatalog returns a catalog in which move 6 reverses move 5, into the kept store 1.
@@ -68,7 +68,7 @@ func TestRedirectLastsUntilOwnershipReturns(t *testing.T) {
 		requireRedirect := func(group, epoch uint64) {
 			t.Helper()
 			_, err := c.ResolveWrite("p")
-			if route := bulkmoverpb.GetRefusal(err).GetRoute(); route.GetGroup() != group || route.GetEpoch() != epoch {
+			if route := messagepb.GetRefusal(err).GetRoute(); route.GetGroup() != group || route.GetEpoch() != epoch {
 				t.Fatalf("a write gave %v with route {%v}, expected group %d at epoch %d", err, route, group, epoch)
 			}
 		}

@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // GetMembers returns the members in order of node ID.
@@ -42,20 +42,20 @@ func HasMajority(members []*clusterpb.Member, isCounted func(*clusterpb.Member) 
 func (c *Catalog) expectMember(command *clusterpb.ExpectMember) error {
 	node, replacedID := command.GetNode(), command.GetReplacesNodeId()
 	if node.GetId() == 0 || node.GetAddress() == "" {
-		return bulkmoverpb.NewInvalid("a new node needs an ID above 0 and an address")
+		return messagepb.NewInvalid("a new node needs an ID above 0 and an address")
 	}
 	for _, member := range c.state.Members {
 		switch {
 		case member.NodeId == node.Id && member.Address == node.Address:
 			return nil
 		case member.NodeId == node.Id || member.Address == node.Address:
-			return bulkmoverpb.NewInvalid("node %d at %s is already a member", member.NodeId, member.Address)
+			return messagepb.NewInvalid("node %d at %s is already a member", member.NodeId, member.Address)
 		case replacedID != 0 && member.ReplacesNodeId == replacedID:
-			return bulkmoverpb.NewInvalid("node %d is already replacing node %d", member.NodeId, replacedID)
+			return messagepb.NewInvalid("node %d is already replacing node %d", member.NodeId, replacedID)
 		}
 	}
 	if replacedID != 0 && FindMember(c.state.Members, replacedID) == nil {
-		return bulkmoverpb.NewInvalid("node %d is not a member", replacedID)
+		return messagepb.NewInvalid("node %d is not a member", replacedID)
 	}
 	c.state.Members = append(c.state.Members, &clusterpb.Member{NodeId: node.Id, Address: node.Address, ReplacesNodeId: replacedID})
 	slices.SortFunc(c.state.Members, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
@@ -65,7 +65,7 @@ func (c *Catalog) expectMember(command *clusterpb.ExpectMember) error {
 func (c *Catalog) changeMember(command *clusterpb.ChangeMember) error {
 	member := FindMember(c.state.Members, command.GetNodeId())
 	if member == nil {
-		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_FOUND, nil, "node %d is not a member", command.GetNodeId())
+		return messagepb.NewRefusal(messagepb.Refusal_REASON_NOT_FOUND, nil, "node %d is not a member", command.GetNodeId())
 	}
 	if command.Action == clusterpb.ChangeMember_ACTION_ADD_LEARNER && member.ReplicaId == 0 {
 		member.ReplicaId = command.ReplicaId
@@ -74,7 +74,7 @@ func (c *Catalog) changeMember(command *clusterpb.ChangeMember) error {
 	hasOtherVoter := slices.ContainsFunc(c.state.Members, func(other *clusterpb.Member) bool { return other.Voter && other != member })
 	switch action := command.Action; {
 	case member.ReplicaId != command.ReplicaId:
-		return bulkmoverpb.NewUnavailable("node %d has replica ID %x, not %x", member.NodeId, member.ReplicaId, command.ReplicaId)
+		return messagepb.NewUnavailable("node %d has replica ID %x, not %x", member.NodeId, member.ReplicaId, command.ReplicaId)
 	case action == clusterpb.ChangeMember_ACTION_PROMOTE && member.ReplicaId != 0:
 		member.Voter = true
 	case action == clusterpb.ChangeMember_ACTION_RETIRE_REPLICA && hasOtherVoter:
@@ -87,7 +87,7 @@ func (c *Catalog) changeMember(command *clusterpb.ChangeMember) error {
 			}
 		}
 	default:
-		return bulkmoverpb.NewInvalid("%s does not apply to node %d, or would leave the group no voter", action, member.NodeId)
+		return messagepb.NewInvalid("%s does not apply to node %d, or would leave the group no voter", action, member.NodeId)
 	}
 	return nil
 }

@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // Short names for the decisions of an outgoing move. A decision never changes once it is made.
@@ -20,7 +20,7 @@ const (
 func (c *Catalog) putMove(spec *clusterpb.MoveSpec) (Effect, error) {
 	if move := c.state.Moves[spec.GetId()]; move != nil {
 		if spec.GetPartition() != move.Spec.Partition || spec.GetDestination().GetId() != move.Spec.Destination.GetId() {
-			return Effect{}, bulkmoverpb.NewInvalid("move %d takes partition %q to group %d", move.Spec.Id, move.Spec.Partition, move.Spec.Destination.GetId())
+			return Effect{}, messagepb.NewInvalid("move %d takes partition %q to group %d", move.Spec.Id, move.Spec.Partition, move.Spec.Destination.GetId())
 		}
 		if spec.Revision > move.Spec.Revision {
 			move.Spec = proto.CloneOf(spec)
@@ -32,11 +32,11 @@ func (c *Catalog) putMove(spec *clusterpb.MoveSpec) (Effect, error) {
 	case spec.GetId() <= record.GetHighestId():
 		return Effect{}, newEndedRefusal(spec.GetId())
 	case record.GetOutgoingMoveId() != 0:
-		return Effect{}, bulkmoverpb.NewInvalid("partition %q is being moved by move %d", spec.Partition, record.OutgoingMoveId)
+		return Effect{}, messagepb.NewInvalid("partition %q is being moved by move %d", spec.Partition, record.OutgoingMoveId)
 	case record.GetState() != Serving:
-		return Effect{}, bulkmoverpb.NewInvalid("the source group does not own partition %q", spec.Partition)
+		return Effect{}, messagepb.NewInvalid("the source group does not own partition %q", spec.Partition)
 	case spec.ReversesMoveId != 0 && spec.ReversesMoveId != record.Incoming.GetId():
-		return Effect{}, bulkmoverpb.NewInvalid("move %d is not the latest move of partition %q", spec.ReversesMoveId, spec.Partition)
+		return Effect{}, messagepb.NewInvalid("move %d is not the latest move of partition %q", spec.ReversesMoveId, spec.Partition)
 	}
 	move := &clusterpb.OutgoingMove{
 		Spec:       proto.CloneOf(spec),
@@ -62,7 +62,7 @@ func (c *Catalog) addMove(move *clusterpb.OutgoingMove) {
 }
 
 func newEndedRefusal(moveID uint64) error {
-	return bulkmoverpb.NewInvalid("move %d has ended", moveID)
+	return messagepb.NewInvalid("move %d has ended", moveID)
 }
 
 // getUndecidedMove returns move id and its partition if the move's attempt in force is attempt.
@@ -72,7 +72,7 @@ func (c *Catalog) getUndecidedMove(id, attempt uint64) (*clusterpb.OutgoingMove,
 		return nil, nil, newEndedRefusal(id)
 	}
 	if move.Attempt != attempt {
-		return nil, nil, bulkmoverpb.NewInvalid("move %d is at cutover attempt %d, not %d", id, move.Attempt, attempt)
+		return nil, nil, messagepb.NewInvalid("move %d is at cutover attempt %d, not %d", id, move.Attempt, attempt)
 	}
 	return move, c.state.Partitions[move.Spec.Partition], nil
 }
@@ -83,7 +83,7 @@ func (c *Catalog) freeze(index uint64, command *clusterpb.Freeze) (Effect, error
 		return Effect{}, err
 	}
 	if options := move.Spec.Options; options.GetPaused() || options.GetHoldCutover() {
-		return Effect{}, bulkmoverpb.NewInvalid("move %d is paused or holds its cutover", command.MoveId)
+		return Effect{}, messagepb.NewInvalid("move %d is paused or holds its cutover", command.MoveId)
 	}
 	move.Attempt, move.FrozenUnixMs = index, command.UnixMs
 	record.State = Frozen
@@ -106,7 +106,7 @@ func (c *Catalog) commitMove(command *clusterpb.CommitMove) error {
 		return err
 	}
 	if record.State != Frozen {
-		return bulkmoverpb.NewInvalid("move %d is not in a cutover", command.MoveId)
+		return messagepb.NewInvalid("move %d is not in a cutover", command.MoveId)
 	}
 	move.Decision, move.Summary, move.DestinationSummary = Committed, proto.CloneOf(command.Summary), proto.CloneOf(command.DestinationSummary)
 	move.LeftBehindNodeIds = slices.Clone(command.LeftBehindNodeIds)
@@ -129,7 +129,7 @@ func (c *Catalog) abortMove(command *clusterpb.AbortMove) error {
 			Spec: proto.CloneOf(spec), Decision: Aborted, AbortReason: command.Reason, Delivered: true, Finished: true,
 		})
 	case move.Decision == Committed:
-		return bulkmoverpb.NewInvalid("move %d has committed", spec.Id)
+		return messagepb.NewInvalid("move %d has committed", spec.Id)
 	case move.Decision == Undecided:
 		move.Decision, move.AbortReason, move.Attempt = Aborted, command.Reason, 0
 		record := c.state.Partitions[move.Spec.Partition]
@@ -141,7 +141,7 @@ func (c *Catalog) abortMove(command *clusterpb.AbortMove) error {
 func (c *Catalog) markDelivered(command *clusterpb.MarkDelivered) error {
 	move := c.state.Moves[command.GetMoveId()]
 	if move.GetDecision() == Undecided {
-		return bulkmoverpb.NewInvalid("move %d has no decision to deliver", command.GetMoveId())
+		return messagepb.NewInvalid("move %d has no decision to deliver", command.GetMoveId())
 	}
 	if !move.Delivered {
 		move.Delivered, move.CutoverMs = true, command.CutoverMs

@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // Short names for the lifecycle states of a partition.
@@ -32,14 +32,14 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 		return Ownership{}, newCutoverRefusal(name, newRedirectRoute(record))
 	case record.GetRedirect() != nil:
 		route := newRedirectRoute(record)
-		return Ownership{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, route, "partition %q moved to group %d", name, route.Group)
+		return Ownership{}, messagepb.NewRefusal(messagepb.Refusal_REASON_MOVED, route, "partition %q moved to group %d", name, route.Group)
 	default:
-		return Ownership{}, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil, "this group does not own partition %q", name)
+		return Ownership{}, messagepb.NewRefusal(messagepb.Refusal_REASON_MOVED, nil, "this group does not own partition %q", name)
 	}
 }
 
 // newRedirectRoute returns nil if record has no redirect.
-func newRedirectRoute(record *clusterpb.PartitionRecord) *bulkmoverpb.Route {
+func newRedirectRoute(record *clusterpb.PartitionRecord) *messagepb.Route {
 	if record.Redirect == nil {
 		return nil
 	}
@@ -68,8 +68,8 @@ func (c *Catalog) ResolveWrite(name string) (Ownership, error) {
 	return c.ResolveRead(name)
 }
 
-func newCutoverRefusal(name string, route *bulkmoverpb.Route) error {
-	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_CUTOVER, route, "partition %q is in a cutover", name)
+func newCutoverRefusal(name string, route *messagepb.Route) error {
+	return messagepb.NewRefusal(messagepb.Refusal_REASON_CUTOVER, route, "partition %q is in a cutover", name)
 }
 
 // checkVacant returns a refusal unless creation or move id may give the group a store for name.
@@ -77,13 +77,13 @@ func newCutoverRefusal(name string, route *bulkmoverpb.Route) error {
 func (c *Catalog) checkVacant(name string, id uint64) error {
 	record := c.state.Partitions[name]
 	if id <= record.GetHighestId() {
-		return bulkmoverpb.NewInvalid("operation %d on partition %q has ended; the latest is %d", id, name, record.GetHighestId())
+		return messagepb.NewInvalid("operation %d on partition %q has ended; the latest is %d", id, name, record.GetHighestId())
 	}
 	if store := c.state.Stores[id]; store != nil {
-		return bulkmoverpb.NewInvalid("store %d already holds partition %q", id, store.Partition)
+		return messagepb.NewInvalid("store %d already holds partition %q", id, store.Partition)
 	}
 	if state := record.GetState(); state == Serving || state == Frozen {
-		return bulkmoverpb.NewInvalid("this group already owns partition %q", name)
+		return messagepb.NewInvalid("this group already owns partition %q", name)
 	}
 	return nil
 }
@@ -92,7 +92,7 @@ func (c *Catalog) checkVacant(name string, id uint64) error {
 // because it derives from the leader's machine and every replica must reach the same verdict.
 func (c *Catalog) checkStoreCount(maxStoreCount uint64) error {
 	if count := uint64(len(c.state.Stores)); maxStoreCount != 0 && count >= maxStoreCount {
-		return bulkmoverpb.NewInvalid("the group holds %d partitions, with incoming and kept copies; "+
+		return messagepb.NewInvalid("the group holds %d partitions, with incoming and kept copies; "+
 			"the memory limit and open file limit of its leader permit %d", count, maxStoreCount)
 	}
 	return nil
@@ -138,7 +138,7 @@ func (c *Catalog) dropPartition(command *clusterpb.DropPartition) (Effect, error
 		return Effect{}, nil
 	}
 	if moveID := record.GetOutgoingMoveId(); moveID != 0 {
-		return Effect{}, bulkmoverpb.NewInvalid("partition %q is being moved by move %d", name, moveID)
+		return Effect{}, messagepb.NewInvalid("partition %q is being moved by move %d", name, moveID)
 	}
 	c.state.Partitions[name] = &clusterpb.PartitionRecord{HighestId: id}
 	return Effect{RemovedStoreID: c.selectIfUnused(record.GetStoreId())}, nil

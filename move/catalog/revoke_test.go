@@ -3,8 +3,8 @@ package catalog
 import (
 	"testing"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 func newRevoke(name string, id uint64) *command {
@@ -20,7 +20,7 @@ func TestRevokedMoveKeepsItsStoreAndCannotBePrepared(t *testing.T) {
 		c.requireEffect(newRevoke("p", 5), Effect{})
 	}
 	c.requireRefused(
-		bulkmoverpb.Refusal_REASON_INVALID,
+		messagepb.Refusal_REASON_INVALID,
 		newIngest("p", 5, 1),
 		newBegin("p", 5, 0),
 		newRestart("p", 5, 5),
@@ -30,13 +30,13 @@ func TestRevokedMoveKeepsItsStoreAndCannotBePrepared(t *testing.T) {
 
 	// A move that has not begun is fenced.
 	c.requireAccepted(newRevoke("p", 6))
-	c.requireRefused(bulkmoverpb.Refusal_REASON_INVALID, newBegin("p", 6, 0))
+	c.requireRefused(messagepb.Refusal_REASON_INVALID, newBegin("p", 6, 0))
 }
 
 func TestPreparedOrActivatedMoveCannotBeRevoked(t *testing.T) {
 	c := newTestCatalog(t)
 	c.requireAccepted(newBegin("p", 5, 0), newIngest("p", 5, 1))
-	c.requireRefused(bulkmoverpb.Refusal_REASON_INVALID, newRevoke("p", 5))
+	c.requireRefused(messagepb.Refusal_REASON_INVALID, newRevoke("p", 5))
 	c.requireAccepted(newActivate("p", 5))
-	c.requireRefused(bulkmoverpb.Refusal_REASON_INVALID, newRevoke("p", 5))
+	c.requireRefused(messagepb.Refusal_REASON_INVALID, newRevoke("p", 5))
 }

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
@@ -64,8 +64,8 @@ func (l *leaderRequests) sendIfDue(calls *transfer.Calls, d *destination, move *
 		if followers := slices.DeleteFunc(d.listLiveMembers(), isLeader); len(followers) > 0 {
 			follower := followers[l.sentCount%len(followers)]
 			l.sentCount, l.isPending = l.sentCount+1, true
-			request := &bulkmoverpb.TransferLeaderRequest{NodeId: follower.NodeID}
-			transfer.StartForwardedCall(calls, follower.Address, follower.Report.LeaderNodeId, request, blockingLeaderTimeout, func(*bulkmoverpb.Empty, error) {})
+			request := &messagepb.TransferLeaderRequest{NodeId: follower.NodeID}
+			transfer.StartForwardedCall(calls, follower.Address, follower.Report.LeaderNodeId, request, blockingLeaderTimeout, func(*messagepb.Empty, error) {})
 		}
 	}
 }

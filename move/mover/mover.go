@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
@@ -133,7 +133,7 @@ func (m *Mover) proposeAtSource(command *clusterpb.Command, handle proposalHandl
 func (m *Mover) proposeAtDestination(command *clusterpb.Command, handle proposalHandler) bool {
 	return m.destination.proposeCommand(command, func(response *clusterpb.ProposeResponse, err error) {
 		if isRejection(err) {
-			m.abortMove("%s", getErrorMessage(err))
+			m.abortMove("%s", err)
 		}
 		handle(response, err)
 	})
@@ -196,7 +196,7 @@ func (m *Mover) abortIfTooLarge(requiredBytes uint64) bool {
 }
 
 func getRequiredBytes(source *clusterpb.StoreReport) uint64 {
-	return bulkmoverpb.GetRequiredDiskBytes(source.StoredBytes, source.State.Summary.GetLogicalBytes(), source.State.Summary.GetKeyCount())
+	return messagepb.GetRequiredDiskBytes(source.StoredBytes, source.State.Summary.GetLogicalBytes(), source.State.Summary.GetKeyCount())
 }
 
 // proposeBeginIncoming adds the move's identity to begin, and starts a session for the store that results.
@@ -285,5 +285,5 @@ func newDecisionCommand(move *clusterpb.OutgoingMove) *clusterpb.Command {
 }
 
 func isRejection(err error) bool {
-	return bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_INVALID
+	return messagepb.GetRefusal(err).GetReason() == messagepb.Refusal_REASON_INVALID
 }

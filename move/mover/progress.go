@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
@@ -100,11 +100,11 @@ func (m *Mover) getCopiedBytes() uint64 {
 }
 
 // GetProgress reports the state of the copy. DescribeMove adds what the catalog has decided.
-func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
+func (m *Mover) GetProgress() *messagepb.MoveProgress {
 	source, state := m.sources.GetNewestReport().GetState().GetSummary(), m.destination.state
 	copiedBytes := m.getCopiedBytes()
-	progress := &bulkmoverpb.MoveProgress{
-		State:       bulkmoverpb.MoveState_MOVE_STATE_COPYING,
+	progress := &messagepb.MoveProgress{
+		State:       messagepb.MoveState_MOVE_STATE_COPYING,
 		CopiedBytes: copiedBytes,
 		TotalBytes:  max(source.GetLogicalBytes(), copiedBytes),
 		LimitedBy:   m.findLimit(),
@@ -117,11 +117,11 @@ func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 	progress.PauseAllowanceMs = m.getPauseAllowanceMs(changeIndexRate)
 	switch {
 	case m.findLowDisk() != nil:
-		progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
+		progress.State = messagepb.MoveState_MOVE_STATE_PAUSED
 	case m.isCaughtUp() && m.move.Spec.Options.GetHoldCutover():
-		progress.State = bulkmoverpb.MoveState_MOVE_STATE_READY
+		progress.State = messagepb.MoveState_MOVE_STATE_READY
 	case keyrange.IsFull(state.GetCoverage()):
-		progress.State = bulkmoverpb.MoveState_MOVE_STATE_CATCHING_UP
+		progress.State = messagepb.MoveState_MOVE_STATE_CATCHING_UP
 	}
 	if m.isCaughtUp() {
 		progress.SourceDigest, progress.DestinationDigest = state.Move.ExporterSummary.FormatDigest(), state.Summary.FormatDigest()
@@ -130,7 +130,7 @@ func (m *Mover) GetProgress() *bulkmoverpb.MoveProgress {
 	currentIndex := cmp.Or(m.destination.latest.GetPartition().GetIncoming().GetActivatedIndex(), state.GetAppliedIndex())
 	for _, member := range m.destination.latest.GetMembers() {
 		replica := m.destination.watcher.Find(member.NodeId)
-		progress.Replicas = append(progress.Replicas, &bulkmoverpb.MoveProgress_Replica{
+		progress.Replicas = append(progress.Replicas, &messagepb.MoveProgress_Replica{
 			NodeId: member.NodeId, Live: replica.IsLive, CopiedBytes: replica.Report.GetCopiedBytes(),
 			Current: m.destination.hasApplied(replica, currentIndex),
 		})
@@ -148,7 +148,7 @@ func (m *Mover) findLimit() string {
 	if stalledFor := m.calls.Now.Sub(m.meter.advancedAt); !m.meter.advancedAt.IsZero() && stalledFor > stallTimeout {
 		reason := fmt.Sprintf("stalled for %s", stalledFor.Round(time.Second))
 		if m.session.LastError != nil {
-			reason += ": " + getErrorMessage(m.session.LastError)
+			reason += ": " + m.session.LastError.Error()
 		}
 		return reason
 	}
@@ -170,29 +170,29 @@ func (m *Mover) findLimit() string {
 }
 
 // DescribeMove combines the catalog's record of a move with its mover's report, which may be nil.
-func DescribeMove(move *clusterpb.OutgoingMove, report *bulkmoverpb.MoveProgress) *bulkmoverpb.MoveProgress {
-	progress := &bulkmoverpb.MoveProgress{State: bulkmoverpb.MoveState_MOVE_STATE_COPYING}
+func DescribeMove(move *clusterpb.OutgoingMove, report *messagepb.MoveProgress) *messagepb.MoveProgress {
+	progress := &messagepb.MoveProgress{State: messagepb.MoveState_MOVE_STATE_COPYING}
 	proto.Merge(progress, report)
 	switch {
 	case move.Decision == catalog.Aborted:
-		return &bulkmoverpb.MoveProgress{
-			State: bulkmoverpb.MoveState_MOVE_STATE_ABORTED, AbortReason: move.AbortReason,
+		return &messagepb.MoveProgress{
+			State: messagepb.MoveState_MOVE_STATE_ABORTED, AbortReason: move.AbortReason,
 			CopiedBytes: progress.CopiedBytes, TotalBytes: progress.TotalBytes,
 		}
 	case move.Decision == catalog.Committed:
 		size := move.Summary.GetLogicalBytes()
-		progress = &bulkmoverpb.MoveProgress{
-			State: bulkmoverpb.MoveState_MOVE_STATE_CUTOVER, CopiedBytes: size, TotalBytes: size, CutoverMs: move.CutoverMs,
+		progress = &messagepb.MoveProgress{
+			State: messagepb.MoveState_MOVE_STATE_CUTOVER, CopiedBytes: size, TotalBytes: size, CutoverMs: move.CutoverMs,
 			SourceDigest: move.Summary.FormatDigest(), DestinationDigest: move.DestinationSummary.FormatDigest(),
 			Replicas: progress.Replicas, SourceRetained: !move.Finished, LeftBehindNodeIds: move.LeftBehindNodeIds,
 		}
 		if move.Delivered {
-			progress.State = bulkmoverpb.MoveState_MOVE_STATE_COMPLETED
+			progress.State = messagepb.MoveState_MOVE_STATE_COMPLETED
 		}
 	case move.Attempt != 0:
-		progress.State = bulkmoverpb.MoveState_MOVE_STATE_CUTOVER
+		progress.State = messagepb.MoveState_MOVE_STATE_CUTOVER
 	case move.Spec.Options.GetPaused():
-		progress.State, progress.LimitedBy, progress.Rate = bulkmoverpb.MoveState_MOVE_STATE_PAUSED, "", 0
+		progress.State, progress.LimitedBy, progress.Rate = messagepb.MoveState_MOVE_STATE_PAUSED, "", 0
 	}
 	return progress
 }

@@ -3,7 +3,6 @@ package mover
 import (
 	"time"
 
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -62,5 +61,3 @@ func (p *proposer) failProposal(err error) {
 		p.completeProposal(nil, err)
 	}
 }
-
-func getErrorMessage(err error) string { return status.Convert(err).Message() }

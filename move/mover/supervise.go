@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
 	"github.com/porchester-graph/bulkmover/internal/server/warming"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -34,9 +34,9 @@ func NewSupervisor(
 }
 
 // GetProgress returns the report of the running mover of move id, or nil.
-func (s *Supervisor) GetProgress(id uint64) *bulkmoverpb.MoveProgress {
+func (s *Supervisor) GetProgress(id uint64) *messagepb.MoveProgress {
 	value, _ := s.progress.Load(id)
-	progress, _ := value.(*bulkmoverpb.MoveProgress)
+	progress, _ := value.(*messagepb.MoveProgress)
 	return progress
 }
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // entryOverheadBytes approximates the memory of a decoded command beyond its encoding.
@@ -44,7 +44,7 @@ func (e *Entry) getMemoryBytes() int64 {
 		return 0
 	}
 	mutationCount := len(e.Command.GetWrite().GetMutations())
-	return int64(e.SizeBytes) + entryOverheadBytes + int64(mutationCount)*bulkmoverpb.DecodedElementBytes
+	return int64(e.SizeBytes) + entryOverheadBytes + int64(mutationCount)*messagepb.DecodedElementBytes
 }
 
 // Enqueue appends the store's next command. durableIndex is the store's, or 0 if it is not usable.

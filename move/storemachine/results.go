@@ -5,8 +5,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // A store keeps the result of each write that has an ID, so that the write applies at most once. That rests on
@@ -23,11 +23,11 @@ const GenerationSize = 1 << 17
 // WriteID identifies a write in all of its attempts.
 type WriteID struct {
 	Position uint64
-	Nonce    [bulkmoverpb.NonceBytes]byte
+	Nonce    [messagepb.NonceBytes]byte
 }
 
 // NewWriteID converts an ID that bulkmoverpb.ValidateRequest has accepted.
-func NewWriteID(id *bulkmoverpb.WriteID) WriteID {
+func NewWriteID(id *messagepb.WriteID) WriteID {
 	converted := WriteID{Position: id.Position}
 	copy(converted.Nonce[:], id.Nonce)
 	return converted
@@ -49,7 +49,7 @@ type StoredResult struct {
 }
 
 func (r StoredResult) computeHash() uint64 {
-	var buffer [3*8 + bulkmoverpb.NonceBytes + 1]byte
+	var buffer [3*8 + messagepb.NonceBytes + 1]byte
 	encoded := buffer[:0]
 	for _, number := range [...]uint64{r.Position, r.ID.Position, r.Version} {
 		encoded = binary.BigEndian.AppendUint64(encoded, number)
@@ -76,7 +76,7 @@ func NewWritePosition(creationID uint64) uint64 { return creationID % (1 << 19) 
 
 // IsStaleWriteID reports whether a leader whose copy has table should answer a write with id as stale, without
 // proposing it. A first attempt must leave half a generation for later ones. The copy may lag, which lets more through.
-func IsStaleWriteID(table *clusterpb.ResultTable, id *bulkmoverpb.WriteID, generationSize uint32) bool {
+func IsStaleWriteID(table *clusterpb.ResultTable, id *messagepb.WriteID, generationSize uint32) bool {
 	return id.Position < table.GetFloor() ||
 		id.IsFirstAttempt && table.GetEnd()-min(id.Position, table.GetEnd()) > uint64(generationSize/2)
 }

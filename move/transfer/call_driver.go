@@ -11,6 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
 
@@ -88,7 +89,8 @@ func newCallContext(ctx context.Context, timeout time.Duration) (context.Context
 
 // NewPeerExecutor returns an Executor that sends each call to its address.
 func NewPeerExecutor(pool *transport.Pool) Executor {
-	return func(ctx context.Context, call Call) (proto.Message, error) {
+	return func(ctx context.Context, call Call) (_ proto.Message, err error) {
+		defer func() { err = bulkmoverpb.ConvertFromStatus(err) }()
 		connection, err := pool.Get(call.Address, transport.ClassControl)
 		if err != nil {
 			return nil, err
@@ -117,12 +119,12 @@ func NewPeerExecutor(pool *transport.Pool) Executor {
 			if err == nil {
 				_, err = receiveProgress(stream, call.ReportProgress)
 			}
-			return &bulkmoverpb.Empty{}, err
+			return &messagepb.Empty{}, err
 		case *clusterpb.LimitStagingRateRequest:
 			return peer.LimitStagingRate(ctx, request)
 		case *clusterpb.GetOutgoingMoveRequest:
 			return peer.GetOutgoingMove(ctx, request)
-		case *bulkmoverpb.TransferLeaderRequest:
+		case *messagepb.TransferLeaderRequest:
 			return peer.TransferLeader(ctx, request)
 		default:
 			return nil, fmt.Errorf("no peer method takes a %T", request)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -204,7 +204,7 @@ func (s *Session) AbandonAll() {
 
 func (s *Session) releaseFile(item *Item) {
 	if item.heldFile != nil {
-		StartCall(s.calls, item.exporter, &clusterpb.ReleaseExportRequest{File: item.heldFile}, shortTimeout, func(*bulkmoverpb.Empty, error) {})
+		StartCall(s.calls, item.exporter, &clusterpb.ReleaseExportRequest{File: item.heldFile}, shortTimeout, func(*messagepb.Empty, error) {})
 		item.heldFile = nil
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
@@ -126,7 +126,7 @@ func TestArrivedBytesCountAPartialDownload(t *testing.T) {
 	f := newChunkFixture()
 	f.stepAfter(0, 1)
 	stages := f.finishExport(f.exports[0])
-	f.calls.Deliver(stages[0].ID, &bulkmoverpb.Empty{}, nil)
+	f.calls.Deliver(stages[0].ID, &messagepb.Empty{}, nil)
 	f.calls.DeliverProgress(stages[1].ID, 250)
 	for index, expected := range []uint64{4000, 1000, 0} {
 		if actual := f.GetArrivedBytes(f.receivers[index], nil); actual != expected || f.GetArrivedBytes(f.receivers[index], keyrange.NewFull()) != 0 {
@@ -149,7 +149,7 @@ func (f *chunkFixture) countFilesByLink(t *testing.T, fastReceivers ...int) map[
 			}
 		}
 		for _, index := range fastReceivers {
-			f.calls.Deliver(stages[index].ID, &bulkmoverpb.Empty{}, nil)
+			f.calls.Deliver(stages[index].ID, &messagepb.Empty{}, nil)
 		}
 	}
 	return counts

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
@@ -88,7 +88,7 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 		}
 		stage := &stage{address: address, sender: senders[address]}
 		item.stages = append(item.stages, stage)
-		stage.callID = StartCall(s.calls, address, request, 0, func(_ *bulkmoverpb.Empty, err error) {
+		stage.callID = StartCall(s.calls, address, request, 0, func(_ *messagepb.Empty, err error) {
 			if stage.isStaged = err == nil; stage.isStaged {
 				s.downloadSpeeds.recordProgress(address, &stage.countedBytes, file.Size)
 			}
@@ -115,7 +115,7 @@ func (s *Session) updateStagingRate(item *Item) {
 			continue
 		}
 		request := &clusterpb.LimitStagingRateRequest{StoreId: s.config.ReceiverStoreID, MaxBytesPerSecond: s.MaxBytesPerSecond}
-		callID := StartCall(s.calls, address, request, shortTimeout, func(*bulkmoverpb.Empty, error) {})
+		callID := StartCall(s.calls, address, request, shortTimeout, func(*messagepb.Empty, error) {})
 		s.rateUpdates[address] = rateUpdate{callID, s.calls.Now}
 	}
 }

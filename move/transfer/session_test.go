@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -65,7 +65,7 @@ func TestSparedExporterLosesABacklogAfterASlowDownload(t *testing.T) {
 	}, nil)
 	stages, _ := calls.Drain()
 	calls.Now = calls.Now.Add(3 * time.Second)
-	calls.Deliver(stages[0].ID, &bulkmoverpb.Empty{}, nil)
+	calls.Deliver(stages[0].ID, &messagepb.Empty{}, nil)
 	if next := session.selectChangesExporter(clusterpb.Priority_PRIORITY_MOVE_CHANGES); first.exporter != leaderAddress || next != followerAddress {
 		t.Errorf("the exporters are %v and %v; expected the leader, then the follower", first.exporter, next)
 	}

@@ -107,7 +107,7 @@ func encodeResult(response proto.Message, err error) *bulkmoverpb.ResultBatch_Re
 
 // encodeStatus converts err as gRPC does the error of a unary handler.
 func encodeStatus(err error) []byte {
-	converted, isStatus := status.FromError(err)
+	converted, isStatus := status.FromError(bulkmoverpb.ConvertToStatus(err))
 	if !isStatus {
 		converted = status.FromContextError(err)
 	}

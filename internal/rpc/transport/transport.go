@@ -73,6 +73,7 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.ChainUnaryInterceptor(convertRefusal),
 		// Unlike an interceptor, this runs before any of the request is buffered.
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
 			if err := config.checkCaller(ctx, info.FullMethodName); err != nil {
@@ -81,6 +82,12 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 			return ctx, getConnection(ctx).admitCall(info.FullMethodName)
 		}),
 	}, options...)...)
+}
+
+// convertRefusal gives a refusal of package move its gRPC status.
+func convertRefusal(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	response, err := handler(ctx, request)
+	return response, bulkmoverpb.ConvertToStatus(err)
 }
 
 // NewClientServer is NewServer with the small receive window of clients. Register its services through a CallLimiter.

@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: bulkmoverpb/kv.proto
 
-package bulkmoverpb
+package messagepb
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -1794,7 +1794,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\fAdvanceFence\x12!.bulkmover.v1.AdvanceFenceRequest\x1a\".bulkmover.v1.AdvanceFenceResponse\x12a\n" +
 	"\x10GetWritePosition\x12%.bulkmover.v1.GetWritePositionRequest\x1a&.bulkmover.v1.GetWritePositionResponse\x12=\n" +
 	"\x04Scan\x12\x19.bulkmover.v1.ScanRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12C\n" +
-	"\tMultiplex\x12\x17.bulkmover.v1.CallBatch\x1a\x19.bulkmover.v1.ResultBatch(\x010\x01B7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbb\x06proto3"
+	"\tMultiplex\x12\x17.bulkmover.v1.CallBatch\x1a\x19.bulkmover.v1.ResultBatch(\x010\x01B5Z3github.com/porchester-graph/bulkmover/api/messagepbb\x06proto3"
 
 var (
 	file_bulkmoverpb_kv_proto_rawDescOnce sync.Once

@@ -1,4 +1,4 @@
-package bulkmoverpb
+package messagepb
 
 // FormatHealth returns "down", "lagging" or "current".
 func (n *NodeStatus) FormatHealth() string { return formatHealth(n.GetLive(), n.GetCurrent()) }

@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: bulkmoverpb/admin.proto
 
-package bulkmoverpb
+package messagepb
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -2866,7 +2866,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vReplaceNode\x12 .bulkmover.v1.ReplaceNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12H\n" +
 	"\n" +
 	"RemoveNode\x12\x1f.bulkmover.v1.RemoveNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12P\n" +
-	"\x0eTransferLeader\x12#.bulkmover.v1.TransferLeaderRequest\x1a\x19.bulkmover.v1.GroupStatusB7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbb\x06proto3"
+	"\x0eTransferLeader\x12#.bulkmover.v1.TransferLeaderRequest\x1a\x19.bulkmover.v1.GroupStatusB5Z3github.com/porchester-graph/bulkmover/api/messagepbb\x06proto3"
 
 var (
 	file_bulkmoverpb_admin_proto_rawDescOnce sync.Once

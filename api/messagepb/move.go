@@ -1,4 +1,4 @@
-package bulkmoverpb
+package messagepb
 
 import "strings"
 
