@@ -119,6 +119,42 @@ func (x *DigestSamples) GetByStoreId() map[uint64]*DigestSample {
 	return nil
 }
 
+type GetDigestSamplesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDigestSamplesRequest) Reset() {
+	*x = GetDigestSamplesRequest{}
+	mi := &file_clusterpb_digest_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDigestSamplesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDigestSamplesRequest) ProtoMessage() {}
+
+func (x *GetDigestSamplesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_digest_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDigestSamplesRequest.ProtoReflect.Descriptor instead.
+func (*GetDigestSamplesRequest) Descriptor() ([]byte, []int) {
+	return file_clusterpb_digest_proto_rawDescGZIP(), []int{2}
+}
+
 var File_clusterpb_digest_proto protoreflect.FileDescriptor
 
 const file_clusterpb_digest_proto_rawDesc = "" +
@@ -131,7 +167,8 @@ const file_clusterpb_digest_proto_rawDesc = "" +
 	"\vby_store_id\x18\x01 \x03(\v22.bulkmover.cluster.v1.DigestSamples.ByStoreIdEntryR\tbyStoreId\x1a`\n" +
 	"\x0eByStoreIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x128\n" +
-	"\x05value\x18\x02 \x01(\v2\".bulkmover.cluster.v1.DigestSampleR\x05value:\x028\x01B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\".bulkmover.cluster.v1.DigestSampleR\x05value:\x028\x01\"\x19\n" +
+	"\x17GetDigestSamplesRequestB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_digest_proto_rawDescOnce sync.Once
@@ -145,16 +182,17 @@ func file_clusterpb_digest_proto_rawDescGZIP() []byte {
 	return file_clusterpb_digest_proto_rawDescData
 }
 
-var file_clusterpb_digest_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_clusterpb_digest_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_clusterpb_digest_proto_goTypes = []any{
-	(*DigestSample)(nil),  // 0: bulkmover.cluster.v1.DigestSample
-	(*DigestSamples)(nil), // 1: bulkmover.cluster.v1.DigestSamples
-	nil,                   // 2: bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry
-	(*Summary)(nil),       // 3: bulkmover.cluster.v1.Summary
+	(*DigestSample)(nil),            // 0: bulkmover.cluster.v1.DigestSample
+	(*DigestSamples)(nil),           // 1: bulkmover.cluster.v1.DigestSamples
+	(*GetDigestSamplesRequest)(nil), // 2: bulkmover.cluster.v1.GetDigestSamplesRequest
+	nil,                             // 3: bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry
+	(*Summary)(nil),                 // 4: bulkmover.cluster.v1.Summary
 }
 var file_clusterpb_digest_proto_depIdxs = []int32{
-	3, // 0: bulkmover.cluster.v1.DigestSample.summary:type_name -> bulkmover.cluster.v1.Summary
-	2, // 1: bulkmover.cluster.v1.DigestSamples.by_store_id:type_name -> bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry
+	4, // 0: bulkmover.cluster.v1.DigestSample.summary:type_name -> bulkmover.cluster.v1.Summary
+	3, // 1: bulkmover.cluster.v1.DigestSamples.by_store_id:type_name -> bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry
 	0, // 2: bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry.value:type_name -> bulkmover.cluster.v1.DigestSample
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
@@ -175,7 +213,7 @@ func file_clusterpb_digest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_digest_proto_rawDesc), len(file_clusterpb_digest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2189,7 +2189,7 @@ var File_clusterpb_peer_proto protoreflect.FileDescriptor
 
 const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x17clusterpb/witness.proto\"'\n" +
+	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x17clusterpb/witness.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xa0\a\n" +
 	"\rReplicaStatus\x12\x17\n" +
@@ -2366,30 +2366,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rPRIORITY_MOVE\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_REPAIR\x10\x01\x12\x14\n" +
 	"\x10PRIORITY_CUTOVER\x10\x02\x12\x19\n" +
-	"\x15PRIORITY_MOVE_CHANGES\x10\x032]\n" +
-	"\rRaftTransport\x12L\n" +
-	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x1f.bulkmover.cluster.v1.RaftBatch(\x010\x012\x9a\f\n" +
-	"\x04Peer\x12Z\n" +
-	"\x0eExchangeStatus\x12#.bulkmover.cluster.v1.ReplicaStatus\x1a#.bulkmover.cluster.v1.ReplicaStatus\x12>\n" +
-	"\x04Join\x12!.bulkmover.cluster.v1.JoinRequest\x1a\x13.bulkmover.v1.Empty\x12D\n" +
-	"\fRemoveMember\x12\x1f.bulkmover.v1.RemoveNodeRequest\x1a\x13.bulkmover.v1.Empty\x12J\n" +
-	"\x0eTransferLeader\x12#.bulkmover.v1.TransferLeaderRequest\x1a\x13.bulkmover.v1.Empty\x12K\n" +
-	"\x0fPrepareHandover\x12#.bulkmover.v1.TransferLeaderRequest\x1a\x13.bulkmover.v1.Empty\x12H\n" +
-	"\tWarmCache\x12&.bulkmover.cluster.v1.WarmCacheRequest\x1a\x13.bulkmover.v1.Empty\x12O\n" +
-	"\aPropose\x12\x1d.bulkmover.cluster.v1.Command\x1a%.bulkmover.cluster.v1.ProposeResponse\x12X\n" +
-	"\x0eGetGroupStatus\x12+.bulkmover.cluster.v1.GetGroupStatusRequest\x1a\x19.bulkmover.v1.GroupStatus\x12k\n" +
-	"\x12DescribePartitions\x12/.bulkmover.cluster.v1.DescribePartitionsRequest\x1a$.bulkmover.v1.ListPartitionsResponse\x12n\n" +
-	"\x0fGetOutgoingMove\x12,.bulkmover.cluster.v1.GetOutgoingMoveRequest\x1a-.bulkmover.cluster.v1.GetOutgoingMoveResponse\x12b\n" +
-	"\vVerifyStore\x12(.bulkmover.cluster.v1.VerifyStoreRequest\x1a).bulkmover.cluster.v1.VerifyStoreResponse\x12L\n" +
-	"\x10GetDigestSamples\x12\x13.bulkmover.v1.Empty\x1a#.bulkmover.cluster.v1.DigestSamples\x12X\n" +
-	"\n" +
-	"WatchStore\x12'.bulkmover.cluster.v1.WatchStoreRequest\x1a!.bulkmover.cluster.v1.StoreReport\x12_\n" +
-	"\n" +
-	"SplitRange\x12'.bulkmover.cluster.v1.SplitRangeRequest\x1a(.bulkmover.cluster.v1.SplitRangeResponse\x12S\n" +
-	"\x06Export\x12#.bulkmover.cluster.v1.ExportRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12P\n" +
-	"\rReleaseExport\x12*.bulkmover.cluster.v1.ReleaseExportRequest\x1a\x13.bulkmover.v1.Empty\x12Y\n" +
-	"\tStageFile\x12&.bulkmover.cluster.v1.StageFileRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12V\n" +
-	"\x10LimitStagingRate\x12-.bulkmover.cluster.v1.LimitStagingRateRequest\x1a\x13.bulkmover.v1.EmptyB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x15PRIORITY_MOVE_CHANGES\x10\x03B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_peer_proto_rawDescOnce sync.Once
@@ -2406,60 +2383,53 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_clusterpb_peer_proto_goTypes = []any{
-	(Priority)(0),                            // 0: bulkmover.cluster.v1.Priority
-	(*RaftBatch)(nil),                        // 1: bulkmover.cluster.v1.RaftBatch
-	(*ReplicaStatus)(nil),                    // 2: bulkmover.cluster.v1.ReplicaStatus
-	(*PacingReport)(nil),                     // 3: bulkmover.cluster.v1.PacingReport
-	(*ReplicaMetadata)(nil),                  // 4: bulkmover.cluster.v1.ReplicaMetadata
-	(*WarmCacheRequest)(nil),                 // 5: bulkmover.cluster.v1.WarmCacheRequest
-	(*JoinRequest)(nil),                      // 6: bulkmover.cluster.v1.JoinRequest
-	(*ProposeResponse)(nil),                  // 7: bulkmover.cluster.v1.ProposeResponse
-	(*GetGroupStatusRequest)(nil),            // 8: bulkmover.cluster.v1.GetGroupStatusRequest
-	(*DescribePartitionsRequest)(nil),        // 9: bulkmover.cluster.v1.DescribePartitionsRequest
-	(*GetOutgoingMoveRequest)(nil),           // 10: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*GetOutgoingMoveResponse)(nil),          // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*VerifyStoreRequest)(nil),               // 12: bulkmover.cluster.v1.VerifyStoreRequest
-	(*VerifyStoreResponse)(nil),              // 13: bulkmover.cluster.v1.VerifyStoreResponse
-	(*WatchStoreRequest)(nil),                // 14: bulkmover.cluster.v1.WatchStoreRequest
-	(*StoreReport)(nil),                      // 15: bulkmover.cluster.v1.StoreReport
-	(*ChangeBacklog)(nil),                    // 16: bulkmover.cluster.v1.ChangeBacklog
-	(*SplitRangeRequest)(nil),                // 17: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),               // 18: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),                    // 19: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),                   // 20: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),             // 21: bulkmover.cluster.v1.ReleaseExportRequest
-	(*EncodedPeerAddress)(nil),               // 22: bulkmover.cluster.v1.EncodedPeerAddress
-	(*StageFileRequest)(nil),                 // 23: bulkmover.cluster.v1.StageFileRequest
-	(*LimitStagingRateRequest)(nil),          // 24: bulkmover.cluster.v1.LimitStagingRateRequest
-	(*CallProgress)(nil),                     // 25: bulkmover.cluster.v1.CallProgress
-	(*ApplyRepairRequest)(nil),               // 26: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                                      // 27: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	nil,                                      // 28: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	(*WarmCacheRequest_Reads)(nil),           // 29: bulkmover.cluster.v1.WarmCacheRequest.Reads
-	(*ExportRequest_Changes)(nil),            // 30: bulkmover.cluster.v1.ExportRequest.Changes
-	(*Member)(nil),                           // 31: bulkmover.cluster.v1.Member
-	(*messagepb.NodeStatus)(nil),             // 32: bulkmover.v1.NodeStatus
-	(*LeadershipReport)(nil),                 // 33: bulkmover.cluster.v1.LeadershipReport
-	(*LogState)(nil),                         // 34: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),                     // 35: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),                     // 36: bulkmover.cluster.v1.OutgoingMove
-	(*messagepb.MoveProgress)(nil),           // 37: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                          // 38: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),                  // 39: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),                      // 40: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                       // 41: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                         // 42: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                         // 43: bulkmover.cluster.v1.Transfer
-	(*File)(nil),                             // 44: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),                // 45: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),                    // 46: bulkmover.cluster.v1.SnapshotBound
-	(*messagepb.RemoveNodeRequest)(nil),      // 47: bulkmover.v1.RemoveNodeRequest
-	(*messagepb.TransferLeaderRequest)(nil),  // 48: bulkmover.v1.TransferLeaderRequest
-	(*Command)(nil),                          // 49: bulkmover.cluster.v1.Command
-	(*messagepb.Empty)(nil),                  // 50: bulkmover.v1.Empty
-	(*messagepb.GroupStatus)(nil),            // 51: bulkmover.v1.GroupStatus
-	(*messagepb.ListPartitionsResponse)(nil), // 52: bulkmover.v1.ListPartitionsResponse
-	(*DigestSamples)(nil),                    // 53: bulkmover.cluster.v1.DigestSamples
+	(Priority)(0),                     // 0: bulkmover.cluster.v1.Priority
+	(*RaftBatch)(nil),                 // 1: bulkmover.cluster.v1.RaftBatch
+	(*ReplicaStatus)(nil),             // 2: bulkmover.cluster.v1.ReplicaStatus
+	(*PacingReport)(nil),              // 3: bulkmover.cluster.v1.PacingReport
+	(*ReplicaMetadata)(nil),           // 4: bulkmover.cluster.v1.ReplicaMetadata
+	(*WarmCacheRequest)(nil),          // 5: bulkmover.cluster.v1.WarmCacheRequest
+	(*JoinRequest)(nil),               // 6: bulkmover.cluster.v1.JoinRequest
+	(*ProposeResponse)(nil),           // 7: bulkmover.cluster.v1.ProposeResponse
+	(*GetGroupStatusRequest)(nil),     // 8: bulkmover.cluster.v1.GetGroupStatusRequest
+	(*DescribePartitionsRequest)(nil), // 9: bulkmover.cluster.v1.DescribePartitionsRequest
+	(*GetOutgoingMoveRequest)(nil),    // 10: bulkmover.cluster.v1.GetOutgoingMoveRequest
+	(*GetOutgoingMoveResponse)(nil),   // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*VerifyStoreRequest)(nil),        // 12: bulkmover.cluster.v1.VerifyStoreRequest
+	(*VerifyStoreResponse)(nil),       // 13: bulkmover.cluster.v1.VerifyStoreResponse
+	(*WatchStoreRequest)(nil),         // 14: bulkmover.cluster.v1.WatchStoreRequest
+	(*StoreReport)(nil),               // 15: bulkmover.cluster.v1.StoreReport
+	(*ChangeBacklog)(nil),             // 16: bulkmover.cluster.v1.ChangeBacklog
+	(*SplitRangeRequest)(nil),         // 17: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),        // 18: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),             // 19: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),            // 20: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),      // 21: bulkmover.cluster.v1.ReleaseExportRequest
+	(*EncodedPeerAddress)(nil),        // 22: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),          // 23: bulkmover.cluster.v1.StageFileRequest
+	(*LimitStagingRateRequest)(nil),   // 24: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*CallProgress)(nil),              // 25: bulkmover.cluster.v1.CallProgress
+	(*ApplyRepairRequest)(nil),        // 26: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                               // 27: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	nil,                               // 28: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	(*WarmCacheRequest_Reads)(nil),    // 29: bulkmover.cluster.v1.WarmCacheRequest.Reads
+	(*ExportRequest_Changes)(nil),     // 30: bulkmover.cluster.v1.ExportRequest.Changes
+	(*Member)(nil),                    // 31: bulkmover.cluster.v1.Member
+	(*messagepb.NodeStatus)(nil),      // 32: bulkmover.v1.NodeStatus
+	(*LeadershipReport)(nil),          // 33: bulkmover.cluster.v1.LeadershipReport
+	(*LogState)(nil),                  // 34: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),              // 35: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),              // 36: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),    // 37: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                   // 38: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),           // 39: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 40: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                // 41: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                  // 42: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 43: bulkmover.cluster.v1.Transfer
+	(*File)(nil),                      // 44: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 45: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 46: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	31, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
@@ -2501,46 +2471,8 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	45, // 36: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
 	45, // 37: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
 	46, // 38: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	1,  // 39: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 40: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
-	6,  // 41: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	47, // 42: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	48, // 43: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	48, // 44: bulkmover.cluster.v1.Peer.PrepareHandover:input_type -> bulkmover.v1.TransferLeaderRequest
-	5,  // 45: bulkmover.cluster.v1.Peer.WarmCache:input_type -> bulkmover.cluster.v1.WarmCacheRequest
-	49, // 46: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	8,  // 47: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	9,  // 48: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	10, // 49: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	12, // 50: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	50, // 51: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.v1.Empty
-	14, // 52: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	17, // 53: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	19, // 54: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	21, // 55: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	23, // 56: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	24, // 57: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
-	1,  // 58: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
-	2,  // 59: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	50, // 60: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	50, // 61: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	50, // 62: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	50, // 63: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
-	50, // 64: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
-	7,  // 65: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	51, // 66: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	52, // 67: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	11, // 68: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	13, // 69: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	53, // 70: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
-	15, // 71: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	18, // 72: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	25, // 73: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	50, // 74: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	25, // 75: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	50, // 76: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	58, // [58:77] is the sub-list for method output_type
-	39, // [39:58] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
 	39, // [39:39] is the sub-list for extension extendee
 	0,  // [0:39] is the sub-list for field type_name
@@ -2552,7 +2484,6 @@ func file_clusterpb_peer_proto_init() {
 		return
 	}
 	file_clusterpb_catalog_proto_init()
-	file_clusterpb_digest_proto_init()
 	file_clusterpb_leadership_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_witness_proto_init()
@@ -2573,7 +2504,7 @@ func file_clusterpb_peer_proto_init() {
 			NumEnums:      1,
 			NumMessages:   30,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   0,
 		},
 		GoTypes:           file_clusterpb_peer_proto_goTypes,
 		DependencyIndexes: file_clusterpb_peer_proto_depIdxs,

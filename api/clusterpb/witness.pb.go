@@ -363,9 +363,7 @@ const file_clusterpb_witness_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\x12!\n" +
-	"\ffence_reason\x18\x05 \x01(\tR\vfenceReason2x\n" +
-	"\x0eControlWitness\x12f\n" +
-	"\x10GetGroupProgress\x12-.bulkmover.cluster.v1.GetGroupProgressRequest\x1a#.bulkmover.cluster.v1.GroupProgressB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\ffence_reason\x18\x05 \x01(\tR\vfenceReasonB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_witness_proto_rawDescOnce sync.Once
@@ -390,10 +388,8 @@ var file_clusterpb_witness_proto_goTypes = []any{
 var file_clusterpb_witness_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.GroupProgress.acknowledged_states:type_name -> bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
 	0, // 1: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	3, // 2: bulkmover.cluster.v1.ControlWitness.GetGroupProgress:input_type -> bulkmover.cluster.v1.GetGroupProgressRequest
-	2, // 3: bulkmover.cluster.v1.ControlWitness.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -412,7 +408,7 @@ func file_clusterpb_witness_proto_init() {
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_clusterpb_witness_proto_goTypes,
 		DependencyIndexes: file_clusterpb_witness_proto_depIdxs,

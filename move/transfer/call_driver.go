@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
@@ -98,7 +99,7 @@ func NewPeerExecutor(pool *transport.Pool) Executor {
 		if call.UnreachableLeaderID != 0 {
 			ctx = transport.WithUnreachableNode(ctx, call.UnreachableLeaderID)
 		}
-		peer := clusterpb.NewPeerClient(connection)
+		peer := clustergrpc.NewPeerClient(connection)
 		switch request := call.Request.(type) {
 		case *clusterpb.Command:
 			return peer.Propose(ctx, request)

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 )
@@ -44,7 +45,7 @@ func (echoKVServer) Batch(context.Context, *bulkmoverpb.BatchRequest) (*bulkmove
 }
 
 type removalServer struct {
-	clusterpb.UnimplementedPeerServer
+	clustergrpc.UnimplementedPeerServer
 }
 
 func (removalServer) RemoveMember(context.Context, *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.Empty, error) {
@@ -69,7 +70,7 @@ func startSplitServer(t *testing.T) *splitServer {
 	clients, peers := NewClientServer(config), NewServer(config)
 	s := &splitServer{t, config.Address, NewConnectionLimiter(budget, slog.New(slog.DiscardHandler)), NewCallLimiter(clients, budget)}
 	bulkmoverpb.RegisterKVServer(s.calls, echoKVServer{&blockingKVServer{}})
-	clusterpb.RegisterPeerServer(peers, removalServer{})
+	clustergrpc.RegisterPeerServer(peers, removalServer{})
 	clientListener, peerListener, _ := SplitListener(s.connections.WrapListener(listener))
 	go func() { _ = clients.Serve(clientListener) }()
 	go func() { _ = peers.Serve(peerListener) }()
@@ -149,7 +150,7 @@ func TestClientsCannotTakeTheDescriptorsOfPeers(t *testing.T) {
 	for range 2 * testConnectionCount {
 		connection, err := newTestPool(t, peerConfig).Get(s.address, ClassControl)
 		requireSuccess(t, err)
-		_, err = clusterpb.NewPeerClient(connection).RemoveMember(t.Context(), &bulkmoverpb.RemoveNodeRequest{})
+		_, err = clustergrpc.NewPeerClient(connection).RemoveMember(t.Context(), &bulkmoverpb.RemoveNodeRequest{})
 		requireSuccess(t, err)
 	}
 	for _, connection := range admitted {
@@ -260,7 +261,7 @@ func TestPauseDelaysClientsButNotPeers(t *testing.T) {
 	connection, err := newTestPool(t, peerConfig).Get(s.address, ClassControl)
 	requireSuccess(t, err)
 	callPeer := func() {
-		_, err := clusterpb.NewPeerClient(connection).RemoveMember(t.Context(), &bulkmoverpb.RemoveNodeRequest{})
+		_, err := clustergrpc.NewPeerClient(connection).RemoveMember(t.Context(), &bulkmoverpb.RemoveNodeRequest{})
 		requireSuccess(t, err)
 	}
 	client, result := s.connectClient(), make(chan error, 1)

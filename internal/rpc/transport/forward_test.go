@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
@@ -36,7 +37,7 @@ func startForwardingGroup(t *testing.T, serve func(ctx context.Context, nodeID u
 		pool, listener := NewPool(config), bufconn.Listen(1<<20)
 		t.Cleanup(pool.Close)
 		server := NewServer(config, grpc.UnaryInterceptor(pool.NewForwarder(g.waitForOtherLeader)))
-		clusterpb.RegisterPeerServer(server, &fakePeer{handle: func(ctx context.Context, _ uint64) error {
+		clustergrpc.RegisterPeerServer(server, &fakePeer{handle: func(ctx context.Context, _ uint64) error {
 			if leaderID := g.leaderID.Load(); leaderID != address.GetNodeID() {
 				route := g.address.NewRoute()
 				route.LeaderAddress = route.Addresses[leaderID-1]

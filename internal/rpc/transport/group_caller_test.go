@@ -12,11 +12,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 type fakePeer struct {
-	clusterpb.UnimplementedPeerServer
+	clustergrpc.UnimplementedPeerServer
 	address   clusterpb.PeerAddress
 	callCount atomic.Uint64
 	// handle returns the error of a call; nil answers it with index 42.
@@ -29,7 +30,7 @@ func (p *fakePeer) Propose(ctx context.Context, _ *clusterpb.Command) (*clusterp
 
 func startPeer(t *testing.T, handle func(ctx context.Context, callCount uint64) error) *fakePeer {
 	peer := &fakePeer{handle: handle}
-	peer.address = startServer(t, func(server *grpc.Server) { clusterpb.RegisterPeerServer(server, peer) })
+	peer.address = startServer(t, func(server *grpc.Server) { clustergrpc.RegisterPeerServer(server, peer) })
 	return peer
 }
 
@@ -49,7 +50,7 @@ func expectAnswer(t *testing.T, caller *GroupCaller) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if response, err := clusterpb.NewPeerClient(caller).Propose(ctx, &clusterpb.Command{}); response.GetIndex() != 42 {
+	if response, err := clustergrpc.NewPeerClient(caller).Propose(ctx, &clusterpb.Command{}); response.GetIndex() != 42 {
 		t.Fatalf("response %v, error %v; expected index 42", response, err)
 	}
 }
@@ -102,7 +103,7 @@ func TestGroupCallerKeepsSlowCallRunning(t *testing.T) {
 
 func TestGroupCallerReturnsFinalErrors(t *testing.T) {
 	caller := newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{startFixedPeer(t, bulkmoverpb.NewInvalid("rejected")).address})
-	_, err := clusterpb.NewPeerClient(caller).Propose(t.Context(), &clusterpb.Command{})
+	_, err := clustergrpc.NewPeerClient(caller).Propose(t.Context(), &clusterpb.Command{})
 	if bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_INVALID {
 		t.Errorf("error = %v; expected REASON_INVALID", err)
 	}
@@ -115,7 +116,7 @@ func TestGroupCallerReturnsFinalErrors(t *testing.T) {
 		}
 		return bulkmoverpb.NewUnavailable("starting")
 	}).address})
-	_, err = clusterpb.NewPeerClient(caller).Propose(ctx, &clusterpb.Command{})
+	_, err = clustergrpc.NewPeerClient(caller).Propose(ctx, &clusterpb.Command{})
 	if status.Code(err) != codes.Canceled || bulkmoverpb.GetRefusal(err) != nil || !strings.Contains(err.Error(), "starting") {
 		t.Errorf("error = %v; expected Canceled with the last failure and an unknown outcome", err)
 	}

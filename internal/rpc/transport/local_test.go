@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 )
@@ -20,7 +21,7 @@ func TestCallToOwnAddressUsesNoNetwork(t *testing.T) {
 	pool, server := NewPool(config), NewServer(config)
 	defer pool.Close()
 	defer server.Stop()
-	clusterpb.RegisterPeerServer(server, &fakePeer{handle: func(context.Context, uint64) error { return nil }})
+	clustergrpc.RegisterPeerServer(server, &fakePeer{handle: func(context.Context, uint64) error { return nil }})
 	go func() { _ = server.Serve(pool.GetLocalListener()) }()
 	expectAnswer(t, pool.NewGroupCaller([]clusterpb.PeerAddress{config.Address}))
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
@@ -59,7 +60,7 @@ type raftLane struct {
 	queue *messageQueue
 
 	// The rest belongs to the lane's goroutine. stream is nil between streams.
-	stream       clusterpb.RaftTransport_SendClient
+	stream       clustergrpc.RaftTransport_SendClient
 	cancelStream context.CancelFunc
 	// streamResult receives the stream's status, after its last response has been delivered.
 	streamResult chan error
@@ -250,7 +251,7 @@ func (s *RaftSender) openStream(lane *raftLane) error {
 		return err
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
-	stream, err := clusterpb.NewRaftTransportClient(connection).Send(ctx)
+	stream, err := clustergrpc.NewRaftTransportClient(connection).Send(ctx)
 	if err != nil {
 		cancel()
 		return err

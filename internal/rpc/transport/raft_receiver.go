@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
@@ -31,16 +32,16 @@ var responseTypes = map[raftpb.MessageType]raftpb.MessageType{
 
 // RegisterReceiver makes server accept the streams of peers.
 func (s *RaftSender) RegisterReceiver(server *grpc.Server) {
-	clusterpb.RegisterRaftTransportServer(server, raftReceiver{sender: s})
+	clustergrpc.RegisterRaftTransportServer(server, raftReceiver{sender: s})
 }
 
 type raftReceiver struct {
-	clusterpb.UnimplementedRaftTransportServer
+	clustergrpc.UnimplementedRaftTransportServer
 	sender *RaftSender
 }
 
 // Send serves one stream that a peer has opened.
-func (r raftReceiver) Send(stream clusterpb.RaftTransport_SendServer) error {
+func (r raftReceiver) Send(stream clustergrpc.RaftTransport_SendServer) error {
 	s, responses := r.sender, newMessageQueue()
 	receiverDone, senderDone := make(chan struct{}), make(chan struct{})
 	go func() {
@@ -64,7 +65,7 @@ func (r raftReceiver) Send(stream clusterpb.RaftTransport_SendServer) error {
 }
 
 // sendResponses returns once receiverDone is closed and queue is empty.
-func (s *RaftSender) sendResponses(stream clusterpb.RaftTransport_SendServer, queue *messageQueue, receiverDone <-chan struct{}) {
+func (s *RaftSender) sendResponses(stream clustergrpc.RaftTransport_SendServer, queue *messageQueue, receiverDone <-chan struct{}) {
 	var batch []queuedMessage
 	for isLast := false; !isLast; {
 		select {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
@@ -25,7 +26,7 @@ func expectWrongNode(t *testing.T, err error, expectedText string) {
 
 func TestEveryKindOfPeerCallIsRefusedByAnotherNode(t *testing.T) {
 	hostPort := startServer(t, func(server *grpc.Server) {
-		clusterpb.RegisterPeerServer(server, clusterpb.UnimplementedPeerServer{})
+		clustergrpc.RegisterPeerServer(server, clustergrpc.UnimplementedPeerServer{})
 		NewRaftSender(nil, func(_ context.Context, message *raftpb.Message) error {
 			t.Errorf("the node received %v, which was meant for another", message)
 			return nil
@@ -39,7 +40,7 @@ func TestEveryKindOfPeerCallIsRefusedByAnotherNode(t *testing.T) {
 		pool, address := newTestPool(t, Config{ClusterID: target.ClusterID}), clusterpb.NewPeerAddress(target.Group, target.NodeID, hostPort)
 		expectedText := "the call is for " + target.String() + `; this is node 7 of group 2 in cluster "tëst"`
 		connection, _ := pool.Get(address, ClassControl)
-		_, err := clusterpb.NewPeerClient(connection).Join(t.Context(), &clusterpb.JoinRequest{})
+		_, err := clustergrpc.NewPeerClient(connection).Join(t.Context(), &clusterpb.JoinRequest{})
 		expectWrongNode(t, err, expectedText)
 
 		failures := make(chan *raftpb.Message, 1)
@@ -53,7 +54,7 @@ func TestEveryKindOfPeerCallIsRefusedByAnotherNode(t *testing.T) {
 func TestPeerCallNeedsEveryPartOfItsTarget(t *testing.T) {
 	config := Config{ClusterID: "test", Address: clusterpb.NewPeerAddress(0, 1, "own:1")}
 	checkHeaders := func(headers map[string]string) error {
-		return config.checkCallTarget(metadata.NewIncomingContext(t.Context(), metadata.New(headers)), clusterpb.Peer_Join_FullMethodName)
+		return config.checkCallTarget(metadata.NewIncomingContext(t.Context(), metadata.New(headers)), clustergrpc.Peer_Join_FullMethodName)
 	}
 	headers, _ := config.NewTarget(config.Address).GetRequestMetadata(t.Context())
 	if err := checkHeaders(headers); err != nil {
@@ -92,7 +93,7 @@ func TestGroupCallerNeverAcceptsAnotherGroupsAnswer(t *testing.T) {
 	otherGroupLeader, leader := startFixedPeer(t, nil), startFixedPeer(t, nil)
 	reused := clusterpb.NewPeerAddress(3, 7, otherGroupLeader.address.GetHostPort())
 	caller := newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{reused})
-	_, err := clusterpb.NewPeerClient(caller).Propose(t.Context(), &clusterpb.Command{})
+	_, err := clustergrpc.NewPeerClient(caller).Propose(t.Context(), &clusterpb.Command{})
 	expectWrongNode(t, err, "group 3")
 
 	caller.SetAddresses([]clusterpb.PeerAddress{reused, leader.address})

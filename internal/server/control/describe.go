@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
@@ -212,7 +213,7 @@ func (s *Service) scanReplica(ctx context.Context, groupID uint64, node *bulkmov
 		return replicaScan{node: node, err: err}
 	}
 	request := &clusterpb.VerifyStoreRequest{StoreId: proposal.StoreId, Index: proposal.Index}
-	response, err := clusterpb.NewPeerClient(connection).VerifyStore(ctx, request)
+	response, err := clustergrpc.NewPeerClient(connection).VerifyStore(ctx, request)
 	return replicaScan{node: node, response: response, err: err}
 }
 

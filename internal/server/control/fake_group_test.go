@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -57,7 +58,7 @@ type fakeGroup struct {
 }
 
 type fakeNode struct {
-	clusterpb.UnimplementedPeerServer
+	clustergrpc.UnimplementedPeerServer
 	*fakeGroup
 	nodeID uint64
 }
@@ -81,7 +82,7 @@ func (g *fakeGroup) startNode(t testing.TB, nodeID uint64) *bulkmoverpb.NodeAddr
 	requireNoError(t, err)
 	// The cluster ID is unique to the test, since a parallel test may reuse a closed port.
 	server := transport.NewServer(transport.Config{ClusterID: t.Name(), Address: clusterpb.NewPeerAddress(g.id, nodeID, listener.Addr().String())})
-	clusterpb.RegisterPeerServer(server, &fakeNode{fakeGroup: g, nodeID: nodeID})
+	clustergrpc.RegisterPeerServer(server, &fakeNode{fakeGroup: g, nodeID: nodeID})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	g.servers = append(g.servers, server)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
@@ -43,7 +44,7 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 	ctx, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
 	// The request omits the control group's membership, since the nodes may yet be refused.
-	leader := clusterpb.NewPeerClient(s.Pool.NewGroupCaller(listPeerAddresses(id, nodes)))
+	leader := clustergrpc.NewPeerClient(s.Pool.NewGroupCaller(listPeerAddresses(id, nodes)))
 	status, err := leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{})
 	switch {
 	case getReason(err) == bulkmoverpb.Refusal_REASON_WRONG_NODE, err != nil && ctx.Err() == nil && bulkmoverpb.GetRefusal(err) == nil:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
@@ -28,7 +29,7 @@ type group struct {
 	id     uint64
 	caller *transport.GroupCaller
 	// leader calls the group's leader through caller.
-	leader clusterpb.PeerClient
+	leader clustergrpc.PeerClient
 	// witness is the session's.
 	witness *witness
 	// wakeup requests an early poll.
@@ -69,7 +70,7 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 	added := &group{
 		id:      record.Id,
 		caller:  caller,
-		leader:  clusterpb.NewPeerClient(caller),
+		leader:  clustergrpc.NewPeerClient(caller),
 		witness: s.witness,
 		wakeup:  make(chan struct{}, 1),
 		record:  record,

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
@@ -65,7 +66,7 @@ func (s *session) listStoreReports(ctx context.Context, g *group, request *clust
 	for index, node := range nodes {
 		calls.Go(func() {
 			if connection, err := s.Pool.Get(clusterpb.NewPeerAddress(g.id, node.Id, node.Address), transport.ClassControl); err == nil {
-				reports[index], _ = clusterpb.NewPeerClient(connection).WatchStore(ctx, request)
+				reports[index], _ = clustergrpc.NewPeerClient(connection).WatchStore(ctx, request)
 			}
 		})
 	}

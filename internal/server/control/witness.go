@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
@@ -210,9 +211,9 @@ func (s *session) saveProgress(groups ...*clusterpb.GroupProgress) error {
 	return nil
 }
 
-// WitnessServer implements clusterpb.ControlWitnessServer.
+// WitnessServer implements clustergrpc.ControlWitnessServer.
 type WitnessServer struct {
-	clusterpb.UnsafeControlWitnessServer
+	clustergrpc.UnsafeControlWitnessServer
 	Service *Service
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
@@ -18,5 +19,5 @@ func (n *node) getGroupProgress(
 		return nil, err
 	}
 	leader := n.pool.NewGroupCaller(clusterpb.ListRouteAddresses(route))
-	return clusterpb.NewControlWitnessClient(leader).GetGroupProgress(ctx, request)
+	return clustergrpc.NewControlWitnessClient(leader).GetGroupProgress(ctx, request)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/mover"
@@ -13,7 +14,7 @@ const maxHotPartitions = 32
 
 // peerServer implements the node-to-node interface. Its transfer methods are in transfer.go.
 type peerServer struct {
-	clusterpb.UnsafePeerServer
+	clustergrpc.UnsafePeerServer
 	*node
 }
 

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control"
@@ -34,9 +34,9 @@ func (n *node) newPeerServer(config transport.Config) *grpc.Server {
 }
 
 func (n *node) registerPeerServices(server *grpc.Server) {
-	clusterpb.RegisterPeerServer(server, peerServer{node: n})
+	clustergrpc.RegisterPeerServer(server, peerServer{node: n})
 	if n.control != nil {
-		clusterpb.RegisterControlWitnessServer(server, control.WitnessServer{Service: n.control})
+		clustergrpc.RegisterControlWitnessServer(server, control.WitnessServer{Service: n.control})
 	}
 	n.replica.RegisterRaftReceiver(server)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
@@ -34,7 +35,7 @@ func newCacheWarming(budget *resources.Budget, pool *transport.Pool) *cacheWarmi
 	send := func(ctx context.Context, address clusterpb.PeerAddress, request *clusterpb.WarmCacheRequest) error {
 		connection, err := pool.Get(address, transport.ClassControl)
 		if err == nil {
-			_, err = clusterpb.NewPeerClient(connection).WarmCache(ctx, request)
+			_, err = clustergrpc.NewPeerClient(connection).WarmCache(ctx, request)
 		}
 		return err
 	}

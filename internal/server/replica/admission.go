@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -212,7 +213,7 @@ func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
 func (r *Replica) requestJoin(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	leader := clusterpb.NewPeerClient(r.config.Pool.NewGroupCaller(r.GetPeers().ListAddresses()))
+	leader := clustergrpc.NewPeerClient(r.config.Pool.NewGroupCaller(r.GetPeers().ListAddresses()))
 	_, err := leader.Join(ctx, &clusterpb.JoinRequest{NodeId: r.config.NodeID, ReplicaId: r.peers.getReplicaID()})
 	return err
 }

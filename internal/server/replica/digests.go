@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
@@ -57,6 +58,6 @@ func (r *Replica) fetchDigestSamples(ctx context.Context, node *bulkmoverpb.Node
 	if err != nil {
 		return nil
 	}
-	samples, _ := clusterpb.NewPeerClient(connection).GetDigestSamples(ctx, &bulkmoverpb.Empty{})
+	samples, _ := clustergrpc.NewPeerClient(connection).GetDigestSamples(ctx, &clusterpb.GetDigestSamplesRequest{})
 	return samples
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
@@ -230,7 +231,7 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 	var answer *clusterpb.ReplicaStatus
 	connection, err := p.pool.Get(clusterpb.NewPeerAddress(p.group, node.Id, node.Address), transport.ClassControl)
 	if err == nil {
-		answer, err = clusterpb.NewPeerClient(connection).ExchangeStatus(ctx, own)
+		answer, err = clustergrpc.NewPeerClient(connection).ExchangeStatus(ctx, own)
 	}
 	if err == nil {
 		err = p.mergeStatus(answer)

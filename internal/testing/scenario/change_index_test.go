@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
@@ -47,7 +48,7 @@ func (s *recordSet) overflowChangeIndex(afterRound func()) {
 
 func (c *testCluster) getStoreReport(group uint64, request *clusterpb.WatchStoreRequest) *clusterpb.StoreReport {
 	c.t.Helper()
-	report, err := clusterpb.NewPeerClient(c.getConnection(c.getLeader(group))).WatchStore(c.newContext(), request)
+	report, err := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(group))).WatchStore(c.newContext(), request)
 	c.requireNoError(err)
 	return report
 }

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
@@ -233,7 +234,7 @@ func (c *testCluster) getReplicaStatus(id uint64) (status *clusterpb.ReplicaStat
 	c.waitUntil(func() (err error) {
 		ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
 		defer cancel()
-		status, err = clusterpb.NewPeerClient(c.getConnection(id)).ExchangeStatus(ctx, &clusterpb.ReplicaStatus{Group: c.getNode(id).Group})
+		status, err = clustergrpc.NewPeerClient(c.getConnection(id)).ExchangeStatus(ctx, &clusterpb.ReplicaStatus{Group: c.getNode(id).Group})
 		return err
 	})
 	return status
@@ -254,7 +255,7 @@ func (c *testCluster) getGroupStatus(group uint64) *bulkmoverpb.GroupStatus {
 			addresses = append(addresses, clusterpb.NewPeerAddress(group, node.ID, node.Address))
 		}
 	}
-	status, err := clusterpb.NewPeerClient(c.pool.NewGroupCaller(addresses)).GetGroupStatus(c.newContext(), &clusterpb.GetGroupStatusRequest{})
+	status, err := clustergrpc.NewPeerClient(c.pool.NewGroupCaller(addresses)).GetGroupStatus(c.newContext(), &clusterpb.GetGroupStatusRequest{})
 	if err != nil {
 		c.t.Fatalf("get the status of group %d: %v", group, err)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
@@ -56,7 +57,7 @@ func (c *testCluster) checkWriteGap(description string, gap time.Duration) {
 // getCutoverStep reads the catalogs of the two leaders.
 func (c *testCluster) getCutoverStep(name string, sourceLeader, destinationLeader uint64) cutoverStep {
 	getRecord := func(id uint64) *clusterpb.PartitionRecord {
-		report, err := clusterpb.NewPeerClient(c.getConnection(id)).WatchStore(c.t.Context(), &clusterpb.WatchStoreRequest{Partition: name})
+		report, err := clustergrpc.NewPeerClient(c.getConnection(id)).WatchStore(c.t.Context(), &clusterpb.WatchStoreRequest{Partition: name})
 		c.requireNoError(err)
 		return report.Partition
 	}

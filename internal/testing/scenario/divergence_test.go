@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 )
@@ -15,7 +16,7 @@ import (
 // getStoreState returns the state of a running node's usable copy of partition name, or nil.
 func (c *testCluster) getStoreState(id uint64, name string) *clusterpb.StoreState {
 	request := &clusterpb.WatchStoreRequest{Partition: name}
-	report, _ := clusterpb.NewPeerClient(c.getConnection(id)).WatchStore(c.newContext(), request)
+	report, _ := clustergrpc.NewPeerClient(c.getConnection(id)).WatchStore(c.newContext(), request)
 	return report.GetState()
 }
 
@@ -101,7 +102,7 @@ func TestDivergentLeaderIsRepairedUnderWrites(t *testing.T) {
 		c.stopAsDivergent(divergent, sourceGroup, records, key)
 		c.applyToNodes(c.StartNode, divergent)
 		c.waitUntilCurrent(sourceGroup)
-		peer := clusterpb.NewPeerClient(c.getConnection(c.getLeader(sourceGroup)))
+		peer := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(sourceGroup)))
 		if _, err := peer.TransferLeader(c.newContext(), &bulkmoverpb.TransferLeaderRequest{NodeId: divergent}); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -146,7 +147,7 @@ func TestTrafficAndMoveContinueWithoutControlGroup(t *testing.T) {
 	c.waitForCopiedBytes(id, chunkBytes)
 	c.applyToNodes(c.KillNode, listFounders(controlGroup)...)
 	checkActivated := func() error {
-		leader := clusterpb.NewPeerClient(c.getConnection(c.getLeader(destinationGroup)))
+		leader := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(destinationGroup)))
 		report, err := leader.WatchStore(c.newContext(), &clusterpb.WatchStoreRequest{Partition: model.Partition})
 		return checkCondition(report.GetPartition().GetState() == catalog.Serving, "the destination has record %v (error: %v)", report.GetPartition(), err)
 	}

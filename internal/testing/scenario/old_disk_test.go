@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
@@ -43,7 +44,7 @@ func (c *testCluster) waitUntilRecorded(ids ...uint64) {
 	for _, id := range ids {
 		status := c.getReplicaStatus(id)
 		c.waitUntil(func() error {
-			witness := clusterpb.NewControlWitnessClient(c.getConnection(c.getLeader(controlGroup)))
+			witness := clustergrpc.NewControlWitnessClient(c.getConnection(c.getLeader(controlGroup)))
 			progress, err := witness.GetGroupProgress(
 				c.newContext(),
 				&clusterpb.GetGroupProgressRequest{Group: status.Group},

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
@@ -57,7 +58,7 @@ func (c *testCluster) sampleResources(retentionBytes uint64) (checkPeaks func(ph
 		ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
 		defer cancel()
 		// A node that is down adds nothing.
-		status, _ := clusterpb.NewPeerClient(c.getConnection(id)).ExchangeStatus(ctx, &clusterpb.ReplicaStatus{Group: destinationGroup})
+		status, _ := clustergrpc.NewPeerClient(c.getConnection(id)).ExchangeStatus(ctx, &clusterpb.ReplicaStatus{Group: destinationGroup})
 		mutex.Lock()
 		defer mutex.Unlock()
 		peaks = resourcePeaks{
@@ -127,7 +128,7 @@ func TestFollowerReceivesOnlyWhatItMissed(t *testing.T) {
 			c.waitForState(id, statePaused)
 			c.waitUntilCurrent(destinationGroup)
 			follower := c.getFollower(destinationGroup)
-			report, err := clusterpb.NewPeerClient(c.getConnection(follower)).WatchStore(c.newContext(), &clusterpb.WatchStoreRequest{Partition: model.Partition})
+			report, err := clustergrpc.NewPeerClient(c.getConnection(follower)).WatchStore(c.newContext(), &clusterpb.WatchStoreRequest{Partition: model.Partition})
 			c.requireNoError(err)
 			c.applyToNodes(c.KillNode, follower)
 

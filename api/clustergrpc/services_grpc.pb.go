@@ -2,13 +2,14 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: clusterpb/peer.proto
+// source: clustergrpc/services.proto
 
-package clusterpb
+package clustergrpc
 
 import (
 	context "context"
 	bulkmoverpb "github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	clusterpb "github.com/porchester-graph/bulkmover/api/clusterpb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -30,7 +31,7 @@ const (
 // RaftTransport carries Raft messages between the replicas of a group.
 type RaftTransportClient interface {
 	// Send returns the responses to the heartbeats and appends that it brings.
-	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RaftBatch, RaftBatch], error)
+	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.RaftBatch, clusterpb.RaftBatch], error)
 }
 
 type raftTransportClient struct {
@@ -41,18 +42,18 @@ func NewRaftTransportClient(cc grpc.ClientConnInterface) RaftTransportClient {
 	return &raftTransportClient{cc}
 }
 
-func (c *raftTransportClient) Send(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RaftBatch, RaftBatch], error) {
+func (c *raftTransportClient) Send(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.RaftBatch, clusterpb.RaftBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &RaftTransport_ServiceDesc.Streams[0], RaftTransport_Send_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[RaftBatch, RaftBatch]{ClientStream: stream}
+	x := &grpc.GenericClientStream[clusterpb.RaftBatch, clusterpb.RaftBatch]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type RaftTransport_SendClient = grpc.BidiStreamingClient[RaftBatch, RaftBatch]
+type RaftTransport_SendClient = grpc.BidiStreamingClient[clusterpb.RaftBatch, clusterpb.RaftBatch]
 
 // RaftTransportServer is the server API for RaftTransport service.
 // All implementations must embed UnimplementedRaftTransportServer
@@ -61,7 +62,7 @@ type RaftTransport_SendClient = grpc.BidiStreamingClient[RaftBatch, RaftBatch]
 // RaftTransport carries Raft messages between the replicas of a group.
 type RaftTransportServer interface {
 	// Send returns the responses to the heartbeats and appends that it brings.
-	Send(grpc.BidiStreamingServer[RaftBatch, RaftBatch]) error
+	Send(grpc.BidiStreamingServer[clusterpb.RaftBatch, clusterpb.RaftBatch]) error
 	mustEmbedUnimplementedRaftTransportServer()
 }
 
@@ -72,7 +73,7 @@ type RaftTransportServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRaftTransportServer struct{}
 
-func (UnimplementedRaftTransportServer) Send(grpc.BidiStreamingServer[RaftBatch, RaftBatch]) error {
+func (UnimplementedRaftTransportServer) Send(grpc.BidiStreamingServer[clusterpb.RaftBatch, clusterpb.RaftBatch]) error {
 	return status.Error(codes.Unimplemented, "method Send not implemented")
 }
 func (UnimplementedRaftTransportServer) mustEmbedUnimplementedRaftTransportServer() {}
@@ -97,11 +98,11 @@ func RegisterRaftTransportServer(s grpc.ServiceRegistrar, srv RaftTransportServe
 }
 
 func _RaftTransport_Send_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(RaftTransportServer).Send(&grpc.GenericServerStream[RaftBatch, RaftBatch]{ServerStream: stream})
+	return srv.(RaftTransportServer).Send(&grpc.GenericServerStream[clusterpb.RaftBatch, clusterpb.RaftBatch]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type RaftTransport_SendServer = grpc.BidiStreamingServer[RaftBatch, RaftBatch]
+type RaftTransport_SendServer = grpc.BidiStreamingServer[clusterpb.RaftBatch, clusterpb.RaftBatch]
 
 // RaftTransport_ServiceDesc is the grpc.ServiceDesc for RaftTransport service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -118,7 +119,7 @@ var RaftTransport_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "clusterpb/peer.proto",
+	Metadata: "clustergrpc/services.proto",
 }
 
 const (
@@ -150,9 +151,9 @@ const (
 // REASON_NOT_LEADER and the group's route.
 type PeerClient interface {
 	// ExchangeStatus sends the caller's status to another member and returns that member's.
-	ExchangeStatus(ctx context.Context, in *ReplicaStatus, opts ...grpc.CallOption) (*ReplicaStatus, error)
+	ExchangeStatus(ctx context.Context, in *clusterpb.ReplicaStatus, opts ...grpc.CallOption) (*clusterpb.ReplicaStatus, error)
 	// Join (leader) returns once the replica is a member.
-	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	Join(ctx context.Context, in *clusterpb.JoinRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// RemoveMember (leader) returns once the node is no member.
 	RemoveMember(ctx context.Context, in *bulkmoverpb.RemoveNodeRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// TransferLeader (leader) returns once another node, or the named one, leads.
@@ -160,31 +161,31 @@ type PeerClient interface {
 	// PrepareHandover (leader) warms the cache of the named node, for a few seconds at most.
 	PrepareHandover(ctx context.Context, in *bulkmoverpb.TransferLeaderRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// WarmCache returns once this replica has repeated the caller's recent reads.
-	WarmCache(ctx context.Context, in *WarmCacheRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	WarmCache(ctx context.Context, in *clusterpb.WarmCacheRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// Propose (leader) returns once the catalog has applied the command. A command that the catalog
 	// rejects fails with REASON_INVALID.
-	Propose(ctx context.Context, in *Command, opts ...grpc.CallOption) (*ProposeResponse, error)
+	Propose(ctx context.Context, in *clusterpb.Command, opts ...grpc.CallOption) (*clusterpb.ProposeResponse, error)
 	// GetGroupStatus (leader) reports membership and load.
-	GetGroupStatus(ctx context.Context, in *GetGroupStatusRequest, opts ...grpc.CallOption) (*bulkmoverpb.GroupStatus, error)
+	GetGroupStatus(ctx context.Context, in *clusterpb.GetGroupStatusRequest, opts ...grpc.CallOption) (*bulkmoverpb.GroupStatus, error)
 	// DescribePartitions (leader) is a linearizable read of the summaries of owned partitions.
-	DescribePartitions(ctx context.Context, in *DescribePartitionsRequest, opts ...grpc.CallOption) (*bulkmoverpb.ListPartitionsResponse, error)
+	DescribePartitions(ctx context.Context, in *clusterpb.DescribePartitionsRequest, opts ...grpc.CallOption) (*bulkmoverpb.ListPartitionsResponse, error)
 	// GetOutgoingMove reads the catalog of any source replica.
-	GetOutgoingMove(ctx context.Context, in *GetOutgoingMoveRequest, opts ...grpc.CallOption) (*GetOutgoingMoveResponse, error)
+	GetOutgoingMove(ctx context.Context, in *clusterpb.GetOutgoingMoveRequest, opts ...grpc.CallOption) (*clusterpb.GetOutgoingMoveResponse, error)
 	// VerifyStore rescans the snapshot that a VerifyPartition command left on this replica.
-	VerifyStore(ctx context.Context, in *VerifyStoreRequest, opts ...grpc.CallOption) (*VerifyStoreResponse, error)
+	VerifyStore(ctx context.Context, in *clusterpb.VerifyStoreRequest, opts ...grpc.CallOption) (*clusterpb.VerifyStoreResponse, error)
 	// GetDigestSamples returns the digests that the latest SampleDigests commands recorded on this replica.
-	GetDigestSamples(ctx context.Context, in *bulkmoverpb.Empty, opts ...grpc.CallOption) (*DigestSamples, error)
+	GetDigestSamples(ctx context.Context, in *clusterpb.GetDigestSamplesRequest, opts ...grpc.CallOption) (*clusterpb.DigestSamples, error)
 	// WatchStore reports this replica's copy of a store, after waiting briefly for it to advance.
-	WatchStore(ctx context.Context, in *WatchStoreRequest, opts ...grpc.CallOption) (*StoreReport, error)
+	WatchStore(ctx context.Context, in *clusterpb.WatchStoreRequest, opts ...grpc.CallOption) (*clusterpb.StoreReport, error)
 	// SplitRange divides the start of a key range into ranges of about one chunk each.
-	SplitRange(ctx context.Context, in *SplitRangeRequest, opts ...grpc.CallOption) (*SplitRangeResponse, error)
+	SplitRange(ctx context.Context, in *clusterpb.SplitRangeRequest, opts ...grpc.CallOption) (*clusterpb.SplitRangeResponse, error)
 	// Export builds a chunk or change batch, and holds its file in memory for downloads.
-	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CallProgress], error)
-	ReleaseExport(ctx context.Context, in *ReleaseExportRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	Export(ctx context.Context, in *clusterpb.ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error)
+	ReleaseExport(ctx context.Context, in *clusterpb.ReleaseExportRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// StageFile returns once this replica has fetched the file and made it durable.
-	StageFile(ctx context.Context, in *StageFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CallProgress], error)
+	StageFile(ctx context.Context, in *clusterpb.StageFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error)
 	// LimitStagingRate changes the max_bytes_per_second of a store's StageFile calls in progress.
-	LimitStagingRate(ctx context.Context, in *LimitStagingRateRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	LimitStagingRate(ctx context.Context, in *clusterpb.LimitStagingRateRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 }
 
 type peerClient struct {
@@ -195,9 +196,9 @@ func NewPeerClient(cc grpc.ClientConnInterface) PeerClient {
 	return &peerClient{cc}
 }
 
-func (c *peerClient) ExchangeStatus(ctx context.Context, in *ReplicaStatus, opts ...grpc.CallOption) (*ReplicaStatus, error) {
+func (c *peerClient) ExchangeStatus(ctx context.Context, in *clusterpb.ReplicaStatus, opts ...grpc.CallOption) (*clusterpb.ReplicaStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReplicaStatus)
+	out := new(clusterpb.ReplicaStatus)
 	err := c.cc.Invoke(ctx, Peer_ExchangeStatus_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -205,7 +206,7 @@ func (c *peerClient) ExchangeStatus(ctx context.Context, in *ReplicaStatus, opts
 	return out, nil
 }
 
-func (c *peerClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+func (c *peerClient) Join(ctx context.Context, in *clusterpb.JoinRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.Empty)
 	err := c.cc.Invoke(ctx, Peer_Join_FullMethodName, in, out, cOpts...)
@@ -245,7 +246,7 @@ func (c *peerClient) PrepareHandover(ctx context.Context, in *bulkmoverpb.Transf
 	return out, nil
 }
 
-func (c *peerClient) WarmCache(ctx context.Context, in *WarmCacheRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+func (c *peerClient) WarmCache(ctx context.Context, in *clusterpb.WarmCacheRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.Empty)
 	err := c.cc.Invoke(ctx, Peer_WarmCache_FullMethodName, in, out, cOpts...)
@@ -255,9 +256,9 @@ func (c *peerClient) WarmCache(ctx context.Context, in *WarmCacheRequest, opts .
 	return out, nil
 }
 
-func (c *peerClient) Propose(ctx context.Context, in *Command, opts ...grpc.CallOption) (*ProposeResponse, error) {
+func (c *peerClient) Propose(ctx context.Context, in *clusterpb.Command, opts ...grpc.CallOption) (*clusterpb.ProposeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ProposeResponse)
+	out := new(clusterpb.ProposeResponse)
 	err := c.cc.Invoke(ctx, Peer_Propose_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -265,7 +266,7 @@ func (c *peerClient) Propose(ctx context.Context, in *Command, opts ...grpc.Call
 	return out, nil
 }
 
-func (c *peerClient) GetGroupStatus(ctx context.Context, in *GetGroupStatusRequest, opts ...grpc.CallOption) (*bulkmoverpb.GroupStatus, error) {
+func (c *peerClient) GetGroupStatus(ctx context.Context, in *clusterpb.GetGroupStatusRequest, opts ...grpc.CallOption) (*bulkmoverpb.GroupStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.GroupStatus)
 	err := c.cc.Invoke(ctx, Peer_GetGroupStatus_FullMethodName, in, out, cOpts...)
@@ -275,7 +276,7 @@ func (c *peerClient) GetGroupStatus(ctx context.Context, in *GetGroupStatusReque
 	return out, nil
 }
 
-func (c *peerClient) DescribePartitions(ctx context.Context, in *DescribePartitionsRequest, opts ...grpc.CallOption) (*bulkmoverpb.ListPartitionsResponse, error) {
+func (c *peerClient) DescribePartitions(ctx context.Context, in *clusterpb.DescribePartitionsRequest, opts ...grpc.CallOption) (*bulkmoverpb.ListPartitionsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.ListPartitionsResponse)
 	err := c.cc.Invoke(ctx, Peer_DescribePartitions_FullMethodName, in, out, cOpts...)
@@ -285,9 +286,9 @@ func (c *peerClient) DescribePartitions(ctx context.Context, in *DescribePartiti
 	return out, nil
 }
 
-func (c *peerClient) GetOutgoingMove(ctx context.Context, in *GetOutgoingMoveRequest, opts ...grpc.CallOption) (*GetOutgoingMoveResponse, error) {
+func (c *peerClient) GetOutgoingMove(ctx context.Context, in *clusterpb.GetOutgoingMoveRequest, opts ...grpc.CallOption) (*clusterpb.GetOutgoingMoveResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(GetOutgoingMoveResponse)
+	out := new(clusterpb.GetOutgoingMoveResponse)
 	err := c.cc.Invoke(ctx, Peer_GetOutgoingMove_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -295,9 +296,9 @@ func (c *peerClient) GetOutgoingMove(ctx context.Context, in *GetOutgoingMoveReq
 	return out, nil
 }
 
-func (c *peerClient) VerifyStore(ctx context.Context, in *VerifyStoreRequest, opts ...grpc.CallOption) (*VerifyStoreResponse, error) {
+func (c *peerClient) VerifyStore(ctx context.Context, in *clusterpb.VerifyStoreRequest, opts ...grpc.CallOption) (*clusterpb.VerifyStoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(VerifyStoreResponse)
+	out := new(clusterpb.VerifyStoreResponse)
 	err := c.cc.Invoke(ctx, Peer_VerifyStore_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -305,9 +306,9 @@ func (c *peerClient) VerifyStore(ctx context.Context, in *VerifyStoreRequest, op
 	return out, nil
 }
 
-func (c *peerClient) GetDigestSamples(ctx context.Context, in *bulkmoverpb.Empty, opts ...grpc.CallOption) (*DigestSamples, error) {
+func (c *peerClient) GetDigestSamples(ctx context.Context, in *clusterpb.GetDigestSamplesRequest, opts ...grpc.CallOption) (*clusterpb.DigestSamples, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(DigestSamples)
+	out := new(clusterpb.DigestSamples)
 	err := c.cc.Invoke(ctx, Peer_GetDigestSamples_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -315,9 +316,9 @@ func (c *peerClient) GetDigestSamples(ctx context.Context, in *bulkmoverpb.Empty
 	return out, nil
 }
 
-func (c *peerClient) WatchStore(ctx context.Context, in *WatchStoreRequest, opts ...grpc.CallOption) (*StoreReport, error) {
+func (c *peerClient) WatchStore(ctx context.Context, in *clusterpb.WatchStoreRequest, opts ...grpc.CallOption) (*clusterpb.StoreReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(StoreReport)
+	out := new(clusterpb.StoreReport)
 	err := c.cc.Invoke(ctx, Peer_WatchStore_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -325,9 +326,9 @@ func (c *peerClient) WatchStore(ctx context.Context, in *WatchStoreRequest, opts
 	return out, nil
 }
 
-func (c *peerClient) SplitRange(ctx context.Context, in *SplitRangeRequest, opts ...grpc.CallOption) (*SplitRangeResponse, error) {
+func (c *peerClient) SplitRange(ctx context.Context, in *clusterpb.SplitRangeRequest, opts ...grpc.CallOption) (*clusterpb.SplitRangeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SplitRangeResponse)
+	out := new(clusterpb.SplitRangeResponse)
 	err := c.cc.Invoke(ctx, Peer_SplitRange_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -335,13 +336,13 @@ func (c *peerClient) SplitRange(ctx context.Context, in *SplitRangeRequest, opts
 	return out, nil
 }
 
-func (c *peerClient) Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CallProgress], error) {
+func (c *peerClient) Export(ctx context.Context, in *clusterpb.ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[0], Peer_Export_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ExportRequest, CallProgress]{ClientStream: stream}
+	x := &grpc.GenericClientStream[clusterpb.ExportRequest, clusterpb.CallProgress]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -352,9 +353,9 @@ func (c *peerClient) Export(ctx context.Context, in *ExportRequest, opts ...grpc
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_ExportClient = grpc.ServerStreamingClient[CallProgress]
+type Peer_ExportClient = grpc.ServerStreamingClient[clusterpb.CallProgress]
 
-func (c *peerClient) ReleaseExport(ctx context.Context, in *ReleaseExportRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+func (c *peerClient) ReleaseExport(ctx context.Context, in *clusterpb.ReleaseExportRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.Empty)
 	err := c.cc.Invoke(ctx, Peer_ReleaseExport_FullMethodName, in, out, cOpts...)
@@ -364,13 +365,13 @@ func (c *peerClient) ReleaseExport(ctx context.Context, in *ReleaseExportRequest
 	return out, nil
 }
 
-func (c *peerClient) StageFile(ctx context.Context, in *StageFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CallProgress], error) {
+func (c *peerClient) StageFile(ctx context.Context, in *clusterpb.StageFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[1], Peer_StageFile_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[StageFileRequest, CallProgress]{ClientStream: stream}
+	x := &grpc.GenericClientStream[clusterpb.StageFileRequest, clusterpb.CallProgress]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -381,9 +382,9 @@ func (c *peerClient) StageFile(ctx context.Context, in *StageFileRequest, opts .
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_StageFileClient = grpc.ServerStreamingClient[CallProgress]
+type Peer_StageFileClient = grpc.ServerStreamingClient[clusterpb.CallProgress]
 
-func (c *peerClient) LimitStagingRate(ctx context.Context, in *LimitStagingRateRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+func (c *peerClient) LimitStagingRate(ctx context.Context, in *clusterpb.LimitStagingRateRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.Empty)
 	err := c.cc.Invoke(ctx, Peer_LimitStagingRate_FullMethodName, in, out, cOpts...)
@@ -401,9 +402,9 @@ func (c *peerClient) LimitStagingRate(ctx context.Context, in *LimitStagingRateR
 // REASON_NOT_LEADER and the group's route.
 type PeerServer interface {
 	// ExchangeStatus sends the caller's status to another member and returns that member's.
-	ExchangeStatus(context.Context, *ReplicaStatus) (*ReplicaStatus, error)
+	ExchangeStatus(context.Context, *clusterpb.ReplicaStatus) (*clusterpb.ReplicaStatus, error)
 	// Join (leader) returns once the replica is a member.
-	Join(context.Context, *JoinRequest) (*bulkmoverpb.Empty, error)
+	Join(context.Context, *clusterpb.JoinRequest) (*bulkmoverpb.Empty, error)
 	// RemoveMember (leader) returns once the node is no member.
 	RemoveMember(context.Context, *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.Empty, error)
 	// TransferLeader (leader) returns once another node, or the named one, leads.
@@ -411,31 +412,31 @@ type PeerServer interface {
 	// PrepareHandover (leader) warms the cache of the named node, for a few seconds at most.
 	PrepareHandover(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error)
 	// WarmCache returns once this replica has repeated the caller's recent reads.
-	WarmCache(context.Context, *WarmCacheRequest) (*bulkmoverpb.Empty, error)
+	WarmCache(context.Context, *clusterpb.WarmCacheRequest) (*bulkmoverpb.Empty, error)
 	// Propose (leader) returns once the catalog has applied the command. A command that the catalog
 	// rejects fails with REASON_INVALID.
-	Propose(context.Context, *Command) (*ProposeResponse, error)
+	Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error)
 	// GetGroupStatus (leader) reports membership and load.
-	GetGroupStatus(context.Context, *GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error)
+	GetGroupStatus(context.Context, *clusterpb.GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error)
 	// DescribePartitions (leader) is a linearizable read of the summaries of owned partitions.
-	DescribePartitions(context.Context, *DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error)
+	DescribePartitions(context.Context, *clusterpb.DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error)
 	// GetOutgoingMove reads the catalog of any source replica.
-	GetOutgoingMove(context.Context, *GetOutgoingMoveRequest) (*GetOutgoingMoveResponse, error)
+	GetOutgoingMove(context.Context, *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error)
 	// VerifyStore rescans the snapshot that a VerifyPartition command left on this replica.
-	VerifyStore(context.Context, *VerifyStoreRequest) (*VerifyStoreResponse, error)
+	VerifyStore(context.Context, *clusterpb.VerifyStoreRequest) (*clusterpb.VerifyStoreResponse, error)
 	// GetDigestSamples returns the digests that the latest SampleDigests commands recorded on this replica.
-	GetDigestSamples(context.Context, *bulkmoverpb.Empty) (*DigestSamples, error)
+	GetDigestSamples(context.Context, *clusterpb.GetDigestSamplesRequest) (*clusterpb.DigestSamples, error)
 	// WatchStore reports this replica's copy of a store, after waiting briefly for it to advance.
-	WatchStore(context.Context, *WatchStoreRequest) (*StoreReport, error)
+	WatchStore(context.Context, *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error)
 	// SplitRange divides the start of a key range into ranges of about one chunk each.
-	SplitRange(context.Context, *SplitRangeRequest) (*SplitRangeResponse, error)
+	SplitRange(context.Context, *clusterpb.SplitRangeRequest) (*clusterpb.SplitRangeResponse, error)
 	// Export builds a chunk or change batch, and holds its file in memory for downloads.
-	Export(*ExportRequest, grpc.ServerStreamingServer[CallProgress]) error
-	ReleaseExport(context.Context, *ReleaseExportRequest) (*bulkmoverpb.Empty, error)
+	Export(*clusterpb.ExportRequest, grpc.ServerStreamingServer[clusterpb.CallProgress]) error
+	ReleaseExport(context.Context, *clusterpb.ReleaseExportRequest) (*bulkmoverpb.Empty, error)
 	// StageFile returns once this replica has fetched the file and made it durable.
-	StageFile(*StageFileRequest, grpc.ServerStreamingServer[CallProgress]) error
+	StageFile(*clusterpb.StageFileRequest, grpc.ServerStreamingServer[clusterpb.CallProgress]) error
 	// LimitStagingRate changes the max_bytes_per_second of a store's StageFile calls in progress.
-	LimitStagingRate(context.Context, *LimitStagingRateRequest) (*bulkmoverpb.Empty, error)
+	LimitStagingRate(context.Context, *clusterpb.LimitStagingRateRequest) (*bulkmoverpb.Empty, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -446,10 +447,10 @@ type PeerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedPeerServer struct{}
 
-func (UnimplementedPeerServer) ExchangeStatus(context.Context, *ReplicaStatus) (*ReplicaStatus, error) {
+func (UnimplementedPeerServer) ExchangeStatus(context.Context, *clusterpb.ReplicaStatus) (*clusterpb.ReplicaStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeStatus not implemented")
 }
-func (UnimplementedPeerServer) Join(context.Context, *JoinRequest) (*bulkmoverpb.Empty, error) {
+func (UnimplementedPeerServer) Join(context.Context, *clusterpb.JoinRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
 }
 func (UnimplementedPeerServer) RemoveMember(context.Context, *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.Empty, error) {
@@ -461,43 +462,43 @@ func (UnimplementedPeerServer) TransferLeader(context.Context, *bulkmoverpb.Tran
 func (UnimplementedPeerServer) PrepareHandover(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareHandover not implemented")
 }
-func (UnimplementedPeerServer) WarmCache(context.Context, *WarmCacheRequest) (*bulkmoverpb.Empty, error) {
+func (UnimplementedPeerServer) WarmCache(context.Context, *clusterpb.WarmCacheRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method WarmCache not implemented")
 }
-func (UnimplementedPeerServer) Propose(context.Context, *Command) (*ProposeResponse, error) {
+func (UnimplementedPeerServer) Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Propose not implemented")
 }
-func (UnimplementedPeerServer) GetGroupStatus(context.Context, *GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error) {
+func (UnimplementedPeerServer) GetGroupStatus(context.Context, *clusterpb.GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetGroupStatus not implemented")
 }
-func (UnimplementedPeerServer) DescribePartitions(context.Context, *DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error) {
+func (UnimplementedPeerServer) DescribePartitions(context.Context, *clusterpb.DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribePartitions not implemented")
 }
-func (UnimplementedPeerServer) GetOutgoingMove(context.Context, *GetOutgoingMoveRequest) (*GetOutgoingMoveResponse, error) {
+func (UnimplementedPeerServer) GetOutgoingMove(context.Context, *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOutgoingMove not implemented")
 }
-func (UnimplementedPeerServer) VerifyStore(context.Context, *VerifyStoreRequest) (*VerifyStoreResponse, error) {
+func (UnimplementedPeerServer) VerifyStore(context.Context, *clusterpb.VerifyStoreRequest) (*clusterpb.VerifyStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyStore not implemented")
 }
-func (UnimplementedPeerServer) GetDigestSamples(context.Context, *bulkmoverpb.Empty) (*DigestSamples, error) {
+func (UnimplementedPeerServer) GetDigestSamples(context.Context, *clusterpb.GetDigestSamplesRequest) (*clusterpb.DigestSamples, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDigestSamples not implemented")
 }
-func (UnimplementedPeerServer) WatchStore(context.Context, *WatchStoreRequest) (*StoreReport, error) {
+func (UnimplementedPeerServer) WatchStore(context.Context, *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method WatchStore not implemented")
 }
-func (UnimplementedPeerServer) SplitRange(context.Context, *SplitRangeRequest) (*SplitRangeResponse, error) {
+func (UnimplementedPeerServer) SplitRange(context.Context, *clusterpb.SplitRangeRequest) (*clusterpb.SplitRangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitRange not implemented")
 }
-func (UnimplementedPeerServer) Export(*ExportRequest, grpc.ServerStreamingServer[CallProgress]) error {
+func (UnimplementedPeerServer) Export(*clusterpb.ExportRequest, grpc.ServerStreamingServer[clusterpb.CallProgress]) error {
 	return status.Error(codes.Unimplemented, "method Export not implemented")
 }
-func (UnimplementedPeerServer) ReleaseExport(context.Context, *ReleaseExportRequest) (*bulkmoverpb.Empty, error) {
+func (UnimplementedPeerServer) ReleaseExport(context.Context, *clusterpb.ReleaseExportRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseExport not implemented")
 }
-func (UnimplementedPeerServer) StageFile(*StageFileRequest, grpc.ServerStreamingServer[CallProgress]) error {
+func (UnimplementedPeerServer) StageFile(*clusterpb.StageFileRequest, grpc.ServerStreamingServer[clusterpb.CallProgress]) error {
 	return status.Error(codes.Unimplemented, "method StageFile not implemented")
 }
-func (UnimplementedPeerServer) LimitStagingRate(context.Context, *LimitStagingRateRequest) (*bulkmoverpb.Empty, error) {
+func (UnimplementedPeerServer) LimitStagingRate(context.Context, *clusterpb.LimitStagingRateRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method LimitStagingRate not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
@@ -522,7 +523,7 @@ func RegisterPeerServer(s grpc.ServiceRegistrar, srv PeerServer) {
 }
 
 func _Peer_ExchangeStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReplicaStatus)
+	in := new(clusterpb.ReplicaStatus)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -534,13 +535,13 @@ func _Peer_ExchangeStatus_Handler(srv interface{}, ctx context.Context, dec func
 		FullMethod: Peer_ExchangeStatus_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).ExchangeStatus(ctx, req.(*ReplicaStatus))
+		return srv.(PeerServer).ExchangeStatus(ctx, req.(*clusterpb.ReplicaStatus))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_Join_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(JoinRequest)
+	in := new(clusterpb.JoinRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -552,7 +553,7 @@ func _Peer_Join_Handler(srv interface{}, ctx context.Context, dec func(interface
 		FullMethod: Peer_Join_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).Join(ctx, req.(*JoinRequest))
+		return srv.(PeerServer).Join(ctx, req.(*clusterpb.JoinRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -612,7 +613,7 @@ func _Peer_PrepareHandover_Handler(srv interface{}, ctx context.Context, dec fun
 }
 
 func _Peer_WarmCache_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(WarmCacheRequest)
+	in := new(clusterpb.WarmCacheRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -624,13 +625,13 @@ func _Peer_WarmCache_Handler(srv interface{}, ctx context.Context, dec func(inte
 		FullMethod: Peer_WarmCache_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).WarmCache(ctx, req.(*WarmCacheRequest))
+		return srv.(PeerServer).WarmCache(ctx, req.(*clusterpb.WarmCacheRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_Propose_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Command)
+	in := new(clusterpb.Command)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -642,13 +643,13 @@ func _Peer_Propose_Handler(srv interface{}, ctx context.Context, dec func(interf
 		FullMethod: Peer_Propose_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).Propose(ctx, req.(*Command))
+		return srv.(PeerServer).Propose(ctx, req.(*clusterpb.Command))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_GetGroupStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetGroupStatusRequest)
+	in := new(clusterpb.GetGroupStatusRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -660,13 +661,13 @@ func _Peer_GetGroupStatus_Handler(srv interface{}, ctx context.Context, dec func
 		FullMethod: Peer_GetGroupStatus_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).GetGroupStatus(ctx, req.(*GetGroupStatusRequest))
+		return srv.(PeerServer).GetGroupStatus(ctx, req.(*clusterpb.GetGroupStatusRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_DescribePartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(DescribePartitionsRequest)
+	in := new(clusterpb.DescribePartitionsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -678,13 +679,13 @@ func _Peer_DescribePartitions_Handler(srv interface{}, ctx context.Context, dec 
 		FullMethod: Peer_DescribePartitions_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).DescribePartitions(ctx, req.(*DescribePartitionsRequest))
+		return srv.(PeerServer).DescribePartitions(ctx, req.(*clusterpb.DescribePartitionsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_GetOutgoingMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetOutgoingMoveRequest)
+	in := new(clusterpb.GetOutgoingMoveRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -696,13 +697,13 @@ func _Peer_GetOutgoingMove_Handler(srv interface{}, ctx context.Context, dec fun
 		FullMethod: Peer_GetOutgoingMove_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).GetOutgoingMove(ctx, req.(*GetOutgoingMoveRequest))
+		return srv.(PeerServer).GetOutgoingMove(ctx, req.(*clusterpb.GetOutgoingMoveRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_VerifyStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(VerifyStoreRequest)
+	in := new(clusterpb.VerifyStoreRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -714,13 +715,13 @@ func _Peer_VerifyStore_Handler(srv interface{}, ctx context.Context, dec func(in
 		FullMethod: Peer_VerifyStore_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).VerifyStore(ctx, req.(*VerifyStoreRequest))
+		return srv.(PeerServer).VerifyStore(ctx, req.(*clusterpb.VerifyStoreRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_GetDigestSamples_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(bulkmoverpb.Empty)
+	in := new(clusterpb.GetDigestSamplesRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -732,13 +733,13 @@ func _Peer_GetDigestSamples_Handler(srv interface{}, ctx context.Context, dec fu
 		FullMethod: Peer_GetDigestSamples_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).GetDigestSamples(ctx, req.(*bulkmoverpb.Empty))
+		return srv.(PeerServer).GetDigestSamples(ctx, req.(*clusterpb.GetDigestSamplesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_WatchStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(WatchStoreRequest)
+	in := new(clusterpb.WatchStoreRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -750,13 +751,13 @@ func _Peer_WatchStore_Handler(srv interface{}, ctx context.Context, dec func(int
 		FullMethod: Peer_WatchStore_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).WatchStore(ctx, req.(*WatchStoreRequest))
+		return srv.(PeerServer).WatchStore(ctx, req.(*clusterpb.WatchStoreRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_SplitRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SplitRangeRequest)
+	in := new(clusterpb.SplitRangeRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -768,24 +769,24 @@ func _Peer_SplitRange_Handler(srv interface{}, ctx context.Context, dec func(int
 		FullMethod: Peer_SplitRange_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).SplitRange(ctx, req.(*SplitRangeRequest))
+		return srv.(PeerServer).SplitRange(ctx, req.(*clusterpb.SplitRangeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ExportRequest)
+	m := new(clusterpb.ExportRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(PeerServer).Export(m, &grpc.GenericServerStream[ExportRequest, CallProgress]{ServerStream: stream})
+	return srv.(PeerServer).Export(m, &grpc.GenericServerStream[clusterpb.ExportRequest, clusterpb.CallProgress]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_ExportServer = grpc.ServerStreamingServer[CallProgress]
+type Peer_ExportServer = grpc.ServerStreamingServer[clusterpb.CallProgress]
 
 func _Peer_ReleaseExport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReleaseExportRequest)
+	in := new(clusterpb.ReleaseExportRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -797,24 +798,24 @@ func _Peer_ReleaseExport_Handler(srv interface{}, ctx context.Context, dec func(
 		FullMethod: Peer_ReleaseExport_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).ReleaseExport(ctx, req.(*ReleaseExportRequest))
+		return srv.(PeerServer).ReleaseExport(ctx, req.(*clusterpb.ReleaseExportRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
 func _Peer_StageFile_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(StageFileRequest)
+	m := new(clusterpb.StageFileRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(PeerServer).StageFile(m, &grpc.GenericServerStream[StageFileRequest, CallProgress]{ServerStream: stream})
+	return srv.(PeerServer).StageFile(m, &grpc.GenericServerStream[clusterpb.StageFileRequest, clusterpb.CallProgress]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_StageFileServer = grpc.ServerStreamingServer[CallProgress]
+type Peer_StageFileServer = grpc.ServerStreamingServer[clusterpb.CallProgress]
 
 func _Peer_LimitStagingRate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(LimitStagingRateRequest)
+	in := new(clusterpb.LimitStagingRateRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -826,7 +827,7 @@ func _Peer_LimitStagingRate_Handler(srv interface{}, ctx context.Context, dec fu
 		FullMethod: Peer_LimitStagingRate_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).LimitStagingRate(ctx, req.(*LimitStagingRateRequest))
+		return srv.(PeerServer).LimitStagingRate(ctx, req.(*clusterpb.LimitStagingRateRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -915,5 +916,113 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "clusterpb/peer.proto",
+	Metadata: "clustergrpc/services.proto",
+}
+
+const (
+	ControlWitness_GetGroupProgress_FullMethodName = "/bulkmover.cluster.v1.ControlWitness/GetGroupProgress"
+)
+
+// ControlWitnessClient is the client API for ControlWitness service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// ControlWitness tells a data node how far the control group has seen its group's logs advance. The
+// control group's leader serves it.
+type ControlWitnessClient interface {
+	GetGroupProgress(ctx context.Context, in *clusterpb.GetGroupProgressRequest, opts ...grpc.CallOption) (*clusterpb.GroupProgress, error)
+}
+
+type controlWitnessClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewControlWitnessClient(cc grpc.ClientConnInterface) ControlWitnessClient {
+	return &controlWitnessClient{cc}
+}
+
+func (c *controlWitnessClient) GetGroupProgress(ctx context.Context, in *clusterpb.GetGroupProgressRequest, opts ...grpc.CallOption) (*clusterpb.GroupProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(clusterpb.GroupProgress)
+	err := c.cc.Invoke(ctx, ControlWitness_GetGroupProgress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ControlWitnessServer is the server API for ControlWitness service.
+// All implementations must embed UnimplementedControlWitnessServer
+// for forward compatibility.
+//
+// ControlWitness tells a data node how far the control group has seen its group's logs advance. The
+// control group's leader serves it.
+type ControlWitnessServer interface {
+	GetGroupProgress(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
+	mustEmbedUnimplementedControlWitnessServer()
+}
+
+// UnimplementedControlWitnessServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedControlWitnessServer struct{}
+
+func (UnimplementedControlWitnessServer) GetGroupProgress(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetGroupProgress not implemented")
+}
+func (UnimplementedControlWitnessServer) mustEmbedUnimplementedControlWitnessServer() {}
+func (UnimplementedControlWitnessServer) testEmbeddedByValue()                        {}
+
+// UnsafeControlWitnessServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ControlWitnessServer will
+// result in compilation errors.
+type UnsafeControlWitnessServer interface {
+	mustEmbedUnimplementedControlWitnessServer()
+}
+
+func RegisterControlWitnessServer(s grpc.ServiceRegistrar, srv ControlWitnessServer) {
+	// If the following call panics, it indicates UnimplementedControlWitnessServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&ControlWitness_ServiceDesc, srv)
+}
+
+func _ControlWitness_GetGroupProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.GetGroupProgressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlWitnessServer).GetGroupProgress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlWitness_GetGroupProgress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlWitnessServer).GetGroupProgress(ctx, req.(*clusterpb.GetGroupProgressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// ControlWitness_ServiceDesc is the grpc.ServiceDesc for ControlWitness service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var ControlWitness_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "bulkmover.cluster.v1.ControlWitness",
+	HandlerType: (*ControlWitnessServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetGroupProgress",
+			Handler:    _ControlWitness_GetGroupProgress_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "clustergrpc/services.proto",
 }
