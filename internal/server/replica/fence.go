@@ -20,7 +20,7 @@ func (r *Replica) AdvanceFence(ctx context.Context, name string) (fence []byte, 
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer func() { release(err == nil) }()
 	advance := &clusterpb.Command_AdvanceFence{AdvanceFence: &clusterpb.AdvanceFence{Partition: name}}
 	if _, err := r.Propose(ctx, &clusterpb.Command{Kind: advance}); err != nil {
 		return nil, err

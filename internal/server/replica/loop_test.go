@@ -76,7 +76,7 @@ func (s *steppedLoop) proposeWrites(writeCount, valueBytes int) {
 		data, err := encodeEntry(&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}})
 		requireNoError(s.t, err)
 		s.unproposed = append(s.unproposed,
-			&proposal{data: data, term: 2, release: func() {}, done: make(chan struct{})})
+			&proposal{data: data, term: 2, release: func(bool) {}, done: make(chan struct{})})
 	}
 	s.submitProposals()
 	s.runUntilIdle()

@@ -47,7 +47,8 @@ type proposal struct {
 	// term is the only term in which the proposal may be made.
 	term       uint64
 	proposedAt time.Time
-	release    func()
+	// release frees the proposal's share of the write limit, which only an applied write raises.
+	release func(isApplied bool)
 
 	// done is closed once result and err are set.
 	done   chan struct{}
@@ -59,7 +60,7 @@ type proposal struct {
 func (p *proposal) complete(result Result, err error) {
 	if p != nil {
 		p.result, p.err = result, err
-		p.release()
+		p.release(err == nil)
 		close(p.done)
 	}
 }
@@ -150,7 +151,7 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 	if err != nil {
 		return Result{}, bulkmoverpb.NewInvalid("encode the command: %v", err)
 	}
-	submitted := &proposal{data: data, configurationChange: change, term: term, release: func() {}, done: make(chan struct{})}
+	submitted := &proposal{data: data, configurationChange: change, term: term, release: func(bool) {}, done: make(chan struct{})}
 	// Catalog commands are few and small, and must get through when writes are refused.
 	if command.GetWrite() != nil {
 		if submitted.release, err = r.reserveWrite(ctx, command.GetWrite().Partition, len(data)); err != nil {
@@ -160,7 +161,7 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 	select {
 	case r.proposals <- submitted:
 	case <-r.stopped.GetChannel():
-		submitted.release()
+		submitted.release(false)
 		return Result{}, r.NewNotLeaderError()
 	}
 	select {
@@ -175,7 +176,7 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 
 // reserveWrite charges a write of sizeBytes to the write limit and to the log's cap, until release.
 // The writes in progress count as part of the log, so at most one write takes it past the cap.
-func (r *Replica) reserveWrite(ctx context.Context, partitionName string, sizeBytes int) (release func(), err error) {
+func (r *Replica) reserveWrite(ctx context.Context, partitionName string, sizeBytes int) (release func(isApplied bool), err error) {
 	reservation := r.writeLimiter.Reserve(ctx, partitionName, sizeBytes, writeLimitTimeout)
 	if reservation == nil {
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
@@ -188,7 +189,7 @@ func (r *Replica) reserveWrite(ctx context.Context, partitionName string, sizeBy
 			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority has flushed every partition",
 			r.config.Group, logBytes, earlierBytes)
 	}
-	return func() { reservation.Release(true) }, nil
+	return reservation.Release, nil
 }
 
 // submitProposals passes the proposals of this iteration to raft, the ordinary ones in as few messages as

@@ -38,7 +38,7 @@ func newOwnerOfPartition(t *testing.T) *steppedLoop {
 // A proposal is refused once a later term begins. Its message can still reach that term's leader, which appends it.
 func TestRefusedProposalIsNotAppliedInALaterTerm(t *testing.T) {
 	s := newOwnerOfPartition(t)
-	refused := &proposal{term: 2, release: func() {}, done: make(chan struct{})}
+	refused := &proposal{term: 2, release: func(bool) {}, done: make(chan struct{})}
 	s.pending[1] = refused
 	write := &clusterpb.Write{Partition: testPartition, Mutations: []*bulkmoverpb.Mutation{{Key: []byte("key")}}}
 	s.applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}}, 2, 3)

@@ -115,7 +115,7 @@ func TestWritesInProgressCountTowardsTheLogCap(t *testing.T) {
 	if _, err := r.reserveWrite(t.Context(), "users", 1); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
 		t.Errorf("a write past the cap returns %v; expected REASON_OVERLOADED", err)
 	}
-	release()
+	release(true)
 	_, err = r.reserveWrite(t.Context(), "users", 1)
 	requireNoError(t, err)
 }
