@@ -33,14 +33,22 @@ func newClusterCommand() *cobra.Command {
   env.sh                sets the endpoints and the admin certificate for client commands
 
 Each group registers itself once its nodes run. To add groups, repeat the command with a higher
---groups or more lines at the end of the topology file: existing files are kept.
+--groups or more lines at the end of the topology file: existing files are kept, and so are the
+nodes that have joined a group since.
 
 A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with the control group, 0.`,
 		Example: `  bulkmover cluster init graph --cluster-id graph --hosts db1,db2,db3 --groups 2
   bulkmover cluster init graph --cluster-id graph --topology topology.txt`,
 		Args: requireArguments("DIR"),
 		RunE: func(cmd *cobra.Command, arguments []string) (err error) {
-			d.topology = newTopology(basePort)
+			if d.outputDirectory, err = filepath.Abs(arguments[0]); err != nil {
+				return err
+			}
+			existing, err := readExistingNodes(d.outputDirectory)
+			if err != nil {
+				return err
+			}
+			d.topology = newTopology(basePort, existing...)
 			switch {
 			case d.clusterID == "" || strings.ContainsAny(d.clusterID+d.dataDirectory, "\"\r\n"):
 				err = errors.New("--cluster-id must not be empty, and neither it nor --data-directory may hold a double quote or a line break")
@@ -51,11 +59,10 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 			default:
 				err = d.topology.spreadGroups(hosts, groupCount)
 			}
-			if err != nil {
-				return newUsageError("%w", err)
-			}
-			if d.outputDirectory, err = filepath.Abs(arguments[0]); err != nil {
+			if errors.Is(err, errPlacementChanged) {
 				return err
+			} else if err != nil {
+				return newUsageError("%w", err)
 			}
 			if d.dataDirectory, err = filepath.Abs(d.dataDirectory); err != nil {
 				return err

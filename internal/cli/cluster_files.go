@@ -33,7 +33,7 @@ func (d *deployment) getEndpoints() string {
 
 // getListenHost selects every interface, since a host's name may resolve to another address on the host itself.
 func (n plannedNode) getListenHost() string {
-	if n.host == "localhost" || net.ParseIP(n.host).IsLoopback() {
+	if n.isOnLoopback() {
 		return n.host
 	}
 	return ""
@@ -60,52 +60,24 @@ data-directory = "%s"
 		filepath.Join(d.dataDirectory, node.getName()), transportSecurity)
 }
 
-// listNewConfigs returns the content of each missing node.conf. It fails if an existing one contradicts the topology.
-func (d *deployment) listNewConfigs() (map[plannedNode]string, error) {
-	existing, err := fs.Glob(os.DirFS(d.outputDirectory), "hosts/*/node-*/"+nodeConfigFile)
-	if err != nil {
-		return nil, err
-	}
-	pathsByName := map[string]string{}
-	for _, path := range existing {
-		pathsByName[filepath.Base(filepath.Dir(path))] = filepath.Join(d.outputDirectory, path)
-	}
+// listNewConfigs returns the content of each missing node.conf.
+func (d *deployment) listNewConfigs() map[plannedNode]string {
 	configs := map[plannedNode]string{}
 	for _, group := range d.topology.groups {
 		for _, node := range group {
-			content := d.formatConfig(node, group)
-			if path := pathsByName[node.getName()]; path == "" {
-				configs[node] = content
-			} else if err := checkExistingConfig(path, content); err != nil {
-				return nil, fmt.Errorf("%w; groups can only be added after the existing ones", err)
+			if !d.topology.existing.hasFile(node.id) {
+				configs[node] = d.formatConfig(node, group)
 			}
 		}
 	}
-	return configs, nil
-}
-
-// checkExistingConfig compares the settings that every node must agree on, and so permits edits to the others.
-func checkExistingConfig(path, planned string) error {
-	plannedValues := map[string]string{}
-	for line := range strings.Lines(planned) {
-		if key, value, err := parseSetting(line); err == nil {
-			plannedValues[key] = value
-		}
-	}
-	return visitLines(path, func(line string) error {
-		key, value, err := parseSetting(line)
-		if err == nil && slices.Contains([]string{"cluster-id", "group", "peers", "certs"}, key) && value != plannedValues[key] {
-			return fmt.Errorf("%s is %q, but these arguments give %q", key, value, plannedValues[key])
-		}
-		return err
-	})
+	return configs
 }
 
 func (d *deployment) writeFiles() error {
-	configs, err := d.listNewConfigs()
-	if err != nil {
+	if err := d.topology.existing.checkCompatible(d.clusterID, d.insecure); err != nil {
 		return err
 	}
+	configs := d.listNewConfigs()
 	adminDirectory := ""
 	if !d.insecure {
 		adminDirectory = filepath.Join(d.outputDirectory, string(security.RoleAdmin))
@@ -127,7 +99,7 @@ func (d *deployment) writeFiles() error {
 
 func (d *deployment) issueCertificates(configs map[plannedNode]string) error {
 	authorityDirectory := filepath.Join(d.outputDirectory, "ca")
-	if _, err := os.Stat(authorityDirectory); err != nil && uint64(len(configs)) < d.topology.nodeCount {
+	if _, err := os.Stat(authorityDirectory); err != nil && len(d.topology.existing) > 0 {
 		return fmt.Errorf("the existing nodes trust only their own CA; restore it first: %w", err)
 	}
 	authority, err := security.OpenAuthority(authorityDirectory, d.clusterID)

@@ -65,6 +65,8 @@ func TestInvalidTopologyWritesNothing(t *testing.T) {
 		"0 a b c":              "at least one data group",
 		"1 a b c":              ":1: the first group is 1",
 		"0 a\n1 a\n1 b":        ":3: group 1 is listed twice",
+		"0 a b c\n1 a a b":     ":2: group 1 has 2 of its 3 nodes on host a",
+		"0 a b c\n1 a b c B":   ":2: group 1 has 2 of its 4 nodes on host b",
 		"0 a\n1":               ":2: group 1 has no hosts",
 		"0 a\n,":               ":2: expected a group ID",
 		"0 a\n1 ../b":          `:2: host "../b" is not a DNS name`,
@@ -144,4 +146,49 @@ func TestReissueWithAnotherRoleDropsTheHosts(t *testing.T) {
 	expectExit(t, exitSuccess, "", "certs", "create-ca", authority, "--cluster-id", "c")
 	expectExit(t, exitSuccess, "", "certs", "issue", directory, "--ca", authority, "--role", "node", "--name", "n", "--hosts", "localhost")
 	expectExit(t, exitSuccess, "", "certs", "issue", directory, "--ca", authority, "--role", "client")
+}
+
+func TestTopologyMayShareHostAmongMinorityOrOnLoopback(t *testing.T) {
+	path := writeTextFile(t, "0 a a b b c\n1 localhost localhost localhost")
+	expectExit(t, exitSuccess, "", "cluster", "init", t.TempDir(), "--cluster-id", "c", "--topology", path)
+}
+
+func TestInitAddsGroupsAfterNodeReplacement(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	getPath := func(node string) string { return filepath.Join(directory, "hosts", node, nodeConfigFile) }
+	readFile := func(path string) string {
+		content, err := os.ReadFile(path)
+		requireNoError(err)
+		return string(content)
+	}
+	initialize := []string{"cluster", "init", directory, "--cluster-id", "c", "--hosts", "a,b,c", "--groups"}
+	expectExit(t, exitSuccess, "", append(initialize, "1")...)
+
+	// Node 10001 replaces control node 2, on the port that group 2 would get. Only node 1 learns of it.
+	edits := strings.NewReplacer("2=b:7001", "10001=b:7003", "id = 2", "id = 10001")
+	requireNoError(os.Rename(filepath.Dir(getPath("b/node-2")), filepath.Dir(getPath("b/node-10001"))))
+	for _, path := range []string{getPath("b/node-10001"), getPath("a/node-1")} {
+		requireNoError(os.WriteFile(path, []byte(edits.Replace(readFile(path))), 0o644))
+	}
+	for _, groupCount := range []string{"2", "3"} {
+		expectExit(t, exitSuccess, "", append(initialize, groupCount)...)
+	}
+	for path, expected := range map[string]string{
+		getPath("b/node-8"):                "peers = 7=a:7003,8=b:7004,9=c:7003\ncontrol = a:7001,b:7003,c:7001\n",
+		getPath("b/node-11"):               "peers = 10=a:7004,11=b:7005,12=c:7004\n",
+		filepath.Join(directory, "env.sh"): "a:7001,b:7003,c:7001",
+	} {
+		if content := readFile(path); !strings.Contains(content, expected) {
+			t.Errorf("%s lacks %q:\n%s", path, expected, content)
+		}
+	}
+	if _, err := os.Stat(getPath("b/node-2")); err == nil {
+		t.Error("the configuration of the replaced node was written again")
+	}
 }

@@ -27,18 +27,28 @@ type plannedNode struct {
 
 func (n plannedNode) getAddress() string { return net.JoinHostPort(n.host, strconv.Itoa(n.port)) }
 
+// errPlacementChanged is the error of arguments that are valid, but contradict the existing files.
+var errPlacementChanged = errors.New("keep the original placement of existing groups, and add groups after them")
+
 // topology assigns node IDs and ports in the order of addGroup, so that more groups change no earlier node.
 type topology struct {
 	basePort int
-	// groups[0] is the control group.
+	existing existingNodes
+	// groups[0] is the control group. An existing group has its present members, which may have replaced the planned.
 	groups    [][]plannedNode
 	nodeCount uint64
 	// usedPorts has the gRPC and HTTP ports of each host.
 	usedPorts map[string][]int
 }
 
-func newTopology(basePort int) *topology {
-	return &topology{basePort: basePort, usedPorts: map[string][]int{}}
+func newTopology(basePort int, existing ...existingNode) *topology {
+	t := &topology{basePort: basePort, existing: existing, usedPorts: map[string][]int{}}
+	for _, node := range existing {
+		for _, peer := range node.peers {
+			t.usedPorts[peer.host] = append(t.usedPorts[peer.host], peer.port, peer.port+httpPortOffset)
+		}
+	}
+	return t
 }
 
 // addGroup appends a group with one node for each HOST or HOST:PORT.
@@ -51,17 +61,55 @@ func (t *topology) addGroup(id uint64, addresses []string) error {
 	case len(addresses) == 0:
 		return fmt.Errorf("group %d has no hosts", id)
 	}
-	var group []plannedNode
+	members := t.existing.listMembers(id)
+	isNew := members == nil
 	for _, address := range addresses {
-		host, port, err := t.assignPort(address)
-		if err != nil {
+		t.nodeCount++
+		if err := t.checkExistingNode(t.nodeCount, id, address); err != nil {
 			return err
 		}
-		t.nodeCount++
-		group = append(group, plannedNode{id: t.nodeCount, group: id, host: host, port: port})
+		if isNew {
+			host, port, err := t.assignPort(address)
+			if err != nil {
+				return err
+			}
+			members = append(members, plannedNode{id: t.nodeCount, group: id, host: host, port: port})
+		}
 	}
-	t.groups = append(t.groups, group)
+	t.groups = append(t.groups, members)
+	if isNew {
+		return checkHostFailureTolerance(members)
+	}
 	return nil
+}
+
+// checkExistingNode refuses another group or address for an existing node, since neither ever changes.
+func (t *topology) checkExistingNode(id, group uint64, address string) error {
+	node, path, isFound := t.existing.findNode(id)
+	isSameAddress := strings.EqualFold(address, node.host) || strings.EqualFold(address, node.getAddress())
+	if !isFound || node.group == group && isSameAddress {
+		return nil
+	}
+	return fmt.Errorf("%s has node %d at %s in group %d, but these arguments give %s in group %d; %w",
+		path, id, node.getAddress(), node.group, address, group, errPlacementChanged)
+}
+
+// checkHostFailureTolerance refuses replicas that would lose their majority together with one host. It accepts a
+// group on loopback, which can only be a test.
+func checkHostFailureTolerance(group []plannedNode) error {
+	nodeCounts := map[string]int{}
+	for _, node := range group {
+		nodeCounts[node.host]++
+		if count := nodeCounts[node.host]; count > 1 && 2*count >= len(group) && !node.isOnLoopback() {
+			return fmt.Errorf("group %d has %d of its %d nodes on host %s, so it would stop if that host failed",
+				node.group, count, len(group), node.host)
+		}
+	}
+	return nil
+}
+
+func (n plannedNode) isOnLoopback() bool {
+	return n.host == "localhost" || net.ParseIP(n.host).IsLoopback()
 }
 
 func (t *topology) assignPort(address string) (host string, port int, err error) {
@@ -94,7 +142,7 @@ func (t *topology) assignPort(address string) (host string, port int, err error)
 // spreadGroups adds the control group and dataGroupCount more, taking hosts in rotation.
 func (t *topology) spreadGroups(hosts []string, dataGroupCount int) error {
 	if distinct := slices.Compact(slices.Sorted(slices.Values(hosts))); len(hosts) < replicasPerGroup || len(distinct) < len(hosts) {
-		return fmt.Errorf("--hosts is %q; expected at least %d hosts, all distinct (--topology permits any placement)", hosts, replicasPerGroup)
+		return fmt.Errorf("--hosts is %q; expected at least %d hosts, all distinct", hosts, replicasPerGroup)
 	}
 	for group := range dataGroupCount + 1 {
 		var addresses []string
