@@ -22,6 +22,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/tcpdial"
 	"github.com/porchester-graph/bulkmover/internal/rpc/writelimit"
 )
 
@@ -79,7 +80,7 @@ func buildDialOptions(settings *settings) []grpc.DialOption {
 	return append([]grpc.DialOption{
 		grpc.WithTransportCredentials(settings.credentials.NewTransportCredentials()),
 		grpc.WithPerRPCCredentials(&settings.clusterID),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(tcpdial.Dial),
 		// Leaves only gRPC's transparent retry, of a request that the server did not process.
 		grpc.WithDisableRetry(),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -272,8 +273,10 @@ func (n *node) recordOutcome(err error) outcome {
 
 func (n *node) describeDialFailure(err error) string {
 	message := status.Convert(err).Message()
-	// A node that uses TLS closes a plaintext connection before the HTTP/2 prefaces are exchanged.
-	if n.settings.credentials == nil && (strings.Contains(message, "preface") || strings.Contains(message, "write")) {
+	// A node that uses TLS closes a plaintext connection. One that is paused or behind a packet filter causes a timeout.
+	isClosedByNode := strings.Contains(message, "EOF") || strings.Contains(message, "connection reset") ||
+		strings.Contains(message, "broken pipe")
+	if n.settings.credentials == nil && isClosedByNode {
 		message += "; if the node uses TLS, the client needs certificates (--certs, or client.WithCertificates)"
 	}
 	return message

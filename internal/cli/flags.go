@@ -25,7 +25,8 @@ const (
 	defaultEndpoints = "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003"
 
 	defaultRetryTimeout = 10 * time.Second
-	unreachableTimeout  = 3 * time.Second
+	// unreachableTimeout exceeds the 5 s that a resolver needs to pass over a name server that is down.
+	unreachableTimeout = 7 * time.Second
 )
 
 // clientFlags are the flags of every command that calls a cluster.

@@ -9,6 +9,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/rpc/tcpdial"
 )
 
 // preambleMagic includes the format version. Its first byte begins no HTTP/2 or TLS connection.
@@ -37,7 +39,7 @@ func readPreamble(reader io.Reader) (*preamble, error) {
 
 // Dial connects to a node whose listener is wrapped by WrapListener.
 func (i *Injector) Dial(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := tcpdial.Dial(ctx, address)
 	if err != nil || i.isPassThrough() {
 		return socket, err
 	}
