@@ -167,23 +167,24 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Admin_GetStatus_FullMethodName       = "/bulkmover.v1.Admin/GetStatus"
-	Admin_CreatePartition_FullMethodName = "/bulkmover.v1.Admin/CreatePartition"
-	Admin_GetPartition_FullMethodName    = "/bulkmover.v1.Admin/GetPartition"
-	Admin_ListPartitions_FullMethodName  = "/bulkmover.v1.Admin/ListPartitions"
-	Admin_DropPartition_FullMethodName   = "/bulkmover.v1.Admin/DropPartition"
-	Admin_VerifyPartition_FullMethodName = "/bulkmover.v1.Admin/VerifyPartition"
-	Admin_StartMove_FullMethodName       = "/bulkmover.v1.Admin/StartMove"
-	Admin_GetMove_FullMethodName         = "/bulkmover.v1.Admin/GetMove"
-	Admin_ListMoves_FullMethodName       = "/bulkmover.v1.Admin/ListMoves"
-	Admin_UpdateMove_FullMethodName      = "/bulkmover.v1.Admin/UpdateMove"
-	Admin_CancelMove_FullMethodName      = "/bulkmover.v1.Admin/CancelMove"
-	Admin_AddGroup_FullMethodName        = "/bulkmover.v1.Admin/AddGroup"
-	Admin_RemoveGroup_FullMethodName     = "/bulkmover.v1.Admin/RemoveGroup"
-	Admin_AcceptRestore_FullMethodName   = "/bulkmover.v1.Admin/AcceptRestore"
-	Admin_ReplaceNode_FullMethodName     = "/bulkmover.v1.Admin/ReplaceNode"
-	Admin_RemoveNode_FullMethodName      = "/bulkmover.v1.Admin/RemoveNode"
-	Admin_TransferLeader_FullMethodName  = "/bulkmover.v1.Admin/TransferLeader"
+	Admin_GetStatus_FullMethodName        = "/bulkmover.v1.Admin/GetStatus"
+	Admin_CreatePartition_FullMethodName  = "/bulkmover.v1.Admin/CreatePartition"
+	Admin_GetPartition_FullMethodName     = "/bulkmover.v1.Admin/GetPartition"
+	Admin_ListPartitions_FullMethodName   = "/bulkmover.v1.Admin/ListPartitions"
+	Admin_DropPartition_FullMethodName    = "/bulkmover.v1.Admin/DropPartition"
+	Admin_VerifyPartition_FullMethodName  = "/bulkmover.v1.Admin/VerifyPartition"
+	Admin_StartMove_FullMethodName        = "/bulkmover.v1.Admin/StartMove"
+	Admin_GetMove_FullMethodName          = "/bulkmover.v1.Admin/GetMove"
+	Admin_ListMoves_FullMethodName        = "/bulkmover.v1.Admin/ListMoves"
+	Admin_UpdateMove_FullMethodName       = "/bulkmover.v1.Admin/UpdateMove"
+	Admin_CancelMove_FullMethodName       = "/bulkmover.v1.Admin/CancelMove"
+	Admin_AddGroup_FullMethodName         = "/bulkmover.v1.Admin/AddGroup"
+	Admin_SetGroupDraining_FullMethodName = "/bulkmover.v1.Admin/SetGroupDraining"
+	Admin_RemoveGroup_FullMethodName      = "/bulkmover.v1.Admin/RemoveGroup"
+	Admin_AcceptRestore_FullMethodName    = "/bulkmover.v1.Admin/AcceptRestore"
+	Admin_ReplaceNode_FullMethodName      = "/bulkmover.v1.Admin/ReplaceNode"
+	Admin_RemoveNode_FullMethodName       = "/bulkmover.v1.Admin/RemoveNode"
+	Admin_TransferLeader_FullMethodName   = "/bulkmover.v1.Admin/TransferLeader"
 )
 
 // AdminClient is the client API for Admin service.
@@ -205,6 +206,8 @@ type AdminClient interface {
 	UpdateMove(ctx context.Context, in *UpdateMoveRequest, opts ...grpc.CallOption) (*Move, error)
 	CancelMove(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*Move, error)
 	AddGroup(ctx context.Context, in *AddGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error)
+	// SetGroupDraining sets GroupStatus.draining. It starts no move.
+	SetGroupDraining(ctx context.Context, in *SetGroupDrainingRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	// RemoveGroup unregisters a data group that holds no data. Its ID cannot be used again.
 	RemoveGroup(ctx context.Context, in *RemoveGroupRequest, opts ...grpc.CallOption) (*Empty, error)
 	// AcceptRestore lets a data group serve from old disks, without the writes that they lack. The group first
@@ -343,6 +346,16 @@ func (c *adminClient) AddGroup(ctx context.Context, in *AddGroupRequest, opts ..
 	return out, nil
 }
 
+func (c *adminClient) SetGroupDraining(ctx context.Context, in *SetGroupDrainingRequest, opts ...grpc.CallOption) (*GroupStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupStatus)
+	err := c.cc.Invoke(ctx, Admin_SetGroupDraining_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) RemoveGroup(ctx context.Context, in *RemoveGroupRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -412,6 +425,8 @@ type AdminServer interface {
 	UpdateMove(context.Context, *UpdateMoveRequest) (*Move, error)
 	CancelMove(context.Context, *MoveRequest) (*Move, error)
 	AddGroup(context.Context, *AddGroupRequest) (*GroupStatus, error)
+	// SetGroupDraining sets GroupStatus.draining. It starts no move.
+	SetGroupDraining(context.Context, *SetGroupDrainingRequest) (*GroupStatus, error)
 	// RemoveGroup unregisters a data group that holds no data. Its ID cannot be used again.
 	RemoveGroup(context.Context, *RemoveGroupRequest) (*Empty, error)
 	// AcceptRestore lets a data group serve from old disks, without the writes that they lack. The group first
@@ -465,6 +480,9 @@ func (UnimplementedAdminServer) CancelMove(context.Context, *MoveRequest) (*Move
 }
 func (UnimplementedAdminServer) AddGroup(context.Context, *AddGroupRequest) (*GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddGroup not implemented")
+}
+func (UnimplementedAdminServer) SetGroupDraining(context.Context, *SetGroupDrainingRequest) (*GroupStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetGroupDraining not implemented")
 }
 func (UnimplementedAdminServer) RemoveGroup(context.Context, *RemoveGroupRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveGroup not implemented")
@@ -718,6 +736,24 @@ func _Admin_AddGroup_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetGroupDraining_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetGroupDrainingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetGroupDraining(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetGroupDraining_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetGroupDraining(ctx, req.(*SetGroupDrainingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_RemoveGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveGroupRequest)
 	if err := dec(in); err != nil {
@@ -862,6 +898,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AddGroup",
 			Handler:    _Admin_AddGroup_Handler,
+		},
+		{
+			MethodName: "SetGroupDraining",
+			Handler:    _Admin_SetGroupDraining_Handler,
 		},
 		{
 			MethodName: "RemoveGroup",

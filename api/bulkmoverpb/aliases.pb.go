@@ -66,6 +66,7 @@ type ListMovesResponse = messagepb.ListMovesResponse
 type UpdateMoveRequest = messagepb.UpdateMoveRequest
 type NodeAddress = messagepb.NodeAddress
 type AddGroupRequest = messagepb.AddGroupRequest
+type SetGroupDrainingRequest = messagepb.SetGroupDrainingRequest
 type AcceptRestoreRequest = messagepb.AcceptRestoreRequest
 type RemoveGroupRequest = messagepb.RemoveGroupRequest
 type ReplaceNodeRequest = messagepb.ReplaceNodeRequest

@@ -362,7 +362,9 @@ type GroupRecord struct {
 	// The membership that AddGroup registered, in order of ID.
 	RegisteredNodes []*messagepb.NodeAddress `protobuf:"bytes,3,rep,name=registered_nodes,json=registeredNodes,proto3" json:"registered_nodes,omitempty"`
 	// Set by RemoveGroup. The record remains, so that a restarted node cannot register the group again.
-	Removed       bool `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	// Set by SetGroupDraining.
+	Draining      bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *GroupRecord) GetRegisteredNodes() []*messagepb.NodeAddress {
 func (x *GroupRecord) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
+	}
+	return false
+}
+
+func (x *GroupRecord) GetDraining() bool {
+	if x != nil {
+		return x.Draining
 	}
 	return false
 }
@@ -615,12 +624,13 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\xae\x01\n" +
+	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\xca\x01\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\x12D\n" +
 	"\x10registered_nodes\x18\x03 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x0fregisteredNodes\x12\x18\n" +
-	"\aremoved\x18\x04 \x01(\bR\aremoved\"\xa4\x02\n" +
+	"\aremoved\x18\x04 \x01(\bR\aremoved\x12\x1a\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\"\xa4\x02\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +

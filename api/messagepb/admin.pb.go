@@ -366,7 +366,8 @@ func (x *LoadSample) GetOutgoingRate() float32 {
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// 0 if no leader answered the latest poll.
+	// 0 if no leader answered the latest poll. Each live node then describes itself, load is absent, and
+	// logical_bytes is the last known size, or 0.
 	LeaderNodeId   uint64        `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	Nodes          []*NodeStatus `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	PartitionCount uint64        `protobuf:"varint,4,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
@@ -380,6 +381,8 @@ type GroupStatus struct {
 	RestoreCount uint64 `protobuf:"varint,9,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// A committed log index at which the group has these nodes.
 	CommittedIndex uint64 `protobuf:"varint,10,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	// Whether the group is being retired. Drains and rebalancing plans move no partition into it.
+	Draining bool `protobuf:"varint,15,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The number of cores that the leader may use.
 	LeaderCoreCount uint32 `protobuf:"varint,12,opt,name=leader_core_count,json=leaderCoreCount,proto3" json:"leader_core_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -486,6 +489,13 @@ func (x *GroupStatus) GetCommittedIndex() uint64 {
 	return 0
 }
 
+func (x *GroupStatus) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 func (x *GroupStatus) GetLeaderCoreCount() uint32 {
 	if x != nil {
 		return x.LeaderCoreCount
@@ -499,9 +509,9 @@ type NodeStatus struct {
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// False for a learner, and for a node that has not joined yet.
 	Voter bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
-	// Whether the group's leader has heard from the node recently.
+	// Whether the group's leader has heard from the node recently or, without a leader, whether the node answers.
 	Live bool `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
-	// Whether the node is live, near the end of the log and holds every partition.
+	// Whether the node is live, near the end of the log and holds every partition, incoming ones included.
 	Current      bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The number of partitions under repair or waiting for a file.
@@ -541,7 +551,11 @@ type NodeStatus struct {
 	// Empty unless the node would serve clearly worse than another voter of its group. Otherwise the largest part of
 	// delay_ms: steal_time, scheduling, log_sync, disk_read, network, commit, apply, late_flush, damaged_table,
 	// lagging_partition or full_disk.
-	SlowReason    string `protobuf:"bytes,31,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	SlowReason string `protobuf:"bytes,31,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	// Whether the node is a voter that could serve every partition that its group owns, as /readyz reports.
+	Ready bool `protobuf:"varint,40,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The version of the node's binary.
+	Version       string `protobuf:"bytes,41,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +786,20 @@ func (x *NodeStatus) GetSlowReason() string {
 	return ""
 }
 
+func (x *NodeStatus) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 // ScrubStatus describes how a node checks its stored files against their checksums.
 type ScrubStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -961,9 +989,12 @@ type Partition struct {
 	StoredBytes uint64 `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	Load        *Load  `protobuf:"bytes,9,opt,name=load,proto3" json:"load,omitempty"`
 	// Tells the partition from an earlier one of the same name. A move does not change it.
-	CreationId    uint64 `protobuf:"varint,10,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CreationId uint64 `protobuf:"varint,10,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	// Why the owner did not describe the partition, in a list with allow_unavailable. If it is set, only name,
+	// group, epoch and creation_id are known.
+	UnavailableReason string `protobuf:"bytes,15,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
@@ -1066,6 +1097,13 @@ func (x *Partition) GetCreationId() uint64 {
 	return 0
 }
 
+func (x *Partition) GetUnavailableReason() string {
+	if x != nil {
+		return x.UnavailableReason
+	}
+	return ""
+}
+
 type CreatePartitionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1163,7 +1201,12 @@ func (x *PartitionRequest) GetName() string {
 }
 
 type ListPartitionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lists the partitions of a group that does not answer with unavailable_reason. Otherwise the call fails.
+	AllowUnavailable bool `protobuf:"varint,1,opt,name=allow_unavailable,json=allowUnavailable,proto3" json:"allow_unavailable,omitempty"`
+	// Selects the names from start_name on, and at most max_count of them; 0 is no limit.
+	StartName     string `protobuf:"bytes,2,opt,name=start_name,json=startName,proto3" json:"start_name,omitempty"`
+	MaxCount      uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,6 +1239,27 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
 	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListPartitionsRequest) GetAllowUnavailable() bool {
+	if x != nil {
+		return x.AllowUnavailable
+	}
+	return false
+}
+
+func (x *ListPartitionsRequest) GetStartName() string {
+	if x != nil {
+		return x.StartName
+	}
+	return ""
+}
+
+func (x *ListPartitionsRequest) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
 }
 
 type ListPartitionsResponse struct {
@@ -1901,7 +1965,7 @@ func (x *MoveRequest) GetId() uint64 {
 
 type ListMovesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The most ended moves to return, those with the highest IDs; 0 is no limit.
+	// The most ended moves to return, those that ended last; 0 is no limit.
 	MaxEndedCount uint32 `protobuf:"varint,1,opt,name=max_ended_count,json=maxEndedCount,proto3" json:"max_ended_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2180,6 +2244,58 @@ func (x *AddGroupRequest) GetNodes() []*NodeAddress {
 	return nil
 }
 
+type SetGroupDrainingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Draining      bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetGroupDrainingRequest) Reset() {
+	*x = SetGroupDrainingRequest{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetGroupDrainingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetGroupDrainingRequest) ProtoMessage() {}
+
+func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetGroupDrainingRequest.ProtoReflect.Descriptor instead.
+func (*SetGroupDrainingRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SetGroupDrainingRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *SetGroupDrainingRequest) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 type AcceptRestoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2189,7 +2305,7 @@ type AcceptRestoreRequest struct {
 
 func (x *AcceptRestoreRequest) Reset() {
 	*x = AcceptRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2317,7 @@ func (x *AcceptRestoreRequest) String() string {
 func (*AcceptRestoreRequest) ProtoMessage() {}
 
 func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2330,7 @@ func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AcceptRestoreRequest) GetGroup() uint64 {
@@ -2235,7 +2351,7 @@ type RemoveGroupRequest struct {
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2363,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2376,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -2292,7 +2408,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2420,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2433,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -2359,7 +2475,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2487,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2500,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -2414,7 +2530,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2542,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2555,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -2477,7 +2593,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2605,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2663,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2675,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2742,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x03 \x01(\x02R\n" +
 	"writeP99Ms\x12#\n" +
 	"\rincoming_rate\x18\x04 \x01(\x02R\fincomingRate\x12#\n" +
-	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xc5\x03\n" +
+	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xe1\x03\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12.\n" +
@@ -2638,8 +2754,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12#\n" +
 	"\rrestore_count\x18\t \x01(\x04R\frestoreCount\x12'\n" +
 	"\x0fcommitted_index\x18\n" +
-	" \x01(\x04R\x0ecommittedIndex\x12*\n" +
-	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\"\x9f\b\n" +
+	" \x01(\x04R\x0ecommittedIndex\x12\x1a\n" +
+	"\bdraining\x18\x0f \x01(\bR\bdraining\x12*\n" +
+	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\"\xcf\b\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2674,7 +2791,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x05scrub\x18\x19 \x01(\v2\x19.bulkmover.v1.ScrubStatusR\x05scrub\x12\x19\n" +
 	"\bdelay_ms\x18\x1e \x01(\x01R\adelayMs\x12\x1f\n" +
 	"\vslow_reason\x18\x1f \x01(\tR\n" +
-	"slowReason\"\xfc\x01\n" +
+	"slowReason\x12\x14\n" +
+	"\x05ready\x18( \x01(\bR\x05ready\x12\x18\n" +
+	"\aversion\x18) \x01(\tR\aversion\"\xfc\x01\n" +
 	"\vScrubStatus\x125\n" +
 	"\x17read_back_pending_bytes\x18\x01 \x01(\x04R\x14readBackPendingBytes\x12#\n" +
 	"\rchecked_bytes\x18\x02 \x01(\x04R\fcheckedBytes\x12/\n" +
@@ -2690,7 +2809,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x06 \x01(\x01R\n" +
 	"writeP99Ms\x12\x1d\n" +
 	"\n" +
-	"used_cores\x18\a \x01(\x01R\tusedCores\"\xab\x02\n" +
+	"used_cores\x18\a \x01(\x01R\tusedCores\"\xda\x02\n" +
 	"\tPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -2703,13 +2822,18 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x04load\x18\t \x01(\v2\x12.bulkmover.v1.LoadR\x04load\x12\x1f\n" +
 	"\vcreation_id\x18\n" +
 	" \x01(\x04R\n" +
-	"creationId\"B\n" +
+	"creationId\x12-\n" +
+	"\x12unavailable_reason\x18\x0f \x01(\tR\x11unavailableReason\"B\n" +
 	"\x16CreatePartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\"&\n" +
 	"\x10PartitionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
-	"\x15ListPartitionsRequest\"Q\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x80\x01\n" +
+	"\x15ListPartitionsRequest\x12+\n" +
+	"\x11allow_unavailable\x18\x01 \x01(\bR\x10allowUnavailable\x12\x1d\n" +
+	"\n" +
+	"start_name\x18\x02 \x01(\tR\tstartName\x12\x1b\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"Q\n" +
 	"\x16ListPartitionsResponse\x127\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x17.bulkmover.v1.PartitionR\n" +
@@ -2812,7 +2936,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"R\n" +
 	"\x0fAddGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\",\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"K\n" +
+	"\x17SetGroupDrainingRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\",\n" +
 	"\x14AcceptRestoreRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\":\n" +
 	"\x12RemoveGroupRequest\x12\x0e\n" +
@@ -2845,7 +2972,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12MOVE_STATE_ABORTED\x10\b2\x84\x01\n" +
 	"\tDirectory\x12:\n" +
 	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12;\n" +
-	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xeb\t\n" +
+	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xc1\n" +
+	"\n" +
 	"\x05Admin\x12H\n" +
 	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12P\n" +
 	"\x0fCreatePartition\x12$.bulkmover.v1.CreatePartitionRequest\x1a\x17.bulkmover.v1.Partition\x12G\n" +
@@ -2860,7 +2988,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"UpdateMove\x12\x1f.bulkmover.v1.UpdateMoveRequest\x1a\x12.bulkmover.v1.Move\x12;\n" +
 	"\n" +
 	"CancelMove\x12\x19.bulkmover.v1.MoveRequest\x1a\x12.bulkmover.v1.Move\x12D\n" +
-	"\bAddGroup\x12\x1d.bulkmover.v1.AddGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12D\n" +
+	"\bAddGroup\x12\x1d.bulkmover.v1.AddGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12T\n" +
+	"\x10SetGroupDraining\x12%.bulkmover.v1.SetGroupDrainingRequest\x1a\x19.bulkmover.v1.GroupStatus\x12D\n" +
 	"\vRemoveGroup\x12 .bulkmover.v1.RemoveGroupRequest\x1a\x13.bulkmover.v1.Empty\x12N\n" +
 	"\rAcceptRestore\x12\".bulkmover.v1.AcceptRestoreRequest\x1a\x19.bulkmover.v1.GroupStatus\x12J\n" +
 	"\vReplaceNode\x12 .bulkmover.v1.ReplaceNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12H\n" +
@@ -2881,42 +3010,43 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
-	(MoveState)(0),                 // 0: bulkmover.v1.MoveState
-	(*Empty)(nil),                  // 1: bulkmover.v1.Empty
-	(*LookupRequest)(nil),          // 2: bulkmover.v1.LookupRequest
-	(*GetStatusRequest)(nil),       // 3: bulkmover.v1.GetStatusRequest
-	(*ClusterStatus)(nil),          // 4: bulkmover.v1.ClusterStatus
-	(*LoadSample)(nil),             // 5: bulkmover.v1.LoadSample
-	(*GroupStatus)(nil),            // 6: bulkmover.v1.GroupStatus
-	(*NodeStatus)(nil),             // 7: bulkmover.v1.NodeStatus
-	(*ScrubStatus)(nil),            // 8: bulkmover.v1.ScrubStatus
-	(*Load)(nil),                   // 9: bulkmover.v1.Load
-	(*Partition)(nil),              // 10: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil), // 11: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),       // 12: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),  // 13: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil), // 14: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),           // 15: bulkmover.v1.Verification
-	(*MoveOptions)(nil),            // 16: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),           // 17: bulkmover.v1.MoveProgress
-	(*Move)(nil),                   // 18: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),       // 19: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),            // 20: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),       // 21: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),      // 22: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),      // 23: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),            // 24: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),        // 25: bulkmover.v1.AddGroupRequest
-	(*AcceptRestoreRequest)(nil),   // 26: bulkmover.v1.AcceptRestoreRequest
-	(*RemoveGroupRequest)(nil),     // 27: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),     // 28: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),      // 29: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),  // 30: bulkmover.v1.TransferLeaderRequest
-	(*Verification_Replica)(nil),   // 31: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),   // 32: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                  // 33: bulkmover.v1.Route
+	(MoveState)(0),                  // 0: bulkmover.v1.MoveState
+	(*Empty)(nil),                   // 1: bulkmover.v1.Empty
+	(*LookupRequest)(nil),           // 2: bulkmover.v1.LookupRequest
+	(*GetStatusRequest)(nil),        // 3: bulkmover.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 4: bulkmover.v1.ClusterStatus
+	(*LoadSample)(nil),              // 5: bulkmover.v1.LoadSample
+	(*GroupStatus)(nil),             // 6: bulkmover.v1.GroupStatus
+	(*NodeStatus)(nil),              // 7: bulkmover.v1.NodeStatus
+	(*ScrubStatus)(nil),             // 8: bulkmover.v1.ScrubStatus
+	(*Load)(nil),                    // 9: bulkmover.v1.Load
+	(*Partition)(nil),               // 10: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil),  // 11: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),        // 12: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),   // 13: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),  // 14: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),            // 15: bulkmover.v1.Verification
+	(*MoveOptions)(nil),             // 16: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),            // 17: bulkmover.v1.MoveProgress
+	(*Move)(nil),                    // 18: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),        // 19: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),             // 20: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),        // 21: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),       // 22: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),       // 23: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),             // 24: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),         // 25: bulkmover.v1.AddGroupRequest
+	(*SetGroupDrainingRequest)(nil), // 26: bulkmover.v1.SetGroupDrainingRequest
+	(*AcceptRestoreRequest)(nil),    // 27: bulkmover.v1.AcceptRestoreRequest
+	(*RemoveGroupRequest)(nil),      // 28: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),      // 29: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),       // 30: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),   // 31: bulkmover.v1.TransferLeaderRequest
+	(*Verification_Replica)(nil),    // 32: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),    // 33: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                   // 34: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	6,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -2928,9 +3058,9 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	8,  // 6: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
 	9,  // 7: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
 	10, // 8: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	31, // 9: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	32, // 9: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
 	0,  // 10: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	32, // 11: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	33, // 11: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
 	16, // 12: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
 	17, // 13: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
 	16, // 14: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
@@ -2951,32 +3081,34 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	23, // 29: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
 	20, // 30: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
 	25, // 31: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	27, // 32: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	26, // 33: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	28, // 34: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	29, // 35: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	30, // 36: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	33, // 37: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	33, // 38: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	4,  // 39: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	10, // 40: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	10, // 41: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	14, // 42: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 43: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	15, // 44: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	18, // 45: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	18, // 46: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	22, // 47: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	18, // 48: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	18, // 49: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	6,  // 50: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	1,  // 51: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	6,  // 52: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	6,  // 53: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 54: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 55: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	37, // [37:56] is the sub-list for method output_type
-	18, // [18:37] is the sub-list for method input_type
+	26, // 32: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	28, // 33: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	27, // 34: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	29, // 35: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	30, // 36: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	31, // 37: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	34, // 38: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	34, // 39: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	4,  // 40: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	10, // 41: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	10, // 42: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	14, // 43: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 44: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	15, // 45: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	18, // 46: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	18, // 47: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	22, // 48: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	18, // 49: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	18, // 50: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	6,  // 51: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	6,  // 52: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	1,  // 53: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	6,  // 54: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	6,  // 55: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 56: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	6,  // 57: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	38, // [38:58] is the sub-list for method output_type
+	18, // [18:38] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -2995,7 +3127,7 @@ func file_bulkmoverpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
