@@ -110,7 +110,7 @@ func (c *call) run(ctx context.Context) error {
 			}
 		}
 		if target == nil || slices.Contains(c.visited, target) {
-			if !c.isRetryable() || c.disableRetries {
+			if !c.isRetryable() || c.disableRetries && !c.hasAbandonedWrite() {
 				return c.fail(ctx.Err())
 			}
 			if cause := c.waitForNextRound(ctx); cause != nil {
@@ -145,6 +145,12 @@ func (c *call) run(ctx context.Context) error {
 
 // isWrite reports whether the call is a write that the caller cannot simply repeat.
 func (c *call) isWrite() bool { return c.kind == kindIdentifiedWrite || c.kind == kindWrite }
+
+// hasAbandonedWrite reports whether the call left a write's attempt for another path. That attempt might have
+// succeeded, so the call has to learn the write's outcome even if it may not retry otherwise.
+func (c *call) hasAbandonedWrite() bool {
+	return c.kind == kindIdentifiedWrite && c.mayHaveApplied && c.pathChangeCount > 0
+}
 
 // record notes a failed attempt or lookup.
 func (c *call) record(ctx context.Context, result outcome) {
@@ -347,7 +353,9 @@ func (c *call) waitForNextRound(ctx context.Context) error {
 	if isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED; isOverloaded &&
 		c.isWrite() {
 		c.backoff = min(max(elapsed, minOverloadWriteBackoff), maxOverloadWriteBackoff)
-		if deadline, ok := ctx.Deadline(); ok && time.Until(deadline)-c.backoff < min(elapsed, overloadDeadlineMargin) {
+		// Ending early keeps a refusal definite, which it is not after an attempt that may have applied.
+		if deadline, ok := ctx.Deadline(); ok && !c.mayHaveApplied &&
+			time.Until(deadline)-c.backoff < min(elapsed, overloadDeadlineMargin) {
 			return errDeadlineNear
 		}
 	} else if isOverloaded {

@@ -3,13 +3,16 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 )
@@ -35,6 +38,17 @@ func withWriteFilter(newFilter func() func(data []byte) bool) Option {
 	}))
 }
 
+// withOneStalledConnection stalls the first connection that carries marker, and then sets hasStalled.
+func withOneStalledConnection(marker []byte, hasStalled *atomic.Bool) Option {
+	return withWriteFilter(func() func([]byte) bool {
+		isStalled := false
+		return func(data []byte) bool {
+			isStalled = isStalled || bytes.Contains(data, marker) && hasStalled.CompareAndSwap(false, true)
+			return !isStalled
+		}
+	})
+}
+
 // The calls' deadline is below the 20 s after which the keepalive would close the connection.
 func TestCallsLeaveAStalledConnection(t *testing.T) {
 	marker := []byte("stall-this-connection")
@@ -43,13 +57,7 @@ func TestCallsLeaveAStalledConnection(t *testing.T) {
 			t.Parallel()
 			var hasStalled atomic.Bool
 			cluster := startMockCluster(t)
-			c := cluster.newWarmClient(t, withWriteFilter(func() func([]byte) bool {
-				isStalled := false
-				return func(data []byte) bool {
-					isStalled = isStalled || bytes.Contains(data, marker) && hasStalled.CompareAndSwap(false, true)
-					return !isStalled
-				}
-			}))
+			c := cluster.newWarmClient(t, withOneStalledConnection(marker, &hasStalled))
 			ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
 			defer cancel()
 			for range 20 {
@@ -73,4 +81,29 @@ func TestWriteCompletesAlthoughItDelaysEachConnection(t *testing.T) {
 		}
 	}))
 	requireSuccess(t, c.Put(newTestContext(t), testPartition, marker, nil))
+}
+
+// The write may have applied, so the refusals that follow its change of connection must not end the call.
+func TestWriteThatLeftAConnectionIsRepeatedUntilItsDeadline(t *testing.T) {
+	for name, options := range map[string][]Option{"with retries": nil, "without retries": {WithoutRetries()}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			marker := []byte("stall-this-connection")
+			cluster := startMockCluster(t)
+			c := cluster.newWarmClient(t, append(options, withOneStalledConnection(marker, new(atomic.Bool)))...)
+			cluster.source.setLeader(0, func(_ context.Context, request any) (proto.Message, error) {
+				if _, isPut := request.(*bulkmoverpb.PutRequest); isPut {
+					return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil, "overloaded")
+				}
+				return &bulkmoverpb.Empty{}, nil
+			})
+			deadline := time.Now().Add(4 * time.Second)
+			ctx, cancel := context.WithDeadline(t.Context(), deadline)
+			defer cancel()
+			err := c.Put(ctx, testPartition, marker, nil)
+			if remaining := time.Until(deadline); !errors.Is(err, ErrOutcomeUnknown) || remaining > 50*time.Millisecond {
+				t.Errorf("Put returns %v, %v before its deadline; expected an unknown outcome at it", err, remaining)
+			}
+		})
+	}
 }
