@@ -4,8 +4,9 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/base/cputime"
 )
 
 const (
@@ -33,7 +34,9 @@ type CPUProbe struct {
 	mutex sync.Mutex
 	// The probe's lateness is the sum of what the process's own work explains, and what was imposed on it.
 	own, imposed weightedMean
-	stealDelay   time.Duration
+	// previousImposed is the mean of imposed in the previous sample.
+	previousImposed time.Duration
+	stealDelay      time.Duration
 	// queueing and peakQueueing are decaying maximums of own.
 	queueing, peakQueueing time.Duration
 }
@@ -43,13 +46,13 @@ func (p *CPUProbe) Run(ctx context.Context) error {
 	stealAt := time.Now()
 	stolen, demanded := readStealTime()
 	for ctx.Err() == nil {
-		startedAt, startCPUTime := time.Now(), getProcessCPUTime()
+		startedAt, startCPUTime := time.Now(), cputime.GetProcessTime()
 		time.Sleep(probeInterval)
 		// A timer's goroutine runs next on its processor. One that returns from the network or from a system call
 		// joins the global run queue, which is where an overloaded process keeps its backlog; so does this yield.
 		runtime.Gosched()
 		elapsed, coreCount := time.Since(startedAt), min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
-		p.recordProbe(elapsed, (getProcessCPUTime()-startCPUTime)/time.Duration(coreCount))
+		p.recordProbe(elapsed, (cputime.GetProcessTime()-startCPUTime)/time.Duration(coreCount))
 		if interval := time.Since(stealAt); interval >= stealInterval {
 			previousStolen, previousDemanded := stolen, demanded
 			stolen, demanded = readStealTime()
@@ -84,6 +87,8 @@ func (p *CPUProbe) TakeDelays(sample *Sample) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	own, imposed := p.own.take(), p.imposed.take()
+	// A CPU quota stops the process once in 100 ms, so one sample can have two such pauses and the next none.
+	imposed, p.previousImposed = max(imposed, p.previousImposed), imposed
 	p.queueing = max(own, time.Duration(float64(p.queueing)*queueingDecay))
 	p.peakQueueing = max(own, time.Duration(float64(p.peakQueueing)*peakQueueingDecay))
 	for cause := LogSync; cause < LateFlush; cause++ {
@@ -106,11 +111,4 @@ func (p *CPUProbe) GetPeakQueueing() time.Duration {
 func ComputeTimeoutFactor(peakQueueing, electionTimeout time.Duration) int {
 	const maxFactor = 3
 	return min(1+int(2*queueingFactor*peakQueueing/electionTimeout), maxFactor)
-}
-
-func getProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	// Getrusage fails only for an invalid argument.
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

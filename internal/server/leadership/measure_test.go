@@ -81,4 +81,6 @@ func TestWaitingThatTheProcessCausesItselfIsNoDelay(t *testing.T) {
 	probe.TakeDelays(&deprived)
 	requireDelay(t, "a quarter stolen", deprived[StealTime], 25*time.Millisecond)
 	requireDelay(t, "the rest of the lateness", deprived[Scheduling], 15*time.Millisecond)
+	probe.TakeDelays(&deprived)
+	requireDelay(t, "a sample between two pauses", deprived[Scheduling], 15*time.Millisecond)
 }

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -10,19 +11,23 @@ const (
 	// baseLatency stands for the latency of a request on a machine without delay. It is added to both sides
 	// of a comparison, so that differences which requests would not notice have a ratio near 1.
 	baseLatency = 8 * time.Millisecond
-	// slowRatio applies to five eighths of the long window, and stalledRatio to every sample of the short one.
+	// slowRatio applies to five eighths of the long window, and the others to every sample of the short one.
 	// With half of the long window, chance alone makes one of three equal replicas slow every half hour.
-	slowRatio    = 1.5
-	stalledRatio = 8
+	slowRatio     = 1.5
+	degradedRatio = 3
+	stalledRatio  = 8
 	// roleDelayFactor is the margin on the delay that comes with the role, which varies with the load.
 	roleDelayFactor = 2
 
-	// stalledExclusion, in samples, is how long a replica that stalled as the leader gets the leadership back
-	// only from a leader that stalls too. Some causes, such as Commit, are invisible on a follower.
+	// stalledExclusion, in samples, is how long a replica that stalled as the leader for one of leaderOnlyCauses
+	// gets the leadership back only from a leader that stalls too.
 	stalledExclusion = 3000
 	// roleDelayDecay is applied at each sample in which the leader's delay is below the role's: half in a minute.
 	roleDelayDecay = 0.9988
 )
+
+// leaderOnlyCauses may not show on a follower, so their absence there is no sign of a recovery.
+var leaderOnlyCauses = []string{DiskRead.String(), Commit.String(), Apply.String()}
 
 // Verdict is the result of a comparison. A higher one is worse.
 type Verdict int
@@ -32,7 +37,9 @@ const (
 	Comparable Verdict = iota
 	// Slow means that the other replica would serve better, by enough to pay for a planned handover.
 	Slow
-	// Stalled means that the other replica should take over at once, even with a cold cache.
+	// Degraded means that the handover should not wait for the other replica's cache to be warmed.
+	Degraded
+	// Stalled means that the other replica should take over at once, even during a freeze or against a request.
 	Stalled
 )
 
@@ -51,6 +58,8 @@ func Compare(judged, other *clusterpb.DelayReport) Verdict {
 	switch {
 	case getRatio(judged.GetLeastNs()) > stalledRatio:
 		return Stalled
+	case getRatio(judged.GetLeastNs()) > degradedRatio:
+		return Degraded
 	case getRatio(min(judged.GetSustainedNs(), judged.GetMeanNs())) > slowRatio:
 		return Slow
 	default:
@@ -100,6 +109,24 @@ func (v *View) FindSuccessor(isEligible func(Member) bool) uint64 {
 	return best.NodeID
 }
 
+// GetElectionRank returns how many followers should stand for election before this replica if the leader fails.
+// Those that are slower than another follower come last, and the node ID decides the rest. The followers agree
+// on that order although they see each other's delays late, which they would not on an order by delay.
+func (v *View) GetElectionRank() (rank int) {
+	followers := slices.DeleteFunc(slices.Clone(v.Members), func(m Member) bool { return m.NodeID == v.LeaderID })
+	isSlow := func(delay *clusterpb.DelayReport) bool {
+		return slices.ContainsFunc(followers, func(other Member) bool { return Compare(delay, other.Delay) != Comparable })
+	}
+	isOwnSlow := isSlow(v.GetDelay(v.NodeID))
+	for _, follower := range followers {
+		if isOtherSlow := isSlow(follower.Delay); isOtherSlow == isOwnSlow && follower.NodeID < v.NodeID ||
+			isOwnSlow && !isOtherSlow {
+			rank++
+		}
+	}
+	return rank
+}
+
 // Judge is one replica's memory of its group's leaders. The zero value is ready to use.
 type Judge struct {
 	sampleCount int
@@ -112,7 +139,7 @@ type Judge struct {
 	leaderDelay, ownDelay int64
 	// roleDelay is 0 unless this replica leads.
 	roleDelay int64
-	// stalledAt has the latest sampleCount at which a node was a stalled leader.
+	// stalledAt has the latest sampleCount at which a node was a leader that stalled for one of leaderOnlyCauses.
 	stalledAt map[uint64]int
 }
 
@@ -133,7 +160,9 @@ func (j *Judge) Decide(view *View) (successorID uint64, verdict Verdict) {
 		if j.stalledAt == nil {
 			j.stalledAt = map[uint64]int{}
 		}
-		j.stalledAt[view.LeaderID] = j.sampleCount
+		if slices.Contains(leaderOnlyCauses, leader.GetCause()) {
+			j.stalledAt[view.LeaderID] = j.sampleCount
+		}
 		return successorID, Stalled
 	}
 	if view.IsRequested || view.IsFrozen || j.sampleCount-j.leaderSince <= LongWindow {
@@ -142,12 +171,12 @@ func (j *Judge) Decide(view *View) (successorID uint64, verdict Verdict) {
 	successorID = view.FindSuccessor(func(m Member) bool {
 		stalledAt, hasStalled := j.stalledAt[m.NodeID]
 		isExcluded := hasStalled && j.sampleCount-stalledAt < stalledExclusion
-		return m.IsCurrent && !isExcluded && Compare(leader, m.Delay) == Slow
+		return m.IsCurrent && !isExcluded && Compare(leader, m.Delay) != Comparable
 	})
 	if successorID == 0 {
 		return 0, Comparable
 	}
-	return successorID, Slow
+	return successorID, Compare(leader, view.GetDelay(successorID))
 }
 
 // updateRoleDelay measures the delay that came with the leadership, as in an overloaded group: what the

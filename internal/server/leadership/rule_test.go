@@ -79,6 +79,8 @@ func TestLeaderIsReplacedByTheBestReplicaSoonerTheSlowerItIs(t *testing.T) {
 		"syncs of 150 ms":       {newSteadySamples(LogSync, 150, 3, 1), time.Second},
 		"a fifth of CPU stolen": {newSteadySamples(StealTime, 20, 4, 0), 5 * time.Second},
 		"a slow link":           {newSteadySamples(Network, 20, 3, 2), 5 * time.Second},
+		"a tenfold slow link":   {newSteadySamples(Network, 40, 5, 4), time.Second},
+		"most CPU time stolen":  {newSteadySamples(StealTime, 90, 4, 0), time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newModelGroup()
@@ -96,6 +98,12 @@ func TestLeaderStays(t *testing.T) {
 		"it pauses for half a second": func(_ uint64, isLeader bool, elapsed time.Duration) (sample Sample) {
 			if phase := elapsed % (3 * time.Second); isLeader && phase <= time.Second/2 {
 				sample[LogSync] = phase
+			}
+			return sample
+		},
+		"steal time comes in bursts": func(_ uint64, isLeader bool, elapsed time.Duration) (sample Sample) {
+			if isLeader && elapsed%(10*time.Second) < 2*time.Second {
+				sample[StealTime] = 40 * time.Millisecond
 			}
 			return sample
 		},
@@ -187,6 +195,14 @@ func TestReplicaThatStalledGetsNoPlannedHandover(t *testing.T) {
 		return Sample{}
 	})
 	g.requireOneHandover(t, 2, time.Second)
+}
+
+func TestReplicaThatHasRecoveredFromAHungLogLeadsAgain(t *testing.T) {
+	g := newModelGroup()
+	g.run(5*time.Second, newSteadySamples(LogSync, 1000, 0, 1))
+	g.run(20*time.Second, newSteadySamples(LogSync, 0, 0, 0))
+	g.run(time.Minute, newSteadySamples(StealTime, 0, 20, 20))
+	g.requireOneHandover(t, 1, 5*time.Second)
 }
 
 func TestHungLeaderIsReplacedByAReplicaWithADamagedTable(t *testing.T) {

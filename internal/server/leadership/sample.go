@@ -6,6 +6,7 @@
 package leadership
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	// ShortWindow and LongWindow are numbers of samples.
 	ShortWindow = 10
 	LongWindow  = 80
+	// Steal time comes in bursts of a second or two, after which a handover would have only its cost. So the least
+	// delay of the short window, which causes a handover at once, counts it divided by stealBurstDivisor.
+	stealBurstDivisor = 3
 )
 
 // Cause is one part of a replica's delay.
@@ -89,10 +93,11 @@ func (h *History) summarize(first, end Cause, faultDelay time.Duration) *cluster
 	for index := range h.samples {
 		delays[index] = int64(h.samples[index].sumCauses(first, end) + faultDelay)
 	}
-	recent := delays[LongWindow-ShortWindow:]
-	report := &clusterpb.DelayReport{LeastNs: slices.Min(recent)}
-	for _, delay := range recent {
-		report.MeanNs += delay / ShortWindow
+	report := &clusterpb.DelayReport{LeastNs: math.MaxInt64}
+	for index := LongWindow - ShortWindow; index < LongWindow; index++ {
+		report.MeanNs += delays[index] / ShortWindow
+		stealTime := int64(h.samples[index].sumCauses(first, max(first, StealTime+1)))
+		report.LeastNs = min(report.LeastNs, delays[index]-stealTime+stealTime/stealBurstDivisor)
 	}
 	slices.Sort(delays[:])
 	report.SustainedNs, report.MedianNs = delays[LongWindow*3/8], delays[LongWindow/2]

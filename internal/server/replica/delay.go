@@ -40,6 +40,8 @@ func (m *delayMeter) takeSample(now time.Time) (sample leadership.Sample) {
 	sample[leadership.Apply] = m.measureApplyStall(now)
 	m.config.DiskProbe.TakeDelays(&sample)
 	m.cpu.TakeDelays(&sample)
+	// A request crosses the leader's link in two round trips: the client's, and that to a majority.
+	sample[leadership.Network] *= 2
 	// An overloaded process's round trips measure its own backlog. A link that fails still stalls its commits.
 	if leadership.ComputeTimeoutFactor(m.cpu.GetPeakQueueing(), m.config.ElectionTimeout) > 1 {
 		sample[leadership.Network] = 0

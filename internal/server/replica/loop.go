@@ -43,6 +43,7 @@ type loop struct {
 	deposedUntil  time.Time
 	// pendingTickCount counts the ticks since raft's latest.
 	pendingTickCount int
+	silence          leaderSilence
 	// lastID is the last ID given to a proposal or a read. It starts at a random value, so that the
 	// results of other processes do not match.
 	lastID uint64
@@ -152,6 +153,7 @@ func (l *loop) tick() {
 	if l.pendingTickCount++; l.pendingTickCount >= l.getTimeoutFactor() {
 		l.pendingTickCount = 0
 		l.raw.Tick()
+		l.tickLeaderSilence()
 	}
 	if l.GetLeadership().NodeID != 0 {
 		l.lastLeaderAt = now
@@ -215,6 +217,7 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 		l.peers.recordAcknowledgedState(message.GetFrom(), acknowledged)
 	}
 	if l.isVoteSafe(message) {
+		l.observeLeaderSilence(message)
 		l.stepOrDefer(message)
 	}
 	return nil

@@ -158,7 +158,7 @@ func (r *Replica) runHandovers(ctx context.Context) error {
 	var nextPlannedAt time.Time
 	for {
 		handled = r.waitForDecision(ctx, func(latest *decision) bool {
-			isDue := latest.verdict == leadership.Stalled || latest.verdict == leadership.Slow && time.Now().After(nextPlannedAt)
+			isDue := latest.verdict == leadership.Stalled || latest.successorID != 0 && time.Now().After(nextPlannedAt)
 			return latest != handled && latest.leader.IsLeader && isDue
 		})
 		if handled == nil {
@@ -177,14 +177,14 @@ func (r *Replica) runHandovers(ctx context.Context) error {
 }
 
 // prepareSuccessor warms the cache of planned's successor, and reports whether the handover is still right. It
-// returns early if the leader stalls or changes.
+// returns early if the leader changes or gets worse than slow.
 func (r *Replica) prepareSuccessor(ctx context.Context, planned *decision) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
 		r.waitForDecision(ctx, func(latest *decision) bool {
-			return latest.leader != planned.leader || latest.verdict == leadership.Stalled
+			return latest.leader != planned.leader || latest.verdict > leadership.Slow
 		})
 	}()
 	if r.config.WarmSuccessor != nil {

@@ -147,9 +147,9 @@ func TestFollowerWaitsLongerForAnOverloadedLeader(t *testing.T) {
 		for ; raftLoop.raw.BasicStatus().Lead != 0; tickCount++ {
 			raftLoop.tick()
 		}
-		if minCount := expectedFactor * electionTicks; tickCount < minCount || tickCount >= 2*minCount {
-			t.Errorf("at a queueing delay of %v, an election starts after %d ticks; expected %d to %d", queueing, tickCount,
-				minCount, 2*minCount)
+		if expectedCount := expectedFactor * firstCampaignTicks; tickCount != expectedCount {
+			t.Errorf("at a queueing delay of %v, an election starts after %d ticks; expected %d", queueing, tickCount,
+				expectedCount)
 		}
 	}
 }

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// raft starts an election after a random 10 to 19 ticks, so that two followers seldom start together. The followers
+// know each other's delays, and so can take turns instead: that is sooner, and puts a slow replica last. raft's timer
+// remains for an election that fails. This changes only when a PreVote starts. See journal/leadership.md.
+const (
+	// The first follower stands after firstCampaignTicks without a message from the leader, and each further one
+	// campaignSpacingTicks later.
+	firstCampaignTicks   = 8
+	campaignSpacingTicks = 2
+	// A follower grants a PreVote after minSilentTicks. It is lower, because the followers' ticks are not aligned
+	// and their last messages can be a heartbeat apart.
+	minSilentTicks = firstCampaignTicks - heartbeatTicks - 1
+)
+
+// leaderSilence counts raft's ticks since the latest message from the leader of term.
+type leaderSilence struct {
+	// term is 0 until there is such a message.
+	term      uint64
+	tickCount int
+	// rank is this replica's election rank while it still knew that leader.
+	rank int
+}
+
+// observeLeaderSilence precedes raft's handling of message.
+func (l *loop) observeLeaderSilence(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
+		if message.GetTerm() >= l.silence.term {
+			l.silence.term, l.silence.tickCount = message.GetTerm(), 0
+		}
+	case raftpb.MsgPreVote:
+		if l.isInSilentTerm() && l.silence.tickCount >= minSilentTicks {
+			// raft refuses a PreVote for a whole election timeout after a leader's message. This cannot fail.
+			_ = l.raw.ForgetLeader()
+		}
+	}
+}
+
+func (l *loop) isInSilentTerm() bool {
+	status := l.raw.BasicStatus()
+	return status.GetTerm() == l.silence.term && status.RaftState == raft.StateFollower
+}
+
+// tickLeaderSilence follows each of raft's ticks, and starts a PreVote at this replica's turn.
+func (l *loop) tickLeaderSilence() {
+	if latest := l.succession.decision.Load(); latest != nil && latest.leader.NodeID != 0 {
+		l.silence.rank = latest.view.GetElectionRank()
+	}
+	l.silence.tickCount++
+	if l.silence.tickCount == firstCampaignTicks+campaignSpacingTicks*l.silence.rank && l.isInSilentTerm() {
+		// raft ignores this on a replica that may not stand.
+		_ = l.raw.Campaign()
+	}
+}
