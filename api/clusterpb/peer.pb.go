@@ -1282,9 +1282,11 @@ type ChangeBacklog struct {
 	// Their size in the change index.
 	IndexBytes uint64 `protobuf:"varint,1,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	// The estimated size of their keys and values. A key counts once for each write.
-	WrittenBytes  uint64 `protobuf:"varint,2,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WrittenBytes uint64 `protobuf:"varint,2,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// The estimated number of keys that written_bytes counts.
+	WrittenKeyCount uint64 `protobuf:"varint,3,opt,name=written_key_count,json=writtenKeyCount,proto3" json:"written_key_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeBacklog) Reset() {
@@ -1327,6 +1329,13 @@ func (x *ChangeBacklog) GetIndexBytes() uint64 {
 func (x *ChangeBacklog) GetWrittenBytes() uint64 {
 	if x != nil {
 		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *ChangeBacklog) GetWrittenKeyCount() uint64 {
+	if x != nil {
+		return x.WrittenKeyCount
 	}
 	return 0
 }
@@ -2303,11 +2312,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fread_back_index\x18\x11 \x01(\x04R\rreadBackIndex\x12*\n" +
 	"\x11has_damaged_table\x18\x12 \x01(\bR\x0fhasDamagedTable\x12\x1f\n" +
 	"\vis_disputed\x18\x13 \x01(\bR\n" +
-	"isDisputed\"U\n" +
+	"isDisputed\"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
-	"\rwritten_bytes\x18\x02 \x01(\x04R\fwrittenBytes\"d\n" +
+	"\rwritten_bytes\x18\x02 \x01(\x04R\fwrittenBytes\x12*\n" +
+	"\x11written_key_count\x18\x03 \x01(\x04R\x0fwrittenKeyCount\"d\n" +
 	"\x11SplitRangeRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x124\n" +
 	"\x05range\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\"L\n" +

@@ -258,8 +258,11 @@ type Checkpoint struct {
 	ExporterSummary *Summary `protobuf:"bytes,3,opt,name=exporter_summary,json=exporterSummary,proto3" json:"exporter_summary,omitempty"`
 	// In order of start_key. The indexes do not descend, and are above changes_through.
 	SnapshotBounds []*SnapshotBound `protobuf:"bytes,4,rep,name=snapshot_bounds,json=snapshotBounds,proto3" json:"snapshot_bounds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// change_bytes is the sum of logical_bytes over the change batches of move_id, which sent the latest one.
+	MoveId        uint64 `protobuf:"varint,5,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	ChangeBytes   uint64 `protobuf:"varint,6,opt,name=change_bytes,json=changeBytes,proto3" json:"change_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -318,6 +321,20 @@ func (x *Checkpoint) GetSnapshotBounds() []*SnapshotBound {
 		return x.SnapshotBounds
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetChangeBytes() uint64 {
+	if x != nil {
+		return x.ChangeBytes
+	}
+	return 0
 }
 
 // SnapshotBound states that each covered key at or after start_key has its value at index, or a later one.
@@ -725,7 +742,11 @@ type ChangeBatch struct {
 	// The batch also omits the writes that these bounds contain. A receiver for which one does not hold rejects it.
 	SnapshotBounds []*SnapshotBound `protobuf:"bytes,6,rep,name=snapshot_bounds,json=snapshotBounds,proto3" json:"snapshot_bounds,omitempty"`
 	// The file also holds the write results in (results_from, exporter_summary.results.end].
-	ResultsFrom   uint64 `protobuf:"varint,7,opt,name=results_from,json=resultsFrom,proto3" json:"results_from,omitempty"`
+	ResultsFrom uint64 `protobuf:"varint,7,opt,name=results_from,json=resultsFrom,proto3" json:"results_from,omitempty"`
+	// The size of the batch's keys and values. It serves only the rate limit and the progress report.
+	LogicalBytes uint64 `protobuf:"varint,8,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	// The move that sends the batch, which its mover sets; 0 in a repair.
+	MoveId        uint64 `protobuf:"varint,9,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +826,20 @@ func (x *ChangeBatch) GetSnapshotBounds() []*SnapshotBound {
 func (x *ChangeBatch) GetResultsFrom() uint64 {
 	if x != nil {
 		return x.ResultsFrom
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
 	}
 	return 0
 }
@@ -1034,13 +1069,15 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05split\x18\x02 \x01(\x04R\x05split\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12%\n" +
 	"\x0eolder_checksum\x18\x04 \x01(\x06R\rolderChecksum\x12%\n" +
-	"\x0enewer_checksum\x18\x05 \x01(\x06R\rnewerChecksum\"\xf7\x01\n" +
+	"\x0enewer_checksum\x18\x05 \x01(\x06R\rnewerChecksum\"\xb3\x02\n" +
 	"\n" +
 	"Checkpoint\x12'\n" +
 	"\x0fchanges_through\x18\x01 \x01(\x04R\x0echangesThrough\x12(\n" +
 	"\x10max_export_index\x18\x02 \x01(\x04R\x0emaxExportIndex\x12H\n" +
 	"\x10exporter_summary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x0fexporterSummary\x12L\n" +
-	"\x0fsnapshot_bounds\x18\x04 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\"B\n" +
+	"\x0fsnapshot_bounds\x18\x04 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\x12\x17\n" +
+	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x12!\n" +
+	"\fchange_bytes\x18\x06 \x01(\x04R\vchangeBytes\"B\n" +
 	"\rSnapshotBound\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8f\x04\n" +
@@ -1072,7 +1109,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x14snapshot_bound_limit\x18\x06 \x01(\v2(.bulkmover.cluster.v1.SnapshotBoundLimitR\x12snapshotBoundLimit\"X\n" +
 	"\x12SnapshotBoundLimit\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\x04R\bmaxBytes\x12%\n" +
-	"\x0eoverhead_bytes\x18\x02 \x01(\x04R\roverheadBytes\"\xcd\x02\n" +
+	"\x0eoverhead_bytes\x18\x02 \x01(\x04R\roverheadBytes\"\x8b\x03\n" +
 	"\vChangeBatch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12%\n" +
@@ -1080,7 +1117,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x10exporter_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x0fexporterSummary\x12.\n" +
 	"\x04file\x18\x05 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12L\n" +
 	"\x0fsnapshot_bounds\x18\x06 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\x12!\n" +
-	"\fresults_from\x18\a \x01(\x04R\vresultsFrom\"|\n" +
+	"\fresults_from\x18\a \x01(\x04R\vresultsFrom\x12#\n" +
+	"\rlogical_bytes\x18\b \x01(\x04R\flogicalBytes\x12\x17\n" +
+	"\amove_id\x18\t \x01(\x04R\x06moveId\"|\n" +
 	"\bTransfer\x123\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x1b.bulkmover.cluster.v1.ChunkR\x06chunks\x12;\n" +
 	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xf5\x02\n" +

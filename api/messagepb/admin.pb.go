@@ -1476,15 +1476,20 @@ type MoveProgress struct {
 	// The number of source writes that the destination has not applied.
 	LagWrites uint64                  `protobuf:"varint,10,opt,name=lag_writes,json=lagWrites,proto3" json:"lag_writes,omitempty"`
 	Replicas  []*MoveProgress_Replica `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// While the destination cannot receive changes: how long the move can wait at the present write rate
-	// before they overflow the change index. Otherwise, or if the partition is not being written, 0.
+	// While the destination cannot receive changes, or max_rate is below the write rate: the time at the present
+	// write rate until the unsent changes overflow the change index. Otherwise 0.
 	PauseAllowanceMs uint64 `protobuf:"varint,12,opt,name=pause_allowance_ms,json=pauseAllowanceMs,proto3" json:"pause_allowance_ms,omitempty"`
 	// Whether the source still holds its copy of a completed move.
 	SourceRetained bool `protobuf:"varint,13,opt,name=source_retained,json=sourceRetained,proto3" json:"source_retained,omitempty"`
 	// The destination nodes that were down or behind when the cutover committed.
 	LeftBehindNodeIds []uint64 `protobuf:"varint,14,rep,packed,name=left_behind_node_ids,json=leftBehindNodeIds,proto3" json:"left_behind_node_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set while a reverse move updates the kept copy. copied_bytes, total_bytes and rate then count the keys and
+	// values of its changes, and total_bytes is an estimate.
+	SendsOnlyChanges bool `protobuf:"varint,20,opt,name=sends_only_changes,json=sendsOnlyChanges,proto3" json:"sends_only_changes,omitempty"`
+	// The change of total_bytes per second over the last few seconds.
+	TotalGrowthRate float64 `protobuf:"fixed64,21,opt,name=total_growth_rate,json=totalGrowthRate,proto3" json:"total_growth_rate,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MoveProgress) Reset() {
@@ -1615,6 +1620,20 @@ func (x *MoveProgress) GetLeftBehindNodeIds() []uint64 {
 	return nil
 }
 
+func (x *MoveProgress) GetSendsOnlyChanges() bool {
+	if x != nil {
+		return x.SendsOnlyChanges
+	}
+	return false
+}
+
+func (x *MoveProgress) GetTotalGrowthRate() float64 {
+	if x != nil {
+		return x.TotalGrowthRate
+	}
+	return 0
+}
+
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for a dry run.
@@ -1643,6 +1662,10 @@ type Move struct {
 	// A reverse move sends only changes, unless the kept copy is gone or they are no longer listed.
 	EstimatedTransferBytes uint64 `protobuf:"varint,16,opt,name=estimated_transfer_bytes,json=estimatedTransferBytes,proto3" json:"estimated_transfer_bytes,omitempty"`
 	IsFullCopy             bool   `protobuf:"varint,17,opt,name=is_full_copy,json=isFullCopy,proto3" json:"is_full_copy,omitempty"`
+	// For a dry run: the number of changed keys that a reverse move would send, and the logical bytes per second
+	// that clients write to the partition.
+	EstimatedChangeCount  uint64  `protobuf:"varint,25,opt,name=estimated_change_count,json=estimatedChangeCount,proto3" json:"estimated_change_count,omitempty"`
+	WrittenBytesPerSecond float64 `protobuf:"fixed64,26,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
 	// For a dry run: the cores that the destination's leader would use after this move and the open moves into
 	// its group, and the number that it has.
 	ProjectedDestinationCores float64 `protobuf:"fixed64,20,opt,name=projected_destination_cores,json=projectedDestinationCores,proto3" json:"projected_destination_cores,omitempty"`
@@ -1798,6 +1821,20 @@ func (x *Move) GetIsFullCopy() bool {
 		return x.IsFullCopy
 	}
 	return false
+}
+
+func (x *Move) GetEstimatedChangeCount() uint64 {
+	if x != nil {
+		return x.EstimatedChangeCount
+	}
+	return 0
+}
+
+func (x *Move) GetWrittenBytesPerSecond() float64 {
+	if x != nil {
+		return x.WrittenBytesPerSecond
+	}
+	return 0
 }
 
 func (x *Move) GetProjectedDestinationCores() float64 {
@@ -2855,7 +2892,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x19\n" +
 	"\bmax_rate\x18\x02 \x01(\x04R\amaxRate\x12!\n" +
 	"\fhold_cutover\x18\x03 \x01(\bR\vholdCutover\x12$\n" +
-	"\x0ekeep_source_ms\x18\x04 \x01(\x04R\fkeepSourceMs\"\xa6\x05\n" +
+	"\x0ekeep_source_ms\x18\x04 \x01(\x04R\fkeepSourceMs\"\x80\x06\n" +
 	"\fMoveProgress\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.bulkmover.v1.MoveStateR\x05state\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x1f\n" +
@@ -2875,12 +2912,14 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\breplicas\x18\v \x03(\v2\".bulkmover.v1.MoveProgress.ReplicaR\breplicas\x12,\n" +
 	"\x12pause_allowance_ms\x18\f \x01(\x04R\x10pauseAllowanceMs\x12'\n" +
 	"\x0fsource_retained\x18\r \x01(\bR\x0esourceRetained\x12/\n" +
-	"\x14left_behind_node_ids\x18\x0e \x03(\x04R\x11leftBehindNodeIds\x1as\n" +
+	"\x14left_behind_node_ids\x18\x0e \x03(\x04R\x11leftBehindNodeIds\x12,\n" +
+	"\x12sends_only_changes\x18\x14 \x01(\bR\x10sendsOnlyChanges\x12*\n" +
+	"\x11total_growth_rate\x18\x15 \x01(\x01R\x0ftotalGrowthRate\x1as\n" +
 	"\aReplica\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xc4\x06\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xb3\a\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12!\n" +
@@ -2901,7 +2940,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"wouldQueue\x128\n" +
 	"\x18estimated_transfer_bytes\x18\x10 \x01(\x04R\x16estimatedTransferBytes\x12 \n" +
 	"\fis_full_copy\x18\x11 \x01(\bR\n" +
-	"isFullCopy\x12>\n" +
+	"isFullCopy\x124\n" +
+	"\x16estimated_change_count\x18\x19 \x01(\x04R\x14estimatedChangeCount\x127\n" +
+	"\x18written_bytes_per_second\x18\x1a \x01(\x01R\x15writtenBytesPerSecond\x12>\n" +
 	"\x1bprojected_destination_cores\x18\x14 \x01(\x01R\x19projectedDestinationCores\x124\n" +
 	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\"\xda\x02\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +

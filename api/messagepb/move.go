@@ -10,7 +10,7 @@ func (s MoveState) FormatName() string {
 	return strings.ToLower(strings.TrimPrefix(s.String(), "MOVE_STATE_"))
 }
 
-// GetFraction returns copiedBytes as a fraction of the partition, in [0, 1].
+// GetFraction returns copiedBytes as a fraction of TotalBytes, in [0, 1].
 func (p *MoveProgress) GetFraction(copiedBytes uint64) float64 {
 	if p.GetTotalBytes() > 0 {
 		return min(float64(copiedBytes)/float64(p.TotalBytes), 1)
@@ -23,10 +23,13 @@ func (p *MoveProgress) GetFraction(copiedBytes uint64) float64 {
 
 // EstimateTimeLeftMs returns the time to copy the rest at the present rate, or 0 if it is unknown.
 func (p *MoveProgress) EstimateTimeLeftMs() uint64 {
-	if p.GetState() != MoveState_MOVE_STATE_COPYING || p.Rate < 1 || p.TotalBytes <= p.CopiedBytes {
+	isCopying := p.GetState() == MoveState_MOVE_STATE_COPYING ||
+		p.GetState() == MoveState_MOVE_STATE_CATCHING_UP && p.SendsOnlyChanges
+	netRate := p.GetRate() - p.GetTotalGrowthRate()
+	if !isCopying || netRate < 1 || p.TotalBytes <= p.CopiedBytes {
 		return 0
 	}
-	return uint64(float64(p.TotalBytes-p.CopiedBytes) / p.Rate * 1000)
+	return uint64(float64(p.TotalBytes-p.CopiedBytes) / netRate * 1000)
 }
 
 // MaxUnflushedBytes bounds the writes that a partition holds in memory, which its stored_bytes omits.
