@@ -33,7 +33,7 @@ build_archive() {
   local name=bulkmover-$version-${platform/\//-}$suffix
   mkdir "$work_directory/$name"
   GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=$cgo_enabled go build -trimpath -buildvcs=true -o "$work_directory/$name/bulkmover" \
-    -ldflags "-s -w -X github.com/porchester-graph/bulkmover/internal/cli.releaseVersion=$version" ./cmd/bulkmover
+    -ldflags "-s -w -X github.com/porchester-graph/bulkmover/internal/base/buildinfo.releaseVersion=$version" ./cmd/bulkmover
   scripts/archive_documents.sh "$work_directory/$name"
   cp -R "$work_directory/completion" "$work_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$work_directory" "$name"

@@ -128,9 +128,11 @@ const (
 	Peer_RemoveMember_FullMethodName       = "/bulkmover.cluster.v1.Peer/RemoveMember"
 	Peer_TransferLeader_FullMethodName     = "/bulkmover.cluster.v1.Peer/TransferLeader"
 	Peer_PrepareHandover_FullMethodName    = "/bulkmover.cluster.v1.Peer/PrepareHandover"
+	Peer_OfferLeadership_FullMethodName    = "/bulkmover.cluster.v1.Peer/OfferLeadership"
 	Peer_WarmCache_FullMethodName          = "/bulkmover.cluster.v1.Peer/WarmCache"
 	Peer_Propose_FullMethodName            = "/bulkmover.cluster.v1.Peer/Propose"
 	Peer_GetGroupStatus_FullMethodName     = "/bulkmover.cluster.v1.Peer/GetGroupStatus"
+	Peer_GetNodeStatus_FullMethodName      = "/bulkmover.cluster.v1.Peer/GetNodeStatus"
 	Peer_DescribePartitions_FullMethodName = "/bulkmover.cluster.v1.Peer/DescribePartitions"
 	Peer_GetOutgoingMove_FullMethodName    = "/bulkmover.cluster.v1.Peer/GetOutgoingMove"
 	Peer_VerifyStore_FullMethodName        = "/bulkmover.cluster.v1.Peer/VerifyStore"
@@ -160,6 +162,9 @@ type PeerClient interface {
 	TransferLeader(ctx context.Context, in *bulkmoverpb.TransferLeaderRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// PrepareHandover (leader) warms the cache of the named node, for a few seconds at most.
 	PrepareHandover(ctx context.Context, in *bulkmoverpb.TransferLeaderRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	// OfferLeadership (leader) warms the named node and hands over to it, unless that could harm the group or undo
+	// a TransferLeader.
+	OfferLeadership(ctx context.Context, in *bulkmoverpb.TransferLeaderRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// WarmCache returns once this replica has repeated the caller's recent reads.
 	WarmCache(ctx context.Context, in *clusterpb.WarmCacheRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// Propose (leader) returns once the catalog has applied the command. A command that the catalog
@@ -167,6 +172,8 @@ type PeerClient interface {
 	Propose(ctx context.Context, in *clusterpb.Command, opts ...grpc.CallOption) (*clusterpb.ProposeResponse, error)
 	// GetGroupStatus (leader) reports membership and load.
 	GetGroupStatus(ctx context.Context, in *clusterpb.GetGroupStatusRequest, opts ...grpc.CallOption) (*bulkmoverpb.GroupStatus, error)
+	// GetNodeStatus describes the node that answers, also while its group has no leader.
+	GetNodeStatus(ctx context.Context, in *bulkmoverpb.Empty, opts ...grpc.CallOption) (*bulkmoverpb.NodeStatus, error)
 	// DescribePartitions (leader) is a linearizable read of the summaries of owned partitions.
 	DescribePartitions(ctx context.Context, in *clusterpb.DescribePartitionsRequest, opts ...grpc.CallOption) (*bulkmoverpb.ListPartitionsResponse, error)
 	// GetOutgoingMove reads the catalog of any source replica.
@@ -246,6 +253,16 @@ func (c *peerClient) PrepareHandover(ctx context.Context, in *bulkmoverpb.Transf
 	return out, nil
 }
 
+func (c *peerClient) OfferLeadership(ctx context.Context, in *bulkmoverpb.TransferLeaderRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(bulkmoverpb.Empty)
+	err := c.cc.Invoke(ctx, Peer_OfferLeadership_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) WarmCache(ctx context.Context, in *clusterpb.WarmCacheRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.Empty)
@@ -270,6 +287,16 @@ func (c *peerClient) GetGroupStatus(ctx context.Context, in *clusterpb.GetGroupS
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.GroupStatus)
 	err := c.cc.Invoke(ctx, Peer_GetGroupStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) GetNodeStatus(ctx context.Context, in *bulkmoverpb.Empty, opts ...grpc.CallOption) (*bulkmoverpb.NodeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(bulkmoverpb.NodeStatus)
+	err := c.cc.Invoke(ctx, Peer_GetNodeStatus_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -411,6 +438,9 @@ type PeerServer interface {
 	TransferLeader(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error)
 	// PrepareHandover (leader) warms the cache of the named node, for a few seconds at most.
 	PrepareHandover(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error)
+	// OfferLeadership (leader) warms the named node and hands over to it, unless that could harm the group or undo
+	// a TransferLeader.
+	OfferLeadership(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error)
 	// WarmCache returns once this replica has repeated the caller's recent reads.
 	WarmCache(context.Context, *clusterpb.WarmCacheRequest) (*bulkmoverpb.Empty, error)
 	// Propose (leader) returns once the catalog has applied the command. A command that the catalog
@@ -418,6 +448,8 @@ type PeerServer interface {
 	Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error)
 	// GetGroupStatus (leader) reports membership and load.
 	GetGroupStatus(context.Context, *clusterpb.GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error)
+	// GetNodeStatus describes the node that answers, also while its group has no leader.
+	GetNodeStatus(context.Context, *bulkmoverpb.Empty) (*bulkmoverpb.NodeStatus, error)
 	// DescribePartitions (leader) is a linearizable read of the summaries of owned partitions.
 	DescribePartitions(context.Context, *clusterpb.DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error)
 	// GetOutgoingMove reads the catalog of any source replica.
@@ -462,6 +494,9 @@ func (UnimplementedPeerServer) TransferLeader(context.Context, *bulkmoverpb.Tran
 func (UnimplementedPeerServer) PrepareHandover(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareHandover not implemented")
 }
+func (UnimplementedPeerServer) OfferLeadership(context.Context, *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method OfferLeadership not implemented")
+}
 func (UnimplementedPeerServer) WarmCache(context.Context, *clusterpb.WarmCacheRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method WarmCache not implemented")
 }
@@ -470,6 +505,9 @@ func (UnimplementedPeerServer) Propose(context.Context, *clusterpb.Command) (*cl
 }
 func (UnimplementedPeerServer) GetGroupStatus(context.Context, *clusterpb.GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetGroupStatus not implemented")
+}
+func (UnimplementedPeerServer) GetNodeStatus(context.Context, *bulkmoverpb.Empty) (*bulkmoverpb.NodeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetNodeStatus not implemented")
 }
 func (UnimplementedPeerServer) DescribePartitions(context.Context, *clusterpb.DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribePartitions not implemented")
@@ -612,6 +650,24 @@ func _Peer_PrepareHandover_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_OfferLeadership_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(bulkmoverpb.TransferLeaderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).OfferLeadership(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_OfferLeadership_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).OfferLeadership(ctx, req.(*bulkmoverpb.TransferLeaderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_WarmCache_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(clusterpb.WarmCacheRequest)
 	if err := dec(in); err != nil {
@@ -662,6 +718,24 @@ func _Peer_GetGroupStatus_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).GetGroupStatus(ctx, req.(*clusterpb.GetGroupStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_GetNodeStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(bulkmoverpb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetNodeStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetNodeStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetNodeStatus(ctx, req.(*bulkmoverpb.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -860,6 +934,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Peer_PrepareHandover_Handler,
 		},
 		{
+			MethodName: "OfferLeadership",
+			Handler:    _Peer_OfferLeadership_Handler,
+		},
+		{
 			MethodName: "WarmCache",
 			Handler:    _Peer_WarmCache_Handler,
 		},
@@ -870,6 +948,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetGroupStatus",
 			Handler:    _Peer_GetGroupStatus_Handler,
+		},
+		{
+			MethodName: "GetNodeStatus",
+			Handler:    _Peer_GetNodeStatus_Handler,
 		},
 		{
 			MethodName: "DescribePartitions",

@@ -1,17 +1,14 @@
 package cli
 
 import (
-	"cmp"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/porchester-graph/bulkmover/internal/base/buildinfo"
 )
 
 func init() { registerCommand(newVersionCommand) }
-
-// releaseVersion is set by a release build, with -ldflags "-X".
-var releaseVersion string
 
 type versionView struct {
 	Version   string `json:"version"`
@@ -21,17 +18,10 @@ type versionView struct {
 }
 
 func getVersion() versionView {
-	view := versionView{Version: releaseVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		view.Version = cmp.Or(view.Version, info.Main.Version)
-		for _, setting := range info.Settings {
-			if setting.Key == "vcs.revision" {
-				view.Commit = setting.Value
-			}
-		}
+	return versionView{
+		Version: buildinfo.GetVersion(), Commit: buildinfo.GetCommit(),
+		GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 	}
-	view.Version = cmp.Or(view.Version, "(devel)")
-	return view
 }
 
 func newVersionCommand() *cobra.Command {

@@ -7,7 +7,8 @@ import (
 )
 
 // SecureHTTP returns a TLS listener, and a handler that requires a role for each path: none for the
-// health probes, RoleMonitor for metrics and RoleAdmin for any other. It returns its arguments if c is nil.
+// health probes, RoleMonitor for metrics and the status page, and RoleAdmin for any other. It returns its arguments
+// if c is nil.
 func (c *Credentials) SecureHTTP(listener net.Listener, handler http.Handler) (net.Listener, http.Handler) {
 	if c == nil {
 		return listener, handler
@@ -33,7 +34,7 @@ func (c *Credentials) authorizeRequest(request *http.Request) error {
 	switch request.URL.EscapedPath() {
 	case "/healthz", "/readyz":
 		return nil
-	case "/metrics":
+	case "/metrics", "/", "/static/style.css", "/static/refresh.js":
 		required = RoleMonitor
 	}
 	identity, _, err := c.current.Load().verifyChain(request.TLS.PeerCertificates, "")

@@ -35,7 +35,7 @@ const (
 	RoleAdmin Role = "admin"
 	// RoleClient may read and write every partition.
 	RoleClient Role = "client"
-	// RoleMonitor may only read metrics.
+	// RoleMonitor may read metrics, the status page, and the status of nodes, partitions and moves, but no records.
 	RoleMonitor Role = "monitor"
 )
 

@@ -97,6 +97,12 @@ func NewClientServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 
 // getRequiredRole returns the node role for any service that it does not list.
 func getRequiredRole(method string) security.Role {
+	switch method {
+	case bulkmoverpb.Admin_GetStatus_FullMethodName,
+		bulkmoverpb.Admin_GetPartition_FullMethodName, bulkmoverpb.Admin_ListPartitions_FullMethodName,
+		bulkmoverpb.Admin_GetMove_FullMethodName, bulkmoverpb.Admin_ListMoves_FullMethodName:
+		return security.RoleMonitor
+	}
 	switch service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/"); service {
 	case "bulkmover.v1.KV", "bulkmover.v1.Directory", "grpc.health.v1.Health",
 		"grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection":

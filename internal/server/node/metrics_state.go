@@ -69,7 +69,7 @@ func convertFlag(isSet bool) float64 {
 
 func (c stateCollector) collectReplica(w sampleWriter) {
 	leadership, status := c.replica.GetLeadership(), c.replica.GetStatus()
-	w.add("ready", "1 if the node is a current voter, as /readyz reports.", convertFlag(c.checkReadiness() == nil))
+	w.add("ready", "1 if the node is a current voter, as /readyz reports.", convertFlag(c.replica.CheckReady() == nil))
 	w.add("raft_is_leader", "1 if the node leads its group.", convertFlag(leadership.IsLeader))
 	w.add("raft_term", "The Raft term.", float64(leadership.Term))
 	w.add("raft_last_log_index", "The index of the log's last entry.", float64(status.LastLogIndex))

@@ -124,18 +124,10 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	return nil
 }
 
-// checkReadiness returns why the node cannot take over from another member, or nil.
-func (n *node) checkReadiness() error {
-	if !n.replica.IsRunning() {
-		return errors.New("the replica has not been admitted by its group")
-	}
-	return n.replica.CheckCurrent()
-}
-
 func (n *node) publishHealth(ctx context.Context, server *health.Server) {
 	_ = notify.RunPeriodically(ctx, healthInterval, func() error {
 		status := grpc_health_v1.HealthCheckResponse_SERVING
-		if n.checkReadiness() != nil {
+		if n.replica.CheckReady() != nil {
 			status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
 		}
 		server.SetServingStatus("", status)

@@ -1,14 +1,13 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/buildinfo"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -36,6 +35,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 			ReceivedRepairBytes: files.ReceivedRepairBytes,
 		},
 	}
+	status.Node.Ready, status.Node.Version = r.checkReady(status) == nil, buildinfo.GetVersion()
 	status.Node.Scrub = r.scrubber.GetStatus()
 	status.Leadership = r.getLeadershipReport()
 	status.Node.DelayMs = float64(leadership.GetExpectedDelay(status.Leadership.Delay)) / float64(time.Millisecond)
@@ -103,18 +103,3 @@ func (r *Replica) IsCatalogCurrent() bool {
 	return r.appliedTerm == leader.Term && r.peers.hasCaughtUpWith(leader.NodeID, r.appliedIndex)
 }
 
-// CheckCurrent returns why the group could not rely on this replica if another failed, or nil.
-func (r *Replica) CheckCurrent() error {
-	leader, own := r.GetLeadership(), r.GetStatus()
-	switch {
-	case leader.NodeID == 0:
-		return errors.New("the group has no leader that this node knows of")
-	case !catalog.FindMember(own.Members, r.config.NodeID).GetVoter():
-		return errors.New("the node is not a voter yet")
-	case len(own.LaggingStoreIds) > 0:
-		return fmt.Errorf("%d partitions are under repair or waiting for a file", len(own.LaggingStoreIds))
-	case !leader.IsLeader && !r.peers.hasCaughtUpWith(leader.NodeID, own.Node.AppliedIndex):
-		return errors.New("the node has not applied the leader's recent entries")
-	}
-	return nil
-}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -32,14 +33,15 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
-// permittedRoles has one method of each service.
+// permittedRoles has one method of each service, and a second of Admin, whose reads need a lower role.
 var permittedRoles = map[string][]string{
 	"/bulkmover.v1.KV/Get":                                           {"client", "admin", "node"},
 	"/bulkmover.v1.Directory/Lookup":                                 {"client", "admin", "node"},
 	"/grpc.health.v1.Health/Check":                                   {"client", "admin", "node"},
 	"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo":      {"client", "admin", "node"},
 	"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": {"client", "admin", "node"},
-	"/bulkmover.v1.Admin/GetStatus":                                  {"admin", "node"},
+	"/bulkmover.v1.Admin/GetStatus":                                  {"monitor", "admin", "node"},
+	"/bulkmover.v1.Admin/CancelMove":                                 {"admin", "node"},
 	"/bulkmover.cluster.v1.Peer/GetGroupStatus":                      {"node"},
 	"/bulkmover.cluster.v1.ControlWitness/GetGroupProgress":          {"node"},
 	"/bulkmover.cluster.v1.RaftTransport/Send":                       {"node"},
@@ -155,8 +157,8 @@ func TestEachServiceChecksTheCertificate(t *testing.T) {
 	requireNoError(t, stream.Send(&grpc_reflection_v1.ServerReflectionRequest{MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{}}))
 	response, err := stream.Recv()
 	requireNoError(t, err)
-	if services := response.GetListServicesResponse().GetService(); len(services) != len(permittedRoles) {
-		t.Errorf("the node has the services %v; permittedRoles covers %d", services, len(permittedRoles))
+	if services := response.GetListServicesResponse().GetService(); len(services) != len(permittedRoles)-1 {
+		t.Errorf("the node has the services %v; permittedRoles covers %d", services, len(permittedRoles)-1)
 	}
 }
 
@@ -191,10 +193,10 @@ func TestHTTPPathsCheckTheCertificate(t *testing.T) {
 	for name, config := range c.listUntrustedConfigs(t) {
 		configs[name] = config
 	}
-	administrators := []string{"admin", "node"}
+	administrators, monitors := []string{"admin", "node"}, []string{"monitor", "admin", "node"}
 	for path, roles := range map[string][]string{
-		"/healthz": nil, "/readyz": nil, "/metrics": {"monitor", "admin", "node"},
-		"/": administrators, "/debug/pprof/": administrators, "/debug/pprof/heap": administrators, "/healthz/../debug/pprof/": administrators,
+		"/healthz": nil, "/readyz": nil, "/metrics": monitors, "/": monitors, "/static/refresh.js": monitors,
+		"/debug/pprof/": administrators, "/debug/pprof/heap": administrators, "/healthz/../debug/pprof/": administrators,
 	} {
 		for name, config := range configs {
 			httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: stepTimeout}
@@ -217,7 +219,7 @@ func TestCommandsNameTheCauseOfARefusal(t *testing.T) {
 	for flag, cause := range map[string]string{
 		"--certs=":               "the client needs certificates (--certs",
 		"--certs=" + t.TempDir(): "ca.crt: no such file",
-		"--certs=" + c.GetCertificateDirectory(security.RoleClient):                                                        `certificate "client" has role client; role admin is required`,
+		"--certs=" + c.GetCertificateDirectory(security.RoleClient):                                                        `certificate "client" has role client; role monitor is required`,
 		"--certs=" + issueCertificate(t, t.TempDir(), "other", security.RoleAdmin, time.Hour):                              fmt.Sprintf(`belongs to cluster \"%s\", not \"other\"`, c.GetClusterID()),
 		"--certs=" + issueCertificate(t, t.TempDir(), c.GetClusterID(), security.RoleAdmin, time.Hour):                     "signed by unknown authority",
 		"--certs=" + issueCertificate(t, c.getAuthorityDirectory(), c.GetClusterID(), security.RoleAdmin, time.Nanosecond): `certificate "tester" expired at`,
@@ -232,6 +234,24 @@ func TestCommandsNameTheCauseOfARefusal(t *testing.T) {
 	if err := monitor.Put(newStepContext(t), "p", []byte("key"), nil); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("a denied write gave %v; expected ErrInvalid", err)
 	}
+}
+
+func TestMonitorReadsStatusAndChangesNothing(t *testing.T) {
+	c := startCluster(t, localcluster.Config{TLS: true})
+	_, err := c.client.Admin().CreatePartition(newStepContext(t), &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 1})
+	requireNoError(t, err)
+	asMonitor := func(command string) []string {
+		return c.addClientFlags(append(strings.Fields(command), "--certs="+c.GetCertificateDirectory(security.RoleMonitor))...)
+	}
+	for _, command := range []string{"status", "top", "partition list", "partition show p", "move list"} {
+		if output, err := exec.Command(binaryPath, asMonitor(command)...).CombinedOutput(); err != nil {
+			t.Errorf("%q failed: %v: %s", command, err, output)
+		}
+	}
+	for _, command := range []string{"partition verify p", "move cancel 1", "leader transfer 1"} {
+		requireFailure(t, "role admin is required", asMonitor(command)...)
+	}
+	requireFailure(t, "role client is required", asMonitor("get p key")...)
 }
 
 func TestNodeRefusesAnUnsafeStart(t *testing.T) {

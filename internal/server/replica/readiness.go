@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// CheckReady returns why the group could not rely on this replica if another failed, or nil.
+func (r *Replica) CheckReady() error { return r.checkReady(r.GetStatus()) }
+
+// checkReady ignores incoming partitions. Their source still serves them, and during a healthy move each replica
+// often waits for a file that a majority already has.
+func (r *Replica) checkReady(own *clusterpb.ReplicaStatus) error {
+	switch {
+	case !r.IsRunning():
+		return errors.New("the replica has not been admitted by its group")
+	case own.LeaderNodeId == 0:
+		return errors.New("the group has no leader that this node knows of")
+	case !catalog.FindMember(own.Members, r.config.NodeID).GetVoter():
+		return errors.New("the node is not a voter yet")
+	case r.containsOwnedStore(own.LaggingStoreIds):
+		return errors.New("a partition is under repair or waiting for a file")
+	case own.LeaderNodeId != r.config.NodeID && !r.hasAppliedRecentEntries(own):
+		return errors.New("the node has not applied the leader's recent entries")
+	}
+	return nil
+}
+
+// hasAppliedRecentEntries reports whether the catalog and every owned store have applied what the leader had one
+// exchange ago.
+func (r *Replica) hasAppliedRecentEntries(own *clusterpb.ReplicaStatus) bool {
+	leader := r.peers.getPeer(own.LeaderNodeId)
+	if !leader.isLive || own.AppliedIndex < leader.earlierIndex {
+		return false
+	}
+	return own.Node.AppliedIndex >= leader.earlierIndex ||
+		!r.containsOwnedStore(r.copies.ListBehind(leader.earlierIndex, own.AppliedIndex))
+}
