@@ -25,10 +25,10 @@ const (
 )
 
 // getCopy returns this replica's copy of store id, after a short wait for the catalog to list it.
-func (n *node) getCopy(ctx context.Context, id uint64) (*storecopy.Copy, error) {
+func (n *node) getCopy(ctx context.Context, id uint64) (*storecopy.StoreReplica, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	var local *storecopy.Copy
+	var local *storecopy.StoreReplica
 	if n.replica.GetChangeSignal().WaitUntil(ctx,
 		func() bool { local = n.replica.GetCopies().Get(id); return local != nil }) != nil {
 		return nil, bulkmoverpb.NewUnavailable("node %d has no store %d", n.config.ID, id)
@@ -75,10 +75,12 @@ func (s peerServer) WatchStore(
 }
 
 // buildStoreReport also returns the copy that it describes, which may be nil.
-func (n *node) buildStoreReport(request *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, *storecopy.Copy) {
+func (n *node) buildStoreReport(
+	request *clusterpb.WatchStoreRequest,
+) (*clusterpb.StoreReport, *storecopy.StoreReplica) {
 	report := &clusterpb.StoreReport{LeaderNodeId: n.replica.GetLeadership().NodeID, LimitedBy: n.budget.GetLimit()}
 	n.replica.FillDiskReport(report)
-	var local *storecopy.Copy
+	var local *storecopy.StoreReplica
 	n.replica.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
 		report.CatalogIndex, report.Members, report.Partition =
 			appliedIndex, current.GetMembers(), current.GetPartition(request.Partition)

@@ -9,7 +9,7 @@ import (
 )
 
 // releaseDurableFiles gives up the staged files of the commands that store has made durable.
-func (c *Copy) releaseDurableFiles(store *partition.Store) {
+func (c *StoreReplica) releaseDurableFiles(store *partition.Store) {
 	c.withMachine(func(machine *storemachine.Machine) {
 		for _, file := range machine.ReleaseDurableFiles(store.GetDurableIndex()) {
 			c.set.config.Staging.MarkApplied(c.id, file)
@@ -18,7 +18,7 @@ func (c *Copy) releaseDurableFiles(store *partition.Store) {
 }
 
 // flushAppliedFiles flushes the store if a staged file has waited timeout for that.
-func (c *Copy) flushAppliedFiles(store *partition.Store, timeout time.Duration) {
+func (c *StoreReplica) flushAppliedFiles(store *partition.Store, timeout time.Duration) {
 	c.releaseDurableFiles(store)
 	var isDue bool
 	c.withMachine(func(machine *storemachine.Machine) { isDue = machine.IsFlushDue(time.Now(), timeout) })

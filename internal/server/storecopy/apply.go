@@ -10,7 +10,7 @@ import (
 )
 
 // executeStep performs a step of a usable store.
-func (c *Copy) executeStep(store *partition.Store, step storemachine.Step) error {
+func (c *StoreReplica) executeStep(store *partition.Store, step storemachine.Step) error {
 	defer c.changed.Broadcast()
 	first := step.Entries[0]
 	switch step.Action {
@@ -29,7 +29,7 @@ func (c *Copy) executeStep(store *partition.Store, step storemachine.Step) error
 	}
 }
 
-func (c *Copy) loadCommands(entries []storemachine.Entry) {
+func (c *StoreReplica) loadCommands(entries []storemachine.Entry) {
 	for _, entry := range entries {
 		command, err := c.set.group.ReadCommand(entry.Index)
 		if err != nil {
@@ -41,7 +41,7 @@ func (c *Copy) loadCommands(entries []storemachine.Entry) {
 	}
 }
 
-func (c *Copy) applyWrites(store *partition.Store, entries []storemachine.Entry) error {
+func (c *StoreReplica) applyWrites(store *partition.Store, entries []storemachine.Entry) error {
 	writes := make([]partition.IndexedWrite, len(entries))
 	for position, entry := range entries {
 		writes[position] = partition.IndexedWrite{Index: entry.Index, Write: entry.Command.GetWrite()}
@@ -54,7 +54,7 @@ func (c *Copy) applyWrites(store *partition.Store, entries []storemachine.Entry)
 	return err
 }
 
-func (c *Copy) applyCommand(store *partition.Store, entry storemachine.Entry) error {
+func (c *StoreReplica) applyCommand(store *partition.Store, entry storemachine.Entry) error {
 	store.SetRetainChanges(entry.RetainChanges)
 	switch kind := entry.Command.Kind.(type) {
 	case *clusterpb.Command_Ingest:
@@ -68,7 +68,7 @@ func (c *Copy) applyCommand(store *partition.Store, entry storemachine.Entry) er
 
 // applyIngest applies the transfer at index. If a file cannot be had, it leaves the command in
 // the queue for another try, or gives the command up for a repair.
-func (c *Copy) applyIngest(store *partition.Store, index uint64, ingest *clusterpb.Ingest) error {
+func (c *StoreReplica) applyIngest(store *partition.Store, index uint64, ingest *clusterpb.Ingest) error {
 	transfer := ingest.Transfer
 	for _, file := range store.ListNeededFiles(transfer) {
 		if !c.set.config.Staging.Has(c.id, file) {
@@ -90,12 +90,12 @@ func (c *Copy) applyIngest(store *partition.Store, index uint64, ingest *cluster
 	return nil
 }
 
-func (c *Copy) getStagedPath(file *clusterpb.File) string {
+func (c *StoreReplica) getStagedPath(file *clusterpb.File) string {
 	return c.set.config.Staging.GetPath(c.id, file)
 }
 
 // discardDamagedFile removes the file that err blames, if any, so that it is fetched again.
-func (c *Copy) discardDamagedFile(err error) error {
+func (c *StoreReplica) discardDamagedFile(err error) error {
 	var fileError *partition.FileError
 	if !errors.As(err, &fileError) {
 		return err

@@ -3,7 +3,7 @@ package storecopy
 import "github.com/porchester-graph/bulkmover/api/clusterpb"
 
 // FillChangeIndexReport sets the fields of report that describe the change index, if the copy is usable.
-func (c *Copy) FillChangeIndexReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
+func (c *StoreReplica) FillChangeIndexReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
 	store := c.store.Load()
 	if store == nil || report.State == nil {
 		return

@@ -23,8 +23,8 @@ const (
 	minFreeBytesForOpen = 1 << 20
 )
 
-// Copy is this replica's copy of one store.
-type Copy struct {
+// StoreReplica is this node's replica of one store. Comments call it a copy, to tell it from the Raft replica.
+type StoreReplica struct {
 	set    *Set
 	id     uint64
 	logger *slog.Logger
@@ -63,7 +63,7 @@ type Copy struct {
 type usablePeriod struct{ store *partition.Store }
 
 // GetStore returns the store if it is usable, and otherwise nil. It can be behind the catalog.
-func (c *Copy) GetStore() *partition.Store {
+func (c *StoreReplica) GetStore() *partition.Store {
 	if c == nil {
 		return nil
 	}
@@ -74,12 +74,12 @@ func (c *Copy) GetStore() *partition.Store {
 }
 
 // IsLagging reports whether the copy is under repair, waiting for a file, failing or disputed.
-func (c *Copy) IsLagging() bool {
+func (c *StoreReplica) IsLagging() bool {
 	return c.isRepairing.Load() || c.isWaitingForFile.Load() || c.isFailing.Load() || c.isDisputed.Load()
 }
 
 // FillReport sets the fields of report that describe the copy.
-func (c *Copy) FillReport(report *clusterpb.StoreReport) {
+func (c *StoreReplica) FillReport(report *clusterpb.StoreReport) {
 	report.WaitingForFile = c.isWaitingForFile.Load()
 	store := c.store.Load()
 	if store == nil {
@@ -99,19 +99,19 @@ func (c *Copy) FillReport(report *clusterpb.StoreReport) {
 	}
 }
 
-func (c *Copy) hasApplied(index uint64) bool {
+func (c *StoreReplica) hasApplied(index uint64) bool {
 	store := c.GetStore()
 	return store != nil && store.GetState().AppliedIndex >= index
 }
 
 // WaitForChange returns when the copy has applied index, is removed, or ctx ends.
-func (c *Copy) WaitForChange(ctx context.Context, index uint64) error {
+func (c *StoreReplica) WaitForChange(ctx context.Context, index uint64) error {
 	return c.changed.WaitUntil(ctx, func() bool { return c.hasApplied(index) || c.ctx.Err() != nil })
 }
 
 // waitForIndex returns the usable period in which the copy has applied index. It refuses once the
 // copy is lagging or removed.
-func (c *Copy) waitForIndex(ctx context.Context, index uint64) (*usablePeriod, error) {
+func (c *StoreReplica) waitForIndex(ctx context.Context, index uint64) (*usablePeriod, error) {
 	if err := c.changed.WaitUntil(ctx, func() bool {
 		return c.hasApplied(index) || c.IsLagging() || c.ctx.Err() != nil
 	}); err != nil {
@@ -123,13 +123,13 @@ func (c *Copy) waitForIndex(ctx context.Context, index uint64) (*usablePeriod, e
 	return nil, c.newUnavailableError()
 }
 
-func (c *Copy) newUnavailableError() error {
+func (c *StoreReplica) newUnavailableError() error {
 	return bulkmoverpb.NewUnavailable("this replica's copy of store %d is lagging or removed", c.id)
 }
 
 // Read calls read with the store once it has applied index. The caller must discard what it read
 // unless Read returns nil.
-func (c *Copy) Read(ctx context.Context, index uint64, read func(*partition.Store) error) error {
+func (c *StoreReplica) Read(ctx context.Context, index uint64, read func(*partition.Store) error) error {
 	if c.isDisputed.Load() {
 		return bulkmoverpb.NewUnavailable("this replica's copy of store %d differs from another replica's", c.id)
 	}
@@ -137,7 +137,7 @@ func (c *Copy) Read(ctx context.Context, index uint64, read func(*partition.Stor
 }
 
 // useStore is Read for work that answers no client, and that a disputed copy therefore still does.
-func (c *Copy) useStore(ctx context.Context, index uint64, read func(*partition.Store) error) error {
+func (c *StoreReplica) useStore(ctx context.Context, index uint64, read func(*partition.Store) error) error {
 	period, err := c.waitForIndex(ctx, index)
 	if err != nil {
 		return err
@@ -154,7 +154,7 @@ func (c *Copy) useStore(ctx context.Context, index uint64, read func(*partition.
 }
 
 // OpenView returns a snapshot for an export, at or past index.
-func (c *Copy) OpenView(ctx context.Context, index uint64) (*partition.View, error) {
+func (c *StoreReplica) OpenView(ctx context.Context, index uint64) (*partition.View, error) {
 	var view *partition.View
 	err := c.useStore(ctx, index, func(store *partition.Store) (err error) {
 		view, err = store.NewExportView()
@@ -169,7 +169,7 @@ func (c *Copy) OpenView(ctx context.Context, index uint64) (*partition.View, err
 
 // flushThrough makes the copy durable through index, at which its last command was lastIndex. It does
 // nothing if the copy is lagging.
-func (c *Copy) flushThrough(ctx context.Context, index, lastIndex uint64) error {
+func (c *StoreReplica) flushThrough(ctx context.Context, index, lastIndex uint64) error {
 	err := c.useStore(ctx, lastIndex, func(store *partition.Store) error {
 		if store.GetDurableIndex() >= lastIndex {
 			return nil
@@ -186,7 +186,7 @@ func (c *Copy) flushThrough(ctx context.Context, index, lastIndex uint64) error 
 	return nil
 }
 
-func (c *Copy) run() {
+func (c *StoreReplica) run() {
 	defer close(c.stopped)
 	for c.ctx.Err() == nil {
 		err := c.step()
@@ -212,7 +212,7 @@ func (c *Copy) run() {
 }
 
 // step opens the store, repairs it, applies one batch of commands or waits for one.
-func (c *Copy) step() error {
+func (c *StoreReplica) step() error {
 	store := c.store.Load()
 	if store == nil && !c.isDamaged.Load() {
 		return c.openStore()
@@ -251,7 +251,7 @@ func (c *Copy) step() error {
 	return nil
 }
 
-func (c *Copy) openStore() error {
+func (c *StoreReplica) openStore() error {
 	release, err := acquireSlot(c.ctx, c.set.openSlots)
 	if err != nil {
 		return err
@@ -271,7 +271,7 @@ func (c *Copy) openStore() error {
 	return err
 }
 
-func (c *Copy) closeStore() {
+func (c *StoreReplica) closeStore() {
 	c.closeSnapshots()
 	if store := c.store.Swap(nil); store != nil {
 		if err := store.Close(); err != nil {

@@ -99,7 +99,7 @@ func createStore(t *testing.T) string {
 }
 
 // countKeys reads every record, as of testLastIndex or later.
-func countKeys(ctx context.Context, local *Copy) (keyCount int, err error) {
+func countKeys(ctx context.Context, local *StoreReplica) (keyCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, testTimeout)
 	defer cancel()
 	view, err := local.OpenView(ctx, testLastIndex)
@@ -111,7 +111,7 @@ func countKeys(ctx context.Context, local *Copy) (keyCount int, err error) {
 	return keyCount, err
 }
 
-func hasDamagedTable(local *Copy) bool {
+func hasDamagedTable(local *StoreReplica) bool {
 	report := &clusterpb.StoreReport{}
 	local.FillReport(report)
 	return report.HasDamagedTable

@@ -47,7 +47,7 @@ func (s *Set) CompareSamples(members []*clusterpb.DigestSamples, voterCount int)
 	}
 }
 
-func (c *Copy) compareSample(others []*clusterpb.DigestSample, voterCount int) {
+func (c *StoreReplica) compareSample(others []*clusterpb.DigestSample, voterCount int) {
 	var verdict storemachine.Verdict
 	var sample *clusterpb.DigestSample
 	c.withMachine(func(machine *storemachine.Machine) {
@@ -71,7 +71,7 @@ func (c *Copy) compareSample(others []*clusterpb.DigestSample, voterCount int) {
 
 // beginDivergenceRepair puts the store under repair durably, so that it does not serve after a restart. A
 // repair ends only at a peer's digest, and copies the whole store if the recent changes do not lead there.
-func (c *Copy) beginDivergenceRepair(store *partition.Store) error {
+func (c *StoreReplica) beginDivergenceRepair(store *partition.Store) error {
 	if state := store.GetState(); state.Repair == nil {
 		if err := store.BeginRepair(state.AppliedIndex); err != nil {
 			return err

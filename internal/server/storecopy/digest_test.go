@@ -16,7 +16,7 @@ import (
 )
 
 // openCopy returns the usable copy of the store that createStore left in directory.
-func openCopy(t *testing.T, directory string) (local *Copy, closeSet func()) {
+func openCopy(t *testing.T, directory string) (local *StoreReplica, closeSet func()) {
 	t.Helper()
 	set, closeSet := openSet(t, vfs.Default, directory)
 	set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
@@ -26,7 +26,7 @@ func openCopy(t *testing.T, directory string) (local *Copy, closeSet func()) {
 }
 
 // isServing reports whether the copy answers a read at index. The alternative must be a refusal.
-func isServing(t *testing.T, local *Copy, index uint64) bool {
+func isServing(t *testing.T, local *StoreReplica, index uint64) bool {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
@@ -38,7 +38,7 @@ func isServing(t *testing.T, local *Copy, index uint64) bool {
 }
 
 // sampleCopy returns the copy's samples at testLastIndex, and the same with another digest.
-func sampleCopy(local *Copy) (same, different *clusterpb.DigestSamples) {
+func sampleCopy(local *StoreReplica) (same, different *clusterpb.DigestSamples) {
 	local.set.RequestSamples(map[uint64]uint64{testStoreID: testLastIndex})
 	same = local.set.GetSamples()
 	different = proto.CloneOf(same)

@@ -21,7 +21,7 @@ const (
 // fetchMissingFile tries once to get a file that the command at index needs. It joins a download
 // from the exporter that is still running, and otherwise asks each peer. If none has the file and
 // one has applied the command, it drops the command so that a repair follows.
-func (c *Copy) fetchMissingFile(index uint64, file *clusterpb.File, stagedBytesPerSecond uint64) error {
+func (c *StoreReplica) fetchMissingFile(index uint64, file *clusterpb.File, stagedBytesPerSecond uint64) error {
 	c.isWaitingForFile.Store(true)
 	c.changed.Broadcast()
 	addresses := c.set.group.GetPeers().ListAddresses()

@@ -14,7 +14,7 @@ const (
 )
 
 // withMachine calls use with the copy's machine locked, and publishes what others read without the lock.
-func (c *Copy) withMachine(use func(machine *storemachine.Machine)) {
+func (c *StoreReplica) withMachine(use func(machine *storemachine.Machine)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previousBytes := c.machine.GetQueuedBytes()
@@ -25,7 +25,7 @@ func (c *Copy) withMachine(use func(machine *storemachine.Machine)) {
 	c.isDisputed.Store(c.machine.IsDisputed())
 }
 
-func (c *Copy) enqueueEntry(entry storemachine.Entry) {
+func (c *StoreReplica) enqueueEntry(entry storemachine.Entry) {
 	c.withMachine(func(machine *storemachine.Machine) {
 		if c.set.queuedBytes.Load() > cmp.Or(c.set.config.MaxQueuedBytes, defaultMaxQueuedBytes) ||
 			c.IsLagging() && machine.GetQueuedBytes() > maxLaggingQueuedBytes {
@@ -41,24 +41,24 @@ func (c *Copy) enqueueEntry(entry storemachine.Entry) {
 }
 
 // dropCommands removes the commands through lastIndex unapplied. If the store lacks one, it is repaired.
-func (c *Copy) dropCommands(lastIndex uint64) {
+func (c *StoreReplica) dropCommands(lastIndex uint64) {
 	c.withMachine(func(machine *storemachine.Machine) { machine.DropCommands(lastIndex) })
 	notify.Wake(c.wake)
 }
 
-func (c *Copy) skipMissedCommands(lastIndex uint64) {
+func (c *StoreReplica) skipMissedCommands(lastIndex uint64) {
 	c.withMachine(func(machine *storemachine.Machine) { machine.SkipMissedCommands(lastIndex) })
 	notify.Wake(c.wake)
 }
 
-func (c *Copy) getRequiredIndex() (index uint64) {
+func (c *StoreReplica) getRequiredIndex() (index uint64) {
 	c.withMachine(func(machine *storemachine.Machine) { index = machine.GetRequiredIndex() })
 	return index
 }
 
 // isIdle reports whether no known command can need an old staged file. A repair replaces the queued
 // commands, and could not stage its own files if theirs filled the staging area.
-func (c *Copy) isIdle() (isIdle bool) {
+func (c *StoreReplica) isIdle() (isIdle bool) {
 	c.withMachine(func(machine *storemachine.Machine) {
 		isIdle = c.isRepairing.Load() || machine.IsIdle() && c.GetStore() != nil
 	})
@@ -67,7 +67,7 @@ func (c *Copy) isIdle() (isIdle bool) {
 
 // getProgress returns the log indexes, at most enqueuedIndex, through which the copy has applied
 // and has flushed its commands.
-func (c *Copy) getProgress(enqueuedIndex uint64) (appliedIndex, durableIndex uint64) {
+func (c *StoreReplica) getProgress(enqueuedIndex uint64) (appliedIndex, durableIndex uint64) {
 	c.withMachine(func(machine *storemachine.Machine) {
 		if store := c.GetStore(); store != nil {
 			state := store.GetState()

@@ -20,7 +20,7 @@ import (
 const repairStallTimeout = 30 * time.Second
 
 // runRepair runs until the store has adopted a peer's snapshot, or has stalled.
-func (c *Copy) runRepair() error {
+func (c *StoreReplica) runRepair() error {
 	c.isRepairing.Store(true)
 	c.isWaitingForFile.Store(false)
 	c.usable.Store(nil)
@@ -67,7 +67,7 @@ func (c *Copy) runRepair() error {
 	return nil
 }
 
-func (c *Copy) executeRepairCall(ctx context.Context, call transfer.Call) (proto.Message, error) {
+func (c *StoreReplica) executeRepairCall(ctx context.Context, call transfer.Call) (proto.Message, error) {
 	request, isLocal := call.Request.(*clusterpb.ApplyRepairRequest)
 	if !isLocal {
 		return transfer.NewPeerExecutor(c.set.config.Pool)(ctx, call)
@@ -82,7 +82,7 @@ func (c *Copy) executeRepairCall(ctx context.Context, call transfer.Call) (proto
 	return &bulkmoverpb.Empty{}, err
 }
 
-func (c *Copy) applyRepair(request *clusterpb.ApplyRepairRequest) error {
+func (c *StoreReplica) applyRepair(request *clusterpb.ApplyRepairRequest) error {
 	if index := request.GetRestartIndex(); index != 0 {
 		return c.restartRepair(index)
 	}
@@ -109,7 +109,7 @@ func (c *Copy) applyRepair(request *clusterpb.ApplyRepairRequest) error {
 }
 
 // restartRepair replaces the store with an empty one whose repair starts at index.
-func (c *Copy) restartRepair(index uint64) error {
+func (c *StoreReplica) restartRepair(index uint64) error {
 	c.isDamaged.Store(true)
 	c.closeStore()
 	if err := c.set.config.Engine.Remove(c.ctx, c.set.getDirectory(c.id),

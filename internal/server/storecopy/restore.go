@@ -57,7 +57,7 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 }
 
 // restoreStore tries once to replace each damaged part of store.
-func (s *Scrubber) restoreStore(ctx context.Context, local *Copy, store *partition.Store) error {
+func (s *Scrubber) restoreStore(ctx context.Context, local *StoreReplica, store *partition.Store) error {
 	damage, err := store.ListDamage()
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (s *Scrubber) restoreStore(ctx context.Context, local *Copy, store *partiti
 
 // restoreMetadata replaces the damaged tables that hold no records. Damaged write results need a repair. Without an
 // intact peer the copy stays as it is, so that one replica can still export; later writes then evict those results.
-func (c *Copy) restoreMetadata(ctx context.Context, store *partition.Store) error {
+func (c *StoreReplica) restoreMetadata(ctx context.Context, store *partition.Store) error {
 	err := c.runTask(ctx, store, store.ResetMetadata)
 	if !errors.Is(err, partition.ErrRangeDamaged) {
 		return err
@@ -105,7 +105,7 @@ func (c *Copy) restoreMetadata(ctx context.Context, store *partition.Store) erro
 
 func (s *Scrubber) restoreRange(
 	ctx context.Context,
-	local *Copy,
+	local *StoreReplica,
 	store *partition.Store,
 	keyRange *clusterpb.KeyRange,
 ) error {
@@ -162,7 +162,7 @@ type exporter struct {
 // so the range is complete if each block is intact in some copy.
 func (s *Scrubber) fetchMissingRanges(
 	ctx context.Context,
-	local *Copy,
+	local *StoreReplica,
 	restore *partition.Restore,
 	peers []exporter,
 ) error {
@@ -187,7 +187,7 @@ func (s *Scrubber) fetchMissingRanges(
 }
 
 // listPeerExporters returns the other members that have a usable and undisputed copy, the intact ones first.
-func (c *Copy) listPeerExporters(ctx context.Context) (peers []exporter) {
+func (c *StoreReplica) listPeerExporters(ctx context.Context) (peers []exporter) {
 	for _, address := range c.set.group.GetPeers().ListAddresses() {
 		report, err := callPeer[*clusterpb.StoreReport](
 			ctx,
@@ -209,7 +209,9 @@ func (c *Copy) listPeerExporters(ctx context.Context) (peers []exporter) {
 }
 
 // listSourceExporters returns the nodes that still keep the source's copy of the move that record names.
-func (c *Copy) listSourceExporters(ctx context.Context, record *clusterpb.PartitionRecord) (sources []exporter) {
+func (c *StoreReplica) listSourceExporters(
+	ctx context.Context, record *clusterpb.PartitionRecord,
+) (sources []exporter) {
 	incoming := record.GetIncoming()
 	if incoming.GetActivatedIndex() == 0 {
 		return nil
@@ -230,7 +232,7 @@ func (c *Copy) listSourceExporters(ctx context.Context, record *clusterpb.Partit
 }
 
 // fetchChunk adds the start of keyRange to restore, from the first of exporters that can read it.
-func (c *Copy) fetchChunk(
+func (c *StoreReplica) fetchChunk(
 	ctx context.Context,
 	restore *partition.Restore,
 	keyRange *clusterpb.KeyRange,
@@ -250,7 +252,7 @@ func (c *Copy) fetchChunk(
 	return errors.Join(errs...)
 }
 
-func (c *Copy) fetchChunkFrom(
+func (c *StoreReplica) fetchChunkFrom(
 	ctx context.Context,
 	restore *partition.Restore,
 	keyRange *clusterpb.KeyRange,
@@ -296,7 +298,7 @@ func (c *Copy) fetchChunkFrom(
 }
 
 // releaseChunkFile frees a restore's file in staging and at its exporter, which otherwise frees it after a timeout.
-func (c *Copy) releaseChunkFile(ctx context.Context, address clusterpb.PeerAddress, file *clusterpb.File) {
+func (c *StoreReplica) releaseChunkFile(ctx context.Context, address clusterpb.PeerAddress, file *clusterpb.File) {
 	c.set.config.Staging.MarkApplied(c.id, file)
 	_, _ = callPeer[*bulkmoverpb.Empty](
 		ctx,

@@ -18,7 +18,7 @@ const (
 
 // waitForEntries returns the store's commands in (after, through], or false if the queue does not hold them all
 // within queueTimeout.
-func (c *Copy) waitForEntries(
+func (c *StoreReplica) waitForEntries(
 	ctx context.Context,
 	after, through uint64,
 ) (entries []storemachine.Entry, isComplete bool) {
@@ -33,7 +33,7 @@ func (c *Copy) waitForEntries(
 }
 
 // replayEntries ends the repair that restore has begun, from this replica's own log.
-func (c *Copy) replayEntries(store *partition.Store, restore *partition.Restore) error {
+func (c *StoreReplica) replayEntries(store *partition.Store, restore *partition.Restore) error {
 	entries, isComplete := c.waitForEntries(c.ctx, store.GetState().AppliedIndex, restore.GetMaxIndex())
 	if !isComplete {
 		return fmt.Errorf("the log lacks commands through index %d", restore.GetMaxIndex())

@@ -80,7 +80,7 @@ func (s *Scrubber) GetStatus() *bulkmoverpb.ScrubStatus {
 
 // scrubJob is a store whose pass is running or due.
 type scrubJob struct {
-	local *Copy
+	local *StoreReplica
 	store *partition.Store
 	// isReadBack is true for the pass that follows a move or the discovery of damage, and false for a periodic one.
 	isReadBack bool

@@ -1,6 +1,6 @@
 // Package storecopy keeps one replica's copies of its group's stores in step with the log.
 //
-// The Raft loop hands each committed store command to Set.Enqueue, which never blocks. Each Copy
+// The Raft loop hands each committed store command to Set.Enqueue, which never blocks. Each StoreReplica
 // applies its own queue on its own goroutine, so a copy that waits for a file, is under repair or
 // fails delays no other. Such a copy is lagging: it serves nothing, and is not counted as durable.
 // Package storemachine decides each step; this package performs it.
@@ -81,7 +81,7 @@ type Set struct {
 	queuedBytes atomic.Int64
 
 	mutex  sync.RWMutex
-	copies map[uint64]*Copy
+	copies map[uint64]*StoreReplica
 	// removing holds the stores whose files are being deleted.
 	removing map[uint64]bool
 }
@@ -92,7 +92,7 @@ func NewSet(config Config, group Group) *Set {
 	return &Set{
 		config: config, group: group, ctx: ctx, cancel: cancel,
 		openSlots: make(chan struct{}, maxConcurrentOpens), repairSlots: make(chan struct{}, maxConcurrentRepairs),
-		copies: map[uint64]*Copy{}, removing: map[uint64]bool{},
+		copies: map[uint64]*StoreReplica{}, removing: map[uint64]bool{},
 	}
 }
 
@@ -103,25 +103,25 @@ func (s *Set) Close() {
 }
 
 // Get returns the copy of store id, or nil.
-func (s *Set) Get(id uint64) *Copy {
+func (s *Set) Get(id uint64) *StoreReplica {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.copies[id]
 }
 
-func (s *Set) listCopies() []*Copy {
+func (s *Set) listCopies() []*StoreReplica {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return slices.Collect(maps.Values(s.copies))
 }
 
 // getOrStartCopy returns the copy of store id. A new one needs no command up to lastIndex from the log.
-func (s *Set) getOrStartCopy(id, lastIndex uint64) *Copy {
+func (s *Set) getOrStartCopy(id, lastIndex uint64) *StoreReplica {
 	if existing := s.Get(id); existing != nil {
 		return existing
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
-	started := &Copy{
+	started := &StoreReplica{
 		set: s, id: id, logger: s.config.Logger.With("store", id), ctx: ctx, cancel: cancel,
 		stopped: make(chan struct{}), wake: make(chan struct{}, 1), machine: storemachine.New(lastIndex),
 	}

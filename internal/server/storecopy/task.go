@@ -16,7 +16,7 @@ type task struct {
 
 // runTask runs mutate on the copy's goroutine, provided that store is still its usable store. One goroutine at a
 // time may call it. mutate has either returned or will never run when runTask returns.
-func (c *Copy) runTask(ctx context.Context, store *partition.Store, mutate func() error) error {
+func (c *StoreReplica) runTask(ctx context.Context, store *partition.Store, mutate func() error) error {
 	pending := &task{store: store, mutate: mutate, result: make(chan error, 1)}
 	c.pendingTask.Store(pending)
 	notify.Wake(c.wake)
@@ -28,7 +28,7 @@ func (c *Copy) runTask(ctx context.Context, store *partition.Store, mutate func(
 }
 
 // runPendingTask reports whether there was a task.
-func (c *Copy) runPendingTask(store *partition.Store) bool {
+func (c *StoreReplica) runPendingTask(store *partition.Store) bool {
 	pending := c.pendingTask.Swap(nil)
 	if pending == nil {
 		return false

@@ -17,7 +17,7 @@ const (
 )
 
 // takeSnapshot applies a VerifyPartition command.
-func (c *Copy) takeSnapshot(store *partition.Store, index uint64) error {
+func (c *StoreReplica) takeSnapshot(store *partition.Store, index uint64) error {
 	// The view precedes the new applied index, so that Verify finds it once that index is visible.
 	view, err := store.NewView()
 	if err != nil {
@@ -41,7 +41,7 @@ func (c *Copy) takeSnapshot(store *partition.Store, index uint64) error {
 	return store.Advance(index)
 }
 
-func (c *Copy) removeSnapshot(index uint64) *partition.View {
+func (c *StoreReplica) removeSnapshot(index uint64) *partition.View {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view := c.snapshots[index]
@@ -49,7 +49,7 @@ func (c *Copy) removeSnapshot(index uint64) *partition.View {
 	return view
 }
 
-func (c *Copy) closeSnapshots() {
+func (c *StoreReplica) closeSnapshots() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, view := range c.snapshots {
@@ -59,7 +59,7 @@ func (c *Copy) closeSnapshots() {
 }
 
 // Verify rescans the snapshot that the VerifyPartition command at index took.
-func (c *Copy) Verify(ctx context.Context, index uint64) (*clusterpb.VerifyStoreResponse, error) {
+func (c *StoreReplica) Verify(ctx context.Context, index uint64) (*clusterpb.VerifyStoreResponse, error) {
 	if _, err := c.waitForIndex(ctx, index); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ const (
 
 var errFileDamaged = errors.New("a staged file is missing or corrupt")
 
-// storeCopy is the simulator's host of a storemachine.Machine, as storecopy.Copy is the node's.
+// storeCopy is the simulator's host of a storemachine.Machine, as storecopy.StoreReplica is the node's.
 type storeCopy struct {
 	node    *node
 	id      uint64
@@ -243,7 +243,8 @@ func (c *storeCopy) fetchFile(index uint64, file *clusterpb.File, peers []*node)
 
 func (c *storeCopy) startRepair() {
 	n := c.node
-	n.tracef("%v repairs store %d from index %d to %d", n, c.id, c.store.state.AppliedIndex, c.machine.GetRequiredIndex())
+	n.tracef("%v repairs store %d from index %d to %d",
+		n, c.id, c.store.state.AppliedIndex, c.machine.GetRequiredIndex())
 	c.isUsable, c.isWaitingForFile = false, false
 	c.machine.StartRepair()
 	peers := &clusterpb.GroupAddress{Id: n.group.id}
