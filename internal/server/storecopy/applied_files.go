@@ -8,7 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
-// releaseDurableFiles gives up the staged files of the commands that store has made durable.
+// releaseDurableFiles lets staging delete the files of the commands that store has made durable.
 func (c *StoreReplica) releaseDurableFiles(store *partition.Store) {
 	c.withMachine(func(machine *storemachine.Machine) {
 		for _, file := range machine.ReleaseDurableFiles(store.GetDurableIndex()) {
@@ -17,7 +17,7 @@ func (c *StoreReplica) releaseDurableFiles(store *partition.Store) {
 	})
 }
 
-// flushAppliedFiles flushes the store if a staged file has waited timeout for that.
+// flushAppliedFiles flushes the store if a file that it applied more than timeout ago is not durable yet.
 func (c *StoreReplica) flushAppliedFiles(store *partition.Store, timeout time.Duration) {
 	c.releaseDurableFiles(store)
 	var isDue bool

@@ -66,8 +66,8 @@ func (c *StoreReplica) applyCommand(store *partition.Store, entry storemachine.E
 	}
 }
 
-// applyIngest applies the transfer at index. If a file cannot be had, it leaves the command in
-// the queue for another try, or gives the command up for a repair.
+// applyIngest applies the transfer at index. If a file is not staged, it fetches that file instead. The command
+// then stays queued for another attempt, or is dropped so that a repair replaces it.
 func (c *StoreReplica) applyIngest(store *partition.Store, index uint64, ingest *clusterpb.Ingest) error {
 	transfer := ingest.Transfer
 	for _, file := range store.ListNeededFiles(transfer) {
@@ -101,6 +101,6 @@ func (c *StoreReplica) discardDamagedFile(err error) error {
 		return err
 	}
 	c.set.config.Staging.Discard(c.id, fileError.File)
-	// The cause is flattened, because it concerns the file and must not mark the store as damaged.
+	// The result does not wrap err, which can match ErrDamaged although the store itself is intact.
 	return errors.New(err.Error())
 }

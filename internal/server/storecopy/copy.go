@@ -41,9 +41,8 @@ type StoreReplica struct {
 	// it waits for replace or mutate it.
 	store     atomic.Pointer[partition.Store]
 	isDamaged atomic.Bool
-	// usable is non-nil while the store is exact at its applied index and follows the log. Each
-	// period has its own pointer, so a reader that sees the same one before and after read no
-	// repair's partial result.
+	// usable is non-nil while the store is exact at its applied index and follows the log. A repair sets it to nil,
+	// and then to a new pointer. So if a read finds the same pointer before and after, no repair overlapped it.
 	usable                        atomic.Pointer[usablePeriod]
 	isRepairing, isWaitingForFile atomic.Bool
 	// isFailing is true from a failed step, as on a full disk, until the copy advances or is idle.
@@ -136,7 +135,7 @@ func (c *StoreReplica) Read(ctx context.Context, index uint64, read func(*partit
 	return c.useStore(ctx, index, read)
 }
 
-// useStore is Read for work that answers no client, and that a disputed copy therefore still does.
+// useStore is Read without the refusal of a disputed copy. It is for exports and flushes, which answer no client.
 func (c *StoreReplica) useStore(ctx context.Context, index uint64, read func(*partition.Store) error) error {
 	period, err := c.waitForIndex(ctx, index)
 	if err != nil {
@@ -252,11 +251,10 @@ func (c *StoreReplica) step() error {
 }
 
 func (c *StoreReplica) openStore() error {
-	release, err := acquireSlot(c.ctx, c.set.openSlots)
-	if err != nil {
+	if err := c.set.openSlots.Acquire(c.ctx, 1); err != nil {
 		return err
 	}
-	defer release()
+	defer c.set.openSlots.Release(1)
 	// Open writes a manifest, and would wait for the space without a way to cancel it.
 	if usage, err := c.set.config.FS.GetDiskUsage(c.set.config.Directory); err == nil &&
 		usage.AvailBytes < minFreeBytesForOpen {
@@ -280,11 +278,15 @@ func (c *StoreReplica) closeStore() {
 	}
 }
 
-func acquireSlot(ctx context.Context, slots chan struct{}) (release func(), err error) {
-	select {
-	case slots <- struct{}{}:
-		return func() { <-slots }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// FillChangeIndexReport sets the fields of report that describe the change index, if the copy is usable.
+func (c *StoreReplica) FillChangeIndexReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
+	store := c.store.Load()
+	if store == nil || report.State == nil {
+		return
+	}
+	report.ChangeIndexLimitBytes = store.GetRetainedChangeIndexLimit()
+	if request.ChangesAfter != 0 {
+		// A store that cannot be read lists no changes. It has recorded the damage itself, and is repaired.
+		report.ChangeBacklog, _ = store.MeasureChangeBacklog(request.ChangesAfter, request.EstimateWrittenBytes)
 	}
 }

@@ -74,8 +74,8 @@ func TestSampleIsTakenInsideABacklog(t *testing.T) {
 	set, closeSet := openSet(t, vfs.Default, createStore(t))
 	defer closeSet()
 	// The store cannot be opened without a slot, so all writes are queued before the first is applied.
-	for range cap(set.openSlots) {
-		set.openSlots <- struct{}{}
+	if !set.openSlots.TryAcquire(maxConcurrentOpens) {
+		t.Fatal("an open slot is in use")
 	}
 	set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
 	for index := uint64(testLastIndex + 1); index <= lastIndex; index++ {
@@ -83,7 +83,7 @@ func TestSampleIsTakenInsideABacklog(t *testing.T) {
 			set.RequestSamples(map[uint64]uint64{testStoreID: sampleIndex})
 		}
 	}
-	<-set.openSlots
+	set.openSlots.Release(1)
 	waitUntil(t, "all writes", func() bool { return set.Get(testStoreID).hasApplied(lastIndex) })
 	sample := set.GetSamples().ByStoreId[testStoreID]
 	if sample.GetAppliedIndex() != sampleIndex || sample.Summary.KeyCount != sampleIndex-1 {

@@ -1,13 +1,11 @@
 package storecopy
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
-	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
@@ -36,13 +34,10 @@ func (c *StoreReplica) fetchMissingFile(index uint64, file *clusterpb.File, stag
 			return nil
 		}
 	}
-	execute := transfer.NewPeerExecutor(c.set.config.Pool)
 	for _, address := range addresses {
-		ctx, cancel := context.WithTimeout(c.ctx, peerCallTimeout)
-		response, err := execute(ctx,
-			transfer.Call{Address: address, Request: &clusterpb.WatchStoreRequest{StoreId: c.id}})
-		cancel()
-		if report, _ := response.(*clusterpb.StoreReport); err == nil && report.GetState().GetAppliedIndex() >= index {
+		request := &clusterpb.WatchStoreRequest{StoreId: c.id}
+		report, err := callPeer[*clusterpb.StoreReport](c.ctx, c.set, address, request, peerCallTimeout)
+		if err == nil && report.GetState().GetAppliedIndex() >= index {
 			c.dropCommands(index)
 			return nil
 		}

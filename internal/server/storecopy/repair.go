@@ -16,7 +16,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-// A repair that gains nothing for this long gives its slot to another, and resumes later.
+// A repair that receives no bytes for repairStallTimeout releases its slot, and resumes later.
 const repairStallTimeout = 30 * time.Second
 
 // runRepair runs until the store has adopted a peer's snapshot, or has stalled.
@@ -27,11 +27,10 @@ func (c *StoreReplica) runRepair() error {
 	c.changed.Broadcast()
 	c.withMachine((*storemachine.Machine).StartRepair)
 
-	release, err := acquireSlot(c.ctx, c.set.repairSlots)
-	if err != nil {
+	if err := c.set.repairSlots.Acquire(c.ctx, 1); err != nil {
 		return err
 	}
-	defer release()
+	defer c.set.repairSlots.Release(1)
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(repairStallTimeout, cancel)

@@ -35,7 +35,7 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 		backoff time.Duration
 	}
 	retries := map[uint64]retry{}
-	for ; ctx.Err() == nil; waitForWake(ctx, s.wakeRestores, restorePollInterval) {
+	for ; ctx.Err() == nil; _ = notify.WaitForWakeup(ctx, s.wakeRestores, restorePollInterval) {
 		previousRetries := retries
 		retries = map[uint64]retry{}
 		for _, local := range s.set.listCopies() {

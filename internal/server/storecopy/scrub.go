@@ -95,7 +95,7 @@ func (s *Scrubber) RunScrub(ctx context.Context) error {
 	for ctx.Err() == nil {
 		job := s.selectJob()
 		if job == nil {
-			waitForWake(ctx, s.wakeScrub, scrubPollInterval)
+			_ = notify.WaitForWakeup(ctx, s.wakeScrub, scrubPollInterval)
 			continue
 		}
 		if err := s.advanceJob(ctx, job); errors.Is(err, partition.ErrRangeDamaged) {
@@ -106,15 +106,6 @@ func (s *Scrubber) RunScrub(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// waitForWake returns when wake receives, timeout passes or ctx ends.
-func waitForWake(ctx context.Context, wake <-chan struct{}, timeout time.Duration) {
-	select {
-	case <-wake:
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
 }
 
 // selectJob returns a read-back if there is one, and otherwise the most overdue periodic pass, or nil.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
@@ -76,7 +77,7 @@ type Set struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	openSlots, repairSlots chan struct{}
+	openSlots, repairSlots *semaphore.Weighted
 	// queuedBytes is the size of the commands that the queues hold in memory.
 	queuedBytes atomic.Int64
 
@@ -91,7 +92,7 @@ func NewSet(config Config, group Group) *Set {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Set{
 		config: config, group: group, ctx: ctx, cancel: cancel,
-		openSlots: make(chan struct{}, maxConcurrentOpens), repairSlots: make(chan struct{}, maxConcurrentRepairs),
+		openSlots: semaphore.NewWeighted(maxConcurrentOpens), repairSlots: semaphore.NewWeighted(maxConcurrentRepairs),
 		copies: map[uint64]*StoreReplica{}, removing: map[uint64]bool{},
 	}
 }
@@ -258,6 +259,16 @@ func (s *Set) Flush(ctx context.Context, index uint64, lastIndexes map[uint64]ui
 func (s *Set) SkipTruncatedCommands(lastIndexes map[uint64]uint64) {
 	for id, lastIndex := range lastIndexes {
 		if existing := s.Get(id); existing != nil && !existing.hasApplied(lastIndex) {
+			existing.dropCommands(lastIndex)
+		}
+	}
+}
+
+// SkipCommandsUnderRepair removes the commands through lastIndexes from the queues of the copies that are under
+// repair, whose repairs then end at or after those indexes. It bounds the queues while the log cannot be truncated.
+func (s *Set) SkipCommandsUnderRepair(lastIndexes map[uint64]uint64) {
+	for id, lastIndex := range lastIndexes {
+		if existing := s.Get(id); existing != nil && existing.isRepairing.Load() {
 			existing.dropCommands(lastIndex)
 		}
 	}
