@@ -105,7 +105,8 @@ func (c *call) run(ctx context.Context) error {
 		owner := c.resolveGroup(ctx)
 		var target *node
 		if owner != nil {
-			if target = c.next; target == nil {
+			target = c.next
+			if target == nil {
 				target = owner.selectNode()
 			}
 		}
@@ -216,7 +217,8 @@ func (c *call) resolveGroup(ctx context.Context) *group {
 		running := c.client.startLookup(c.entry, nil, 0)
 		select {
 		case <-running.done:
-			if route = c.entry.route.Load(); route == nil {
+			route = c.entry.route.Load()
+			if route == nil {
 				c.record(ctx, running.result)
 				return nil
 			}
@@ -338,7 +340,8 @@ func (c *call) refreshRoute() {
 func (c *call) waitForNextRound(ctx context.Context) error {
 	elapsed := time.Since(c.startedAt)
 	if !c.isAnswered &&
-		(c.unreachableTimeout > 0 && elapsed >= c.unreachableTimeout || c.retryTimeout > 0 && elapsed >= c.retryTimeout) {
+		(c.unreachableTimeout > 0 && elapsed >= c.unreachableTimeout ||
+			c.retryTimeout > 0 && elapsed >= c.retryTimeout) {
 		return c.newUnreachableError()
 	}
 	if c.retryTimeout > 0 && elapsed >= c.retryTimeout {

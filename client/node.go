@@ -273,7 +273,8 @@ func (n *node) recordOutcome(err error) outcome {
 
 func (n *node) describeDialFailure(err error) string {
 	message := status.Convert(err).Message()
-	// A node that uses TLS closes a plaintext connection. One that is paused or behind a packet filter causes a timeout.
+	// A node that uses TLS closes a plaintext connection. One that is paused or behind a packet filter causes a
+	// timeout.
 	isClosedByNode := strings.Contains(message, "EOF") || strings.Contains(message, "connection reset") ||
 		strings.Contains(message, "broken pipe")
 	if n.settings.credentials == nil && isClosedByNode {

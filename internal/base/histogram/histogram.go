@@ -63,7 +63,8 @@ func (h *Histogram) GetQuantile(quantile float64) float64 {
 	rank := uint64(math.Ceil(quantile * float64(total)))
 	var seen uint64
 	for _, bucket := range slices.Sorted(maps.Keys(h.Counts)) {
-		if seen += h.Counts[bucket]; seen >= rank {
+		seen += h.Counts[bucket]
+		if seen >= rank {
 			return float64(bucket) / 1000
 		}
 	}

@@ -23,7 +23,8 @@ type element[T any] struct {
 // Push appends value and returns true, or returns false if the queue is closed.
 func (q *Queue[T]) Push(value T) bool {
 	for added := (&element[T]{value: value}); ; {
-		if added.next = q.newest.Load(); added.next == &q.closedMarker {
+		added.next = q.newest.Load()
+		if added.next == &q.closedMarker {
 			return false
 		}
 		if q.newest.CompareAndSwap(added.next, added) {

@@ -185,7 +185,8 @@ func (s *clientStream) sendCalls(ctx context.Context) {
 	for {
 		s.mutex.Lock()
 		s.admitCallsLocked(s.incoming.PopAll())
-		if calls = calls[:0]; s.canSendLocked() {
+		calls = calls[:0]
+		if s.canSendLocked() {
 			previousBytes := s.unsent.byteCount
 			calls = s.unsent.popBatch(calls)
 			s.queuedBytes.Add(int64(s.unsent.byteCount - previousBytes))
@@ -260,7 +261,8 @@ func (s *clientStream) receiveResults() error {
 				call.result, answered = result, append(answered, call)
 			}
 		}
-		if s.sentCount -= len(answered); len(answered) > 0 {
+		s.sentCount -= len(answered)
+		if len(answered) > 0 {
 			s.latency += (time.Since(answered[0].sentAt) - s.latency) / latencyAverageMessages
 		}
 		canSend := s.canSendLocked()

@@ -86,7 +86,8 @@ func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
 		case err != nil:
 			return err
 		case len(batch.Calls) > bulkmoverpb.MaxMultiplexedCalls:
-			return bulkmoverpb.NewInvalid("the message has more calls than the limit of %d", bulkmoverpb.MaxMultiplexedCalls)
+			return bulkmoverpb.NewInvalid("the message has more calls than the limit of %d",
+				bulkmoverpb.MaxMultiplexedCalls)
 		}
 		for calls := range slices.Chunk(batch.Calls, maxGroupCalls) {
 			s.startGroup(accepted, calls, time.Duration(batch.TimeoutMs)*time.Millisecond)
@@ -99,7 +100,8 @@ func encodeResult(response proto.Message, err error) *bulkmoverpb.ResultBatch_Re
 	if err == nil {
 		result.Response, err = proto.Marshal(response)
 	}
-	if result.RequiresUnary = errors.Is(err, ErrRequiresUnary); err != nil && !result.RequiresUnary {
+	result.RequiresUnary = errors.Is(err, ErrRequiresUnary)
+	if err != nil && !result.RequiresUnary {
 		result.Status = encodeStatus(err)
 	}
 	return result
@@ -135,7 +137,8 @@ type serverStream struct {
 
 // isFullLocked is false for a stream without a backlog, so stalled clients do not stop the others.
 func (s *serverStream) isFullLocked() bool {
-	return s.unsent.byteCount >= maxQueuedResultBytes || s.backlogBytes > 0 && s.server.backlogBytes.Load() >= s.server.maxBacklogBytes
+	return s.unsent.byteCount >= maxQueuedResultBytes ||
+		s.backlogBytes > 0 && s.server.backlogBytes.Load() >= s.server.maxBacklogBytes
 }
 
 func (s *serverStream) updateBacklogLocked() {
@@ -184,7 +187,8 @@ func (s *serverStream) sendResults() {
 		for len(s.unsent.items) == 0 && !s.isClosed {
 			s.hasResults.Wait()
 		}
-		results := s.unsent.popBatch(make([]*bulkmoverpb.ResultBatch_Result, 0, min(len(s.unsent.items), bulkmoverpb.MaxMultiplexedCalls)))
+		results := s.unsent.popBatch(make([]*bulkmoverpb.ResultBatch_Result, 0,
+			min(len(s.unsent.items), bulkmoverpb.MaxMultiplexedCalls)))
 		s.updateBacklogLocked()
 		s.mutex.Unlock()
 		if len(results) == 0 {

@@ -41,7 +41,8 @@ func (s *batchingSocket) writeBatch(writeRecords func() error) error {
 	err := writeRecords()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.pending = nil; err == nil {
+	s.pending = nil
+	if err == nil {
 		_, err = s.Conn.Write(buffer.Bytes())
 	}
 	return err

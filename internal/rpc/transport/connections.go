@@ -216,7 +216,8 @@ func (c *limitedConnection) moveToLocked(owner *list.List) {
 	if c.owner != nil {
 		c.owner.Remove(c.element)
 	}
-	if c.owner, c.element = owner, nil; owner != nil {
+	c.owner, c.element = owner, nil
+	if owner != nil {
 		c.element = owner.PushBack(c)
 	}
 }

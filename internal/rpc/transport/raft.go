@@ -147,7 +147,8 @@ func (s *RaftSender) runLane(lane *raftLane) {
 	defer idleTimer.Stop()
 	var batch []queuedMessage
 	for s.ctx.Err() == nil {
-		if batch = s.dequeueBatch(lane.queue, batch); len(batch) > 0 {
+		batch = s.dequeueBatch(lane.queue, batch)
+		if len(batch) > 0 {
 			if err := s.sendBatch(lane, batch); err != nil && s.ctx.Err() == nil {
 				slog.Debug("dropped Raft messages", "address", lane.key.address, "count", len(batch), "error", err)
 				lane.closeStream()
@@ -209,7 +210,8 @@ func (s *RaftSender) sendBatch(lane *raftLane, batch []queuedMessage) error {
 		}
 	}
 	sendErr := sendMessages(lane.stream, batch)
-	hasSnapshot := slices.ContainsFunc(batch, func(queued queuedMessage) bool { return queued.message.GetType() == raftpb.MsgSnap })
+	hasSnapshot := slices.ContainsFunc(batch,
+		func(queued queuedMessage) bool { return queued.message.GetType() == raftpb.MsgSnap })
 	if sendErr == nil && !hasSnapshot {
 		return nil
 	}

@@ -65,7 +65,9 @@ func (r raftReceiver) Send(stream clustergrpc.RaftTransport_SendServer) error {
 }
 
 // sendResponses returns once receiverDone is closed and queue is empty.
-func (s *RaftSender) sendResponses(stream clustergrpc.RaftTransport_SendServer, queue *messageQueue, receiverDone <-chan struct{}) {
+func (s *RaftSender) sendResponses(
+	stream clustergrpc.RaftTransport_SendServer, queue *messageQueue, receiverDone <-chan struct{},
+) {
 	var batch []queuedMessage
 	for isLast := false; !isLast; {
 		select {
@@ -85,7 +87,8 @@ type batchReceiver interface {
 	Recv() (*clusterpb.RaftBatch, error)
 }
 
-// receiveMessages passes each message of stream to deliver. It returns nil if the peer ends the stream without an error.
+// receiveMessages passes each message of stream to deliver. It returns nil if the peer ends the stream without an
+// error.
 func receiveMessages(stream batchReceiver, deliver func(*raftpb.Message) error) error {
 	for {
 		batch, err := stream.Recv()

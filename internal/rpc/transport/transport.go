@@ -59,7 +59,8 @@ type Config struct {
 }
 
 // NewServer returns a server for client and peer services. It refuses a call that is meant for another
-// node or cluster with REASON_WRONG_NODE, and a call that the caller's role does not permit with codes.PermissionDenied.
+// node or cluster with REASON_WRONG_NODE, and a call that the caller's role does not permit with
+// codes.PermissionDenied.
 func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(config.Credentials.NewTransportCredentials()),
@@ -92,7 +93,8 @@ func convertRefusal(ctx context.Context, request any, _ *grpc.UnaryServerInfo, h
 
 // NewClientServer is NewServer with the small receive window of clients. Register its services through a CallLimiter.
 func NewClientServer(config Config, options ...grpc.ServerOption) *grpc.Server {
-	return NewServer(config, append(options, grpc.StaticStreamWindowSize(clientWindowBytes), grpc.NumStreamWorkers(streamWorkerCount))...)
+	return NewServer(config,
+		append(options, grpc.StaticStreamWindowSize(clientWindowBytes), grpc.NumStreamWorkers(streamWorkerCount))...)
 }
 
 // getRequiredRole returns the node role for any service that it does not list.

@@ -40,7 +40,8 @@ func (p *Pool[Task]) Start(task Task) {
 
 func (p *Pool[Task]) runWorker(tasks chan Task) {
 	for task := range tasks {
-		if p.run(task); !p.tryAddIdleWorker(tasks) {
+		p.run(task)
+		if !p.tryAddIdleWorker(tasks) {
 			return
 		}
 	}

@@ -129,7 +129,8 @@ func (l *Limiter) addWrite(r *Reservation, key flowKey) {
 	if l.flows == nil {
 		l.flows = map[flowKey]*flow{}
 	}
-	if r.flow = l.flows[key]; r.flow == nil {
+	r.flow = l.flows[key]
+	if r.flow == nil {
 		r.flow = &flow{key: key}
 		l.flows[key] = r.flow
 	}

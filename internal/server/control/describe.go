@@ -20,7 +20,9 @@ import (
 const listConcurrency = 32
 
 // GetPartition returns a linearizable summary from the partition's owner.
-func (s *Service) GetPartition(ctx context.Context, request *bulkmoverpb.PartitionRequest) (*bulkmoverpb.Partition, error) {
+func (s *Service) GetPartition(
+	ctx context.Context, request *bulkmoverpb.PartitionRequest,
+) (*bulkmoverpb.Partition, error) {
 	current, err := s.getConfirmedSession(ctx)
 	if err != nil {
 		return nil, err
@@ -55,7 +57,8 @@ func (g *group) describePartition(ctx context.Context, name string) (*bulkmoverp
 		return nil, err
 	}
 	if len(response.Partitions) != 1 {
-		return nil, bulkmoverpb.NewUnavailable("%d summaries were returned for partition %q; expected 1", len(response.Partitions), name)
+		return nil, bulkmoverpb.NewUnavailable("%d summaries were returned for partition %q; expected 1",
+			len(response.Partitions), name)
 	}
 	response.Partitions[0].Group = g.id
 	return response.Partitions[0], nil
@@ -63,7 +66,9 @@ func (g *group) describePartition(ctx context.Context, name string) (*bulkmoverp
 
 // callOwner repeats call, which must be idempotent, until the partition's owner answers or callTimeout
 // passes. It follows a redirect, since the directory changes only after a cutover.
-func (s *session) callOwner(ctx context.Context, name string, call func(ctx context.Context, owner *group) error) error {
+func (s *session) callOwner(
+	ctx context.Context, name string, call func(ctx context.Context, owner *group) error,
+) error {
 	if err := bulkmoverpb.ValidatePartitionName(name); err != nil {
 		return err
 	}
@@ -79,7 +84,8 @@ func (s *session) callOwner(ctx context.Context, name string, call func(ctx cont
 			return err
 		}
 		err = call(ctx, owner)
-		if refusal := bulkmoverpb.GetRefusal(err); refusal.GetReason() == bulkmoverpb.Refusal_REASON_MOVED && refusal.Route != nil {
+		if refusal := bulkmoverpb.GetRefusal(err); refusal.GetReason() == bulkmoverpb.Refusal_REASON_MOVED &&
+			refusal.Route != nil {
 			if next, lookupError := s.getGroup(refusal.Route.Group); lookupError == nil {
 				owner, err = next, call(ctx, next)
 			}
@@ -96,7 +102,9 @@ func (s *session) callOwner(ctx context.Context, name string, call func(ctx cont
 }
 
 // ListPartitions returns every partition with its owner's summary. It fails if an owner is unavailable.
-func (s *Service) ListPartitions(ctx context.Context, _ *bulkmoverpb.ListPartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error) {
+func (s *Service) ListPartitions(
+	ctx context.Context, _ *bulkmoverpb.ListPartitionsRequest,
+) (*bulkmoverpb.ListPartitionsResponse, error) {
 	current, err := s.getConfirmedSession(ctx)
 	if err != nil {
 		return nil, err
@@ -133,7 +141,9 @@ func (s *Service) ListPartitions(ctx context.Context, _ *bulkmoverpb.ListPartiti
 
 // describeGroupPartitions describes the partitions that the directory assigns to owner. It omits those
 // dropped meanwhile.
-func (s *session) describeGroupPartitions(ctx context.Context, owner *group, entries []*clusterpb.DirectoryEntry) ([]*bulkmoverpb.Partition, error) {
+func (s *session) describeGroupPartitions(
+	ctx context.Context, owner *group, entries []*clusterpb.DirectoryEntry,
+) ([]*bulkmoverpb.Partition, error) {
 	callContext, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
 	response, err := owner.leader.DescribePartitions(callContext, &clusterpb.DescribePartitionsRequest{})
@@ -164,7 +174,9 @@ func (s *session) describeGroupPartitions(ctx context.Context, owner *group, ent
 }
 
 // VerifyPartition rescans every member's copy at one log index. The rescans have no timeout but ctx's.
-func (s *Service) VerifyPartition(ctx context.Context, request *bulkmoverpb.PartitionRequest) (*bulkmoverpb.Verification, error) {
+func (s *Service) VerifyPartition(
+	ctx context.Context, request *bulkmoverpb.PartitionRequest,
+) (*bulkmoverpb.Verification, error) {
 	current, err := s.beginAction(ctx, "VerifyPartition", request)
 	if err != nil {
 		return nil, err
@@ -207,8 +219,11 @@ type replicaScan struct {
 	err      error
 }
 
-func (s *Service) scanReplica(ctx context.Context, groupID uint64, node *bulkmoverpb.NodeAddress, proposal *clusterpb.ProposeResponse) replicaScan {
-	connection, err := s.config.Pool.Get(clusterpb.NewPeerAddress(groupID, node.Id, node.Address), transport.ClassControl)
+func (s *Service) scanReplica(
+	ctx context.Context, groupID uint64, node *bulkmoverpb.NodeAddress, proposal *clusterpb.ProposeResponse,
+) replicaScan {
+	connection, err := s.config.Pool.Get(clusterpb.NewPeerAddress(groupID, node.Id, node.Address),
+		transport.ClassControl)
 	if err != nil {
 		return replicaScan{node: node, err: err}
 	}
@@ -224,7 +239,8 @@ func buildVerification(name string, scans []replicaScan) *bulkmoverpb.Verificati
 	for _, candidate := range scans {
 		matchCount := 0
 		for _, scan := range scans {
-			if candidate.err == nil && scan.err == nil && isSameSummary(candidate.response.Maintained, scan.response.Maintained) {
+			if candidate.err == nil && scan.err == nil &&
+				isSameSummary(candidate.response.Maintained, scan.response.Maintained) {
 				matchCount++
 			}
 		}

@@ -23,7 +23,8 @@ func (s *session) checkDiskSpace(move *bulkmoverpb.Move, poll groupPoll) error {
 			move.DestinationGroup,
 		)
 	}
-	if move.AvailableDiskBytes = space.AvailableBytes; move.RequiredDiskBytes > space.AvailableBytes {
+	move.AvailableDiskBytes = space.AvailableBytes
+	if move.RequiredDiskBytes > space.AvailableBytes {
 		return bulkmoverpb.NewInvalid("partition %q does not fit in group %d: it needs %s of disk space on each node, "+
 			"and node %d has %s available after %s for other moves to its file system",
 			move.Partition, move.DestinationGroup, humanize.Bytes(move.RequiredDiskBytes), space.NodeID,

@@ -34,7 +34,8 @@ func (s *session) resolveGroupChange(
 				return bulkmoverpb.NewInvalid("request_id %q was used for node %d, not node %d",
 					requestID, stored.NodeId, expectedNodeID)
 			}
-			if target, nodeID = s.groups[stored.Group], stored.NodeId; target == nil {
+			target, nodeID = s.groups[stored.Group], stored.NodeId
+			if target == nil {
 				return newNotFound("group %d was removed", stored.Group)
 			}
 			return nil

@@ -10,7 +10,9 @@ import (
 
 // AddGroup registers a running data group. It succeeds without a change if the group is registered
 // with the same nodes, or was first registered with them. It refuses a removed group with REASON_NOT_FOUND.
-func (s *Service) AddGroup(ctx context.Context, request *bulkmoverpb.AddGroupRequest) (*bulkmoverpb.GroupStatus, error) {
+func (s *Service) AddGroup(
+	ctx context.Context, request *bulkmoverpb.AddGroupRequest,
+) (*bulkmoverpb.GroupStatus, error) {
 	current, err := s.beginAction(ctx, "AddGroup", request)
 	if err != nil {
 		return nil, err
@@ -47,12 +49,14 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 	leader := clustergrpc.NewPeerClient(s.Pool.NewGroupCaller(listPeerAddresses(id, nodes)))
 	status, err := leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{})
 	switch {
-	case getReason(err) == bulkmoverpb.Refusal_REASON_WRONG_NODE, err != nil && ctx.Err() == nil && bulkmoverpb.GetRefusal(err) == nil:
+	case getReason(err) == bulkmoverpb.Refusal_REASON_WRONG_NODE, err != nil && ctx.Err() == nil &&
+		bulkmoverpb.GetRefusal(err) == nil:
 		return bulkmoverpb.NewInvalid("nodes %s do not answer as group %d: %s", formatNodes(nodes), id, getMessage(err))
 	case err != nil:
 		return convertReadError(id, err)
 	case !hasSameNodes(listMembers(status), nodes):
-		return bulkmoverpb.NewInvalid("group %d reports the nodes %s, not %s", id, formatNodes(listMembers(status)), formatNodes(nodes))
+		return bulkmoverpb.NewInvalid("group %d reports the nodes %s, not %s",
+			id, formatNodes(listMembers(status)), formatNodes(nodes))
 	}
 	return s.runTransaction(func(changes *changeSet) error {
 		isRegistered, err := s.checkNewGroup(id, nodes)
@@ -72,7 +76,8 @@ func (s *session) checkNewGroup(id uint64, nodes []*bulkmoverpb.NodeAddress) (is
 		if hasSameNodes(nodes, known.record.Nodes) || hasSameNodes(nodes, known.record.RegisteredNodes) {
 			return true, nil
 		}
-		return false, bulkmoverpb.NewInvalid("group %d is already registered with the nodes %s", id, formatNodes(known.record.Nodes))
+		return false, bulkmoverpb.NewInvalid("group %d is already registered with the nodes %s",
+			id, formatNodes(known.record.Nodes))
 	}
 	for _, node := range nodes {
 		if err := s.checkNewNode(id, node); err != nil {
@@ -94,7 +99,8 @@ func (s *session) getGroup(id uint64) (*group, error) {
 // checkDataGroup refuses a group that cannot hold user partitions. It requires mutex.
 func (s *session) checkDataGroup(id uint64) error {
 	if id == controlGroupID {
-		return bulkmoverpb.NewInvalid("group 0 is the control group and holds no partitions; data groups are numbered from 1")
+		return bulkmoverpb.NewInvalid(
+			"group 0 is the control group and holds no partitions; data groups are numbered from 1")
 	}
 	if s.groups[id] == nil {
 		return newNotFound("group %d does not exist", id)

@@ -277,7 +277,8 @@ func (s *session) waitForCancellation(ctx context.Context, id uint64) error {
 	var outage string
 	s.waitUntil(ctx, callTimeout, func() bool {
 		record := s.moves[id]
-		if isDecided = hasEnded(record) || s.trackers[id].isCommitted; isDecided {
+		isDecided = hasEnded(record) || s.trackers[id].isCommitted
+		if isDecided {
 			return true
 		}
 		outage = s.describeOutage(record)

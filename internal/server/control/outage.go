@@ -85,7 +85,8 @@ func (s *session) findSilentGroups(previous map[uint64]time.Time) map[uint64]tim
 		if poll.isAnswered || poll.startTime.IsZero() {
 			continue
 		}
-		if startTimes[id] = previous[id]; startTimes[id].IsZero() {
+		startTimes[id] = previous[id]
+		if startTimes[id].IsZero() {
 			startTimes[id] = poll.startTime
 		}
 	}

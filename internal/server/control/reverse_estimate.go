@@ -24,7 +24,8 @@ func (s *session) measureReverseChanges(ctx context.Context, plan *bulkmoverpb.M
 	}
 	callContext, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
-	response, err := keeper.leader.GetOutgoingMove(callContext, &clusterpb.GetOutgoingMoveRequest{MoveId: plan.ReversesMoveId, RequireLeader: true})
+	response, err := keeper.leader.GetOutgoingMove(callContext,
+		&clusterpb.GetOutgoingMoveRequest{MoveId: plan.ReversesMoveId, RequireLeader: true})
 	if err != nil {
 		return nil, convertReadError(keeper.id, err)
 	}
@@ -44,9 +45,11 @@ func (s *session) measureReverseChanges(ctx context.Context, plan *bulkmoverpb.M
 		}
 	}
 	// One replica that lists the changes is enough. A repair has emptied the change index of its replica.
-	reports := s.listStoreReports(ctx, owner, &clusterpb.WatchStoreRequest{Partition: plan.Partition, ChangesAfter: from, EstimateWrittenBytes: true})
+	reports := s.listStoreReports(ctx, owner,
+		&clusterpb.WatchStoreRequest{Partition: plan.Partition, ChangesAfter: from, EstimateWrittenBytes: true})
 	if len(reports) == 0 {
-		return nil, bulkmoverpb.NewUnavailable("no replica of group %d measured the changes to partition %q", owner.id, plan.Partition)
+		return nil, bulkmoverpb.NewUnavailable("no replica of group %d measured the changes to partition %q",
+			owner.id, plan.Partition)
 	}
 	for _, report := range reports {
 		if report.ChangeBacklog != nil {
@@ -57,7 +60,9 @@ func (s *session) measureReverseChanges(ctx context.Context, plan *bulkmoverpb.M
 }
 
 // listStoreReports sends request to every node of g, and returns the answers that arrive within pollTimeout.
-func (s *session) listStoreReports(ctx context.Context, g *group, request *clusterpb.WatchStoreRequest) []*clusterpb.StoreReport {
+func (s *session) listStoreReports(
+	ctx context.Context, g *group, request *clusterpb.WatchStoreRequest,
+) []*clusterpb.StoreReport {
 	ctx, cancel := s.newCallContext(ctx, pollTimeout)
 	defer cancel()
 	nodes := s.getNodes(g)
@@ -65,7 +70,8 @@ func (s *session) listStoreReports(ctx context.Context, g *group, request *clust
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			if connection, err := s.Pool.Get(clusterpb.NewPeerAddress(g.id, node.Id, node.Address), transport.ClassControl); err == nil {
+			if connection, err := s.Pool.Get(clusterpb.NewPeerAddress(g.id, node.Id, node.Address),
+				transport.ClassControl); err == nil {
 				reports[index], _ = clustergrpc.NewPeerClient(connection).WatchStore(ctx, request)
 			}
 		})

@@ -63,7 +63,8 @@ func (w *witness) editProgress(groupID uint64, edit func(*clusterpb.GroupProgres
 	defer w.mutex.Unlock()
 	previous := cmp.Or(w.progress[groupID], &clusterpb.GroupProgress{Group: groupID})
 	edited := proto.CloneOf(previous)
-	if edit(edited); !proto.Equal(edited, previous) {
+	edit(edited)
+	if !proto.Equal(edited, previous) {
 		w.progress[groupID] = edited
 	}
 }

@@ -115,7 +115,8 @@ func (v *View) FindSuccessor(isEligible func(Member) bool) uint64 {
 func (v *View) GetElectionRank() (rank int) {
 	followers := slices.DeleteFunc(slices.Clone(v.Members), func(m Member) bool { return m.NodeID == v.LeaderID })
 	isSlow := func(delay *clusterpb.DelayReport) bool {
-		return slices.ContainsFunc(followers, func(other Member) bool { return Compare(delay, other.Delay) != Comparable })
+		return slices.ContainsFunc(followers,
+			func(other Member) bool { return Compare(delay, other.Delay) != Comparable })
 	}
 	isOwnSlow := isSlow(v.GetDelay(v.NodeID))
 	for _, follower := range followers {

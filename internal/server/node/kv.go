@@ -100,7 +100,8 @@ func (s kvServer) MultiGet(
 			if err != nil {
 				return 0, err
 			}
-			if byteCount += len(key) + len(value); byteCount > bulkmoverpb.MaxBatchBytes {
+			byteCount += len(key) + len(value)
+			if byteCount > bulkmoverpb.MaxBatchBytes {
 				return 0, bulkmoverpb.NewInvalid("the first %d records of the MultiGet are %d bytes; the limit is %d",
 					len(response.Results)+1, byteCount, bulkmoverpb.MaxBatchBytes)
 			}

@@ -66,7 +66,8 @@ func (n *node) enforceMemoryLimit(ctx context.Context) {
 			continue
 		}
 		residentBytes := int64(status.RssAnon)
-		if interval = idleCheckInterval; residentBytes > rule.thresholdBytes-resources.MinMemoryBytes/2 {
+		interval = idleCheckInterval
+		if residentBytes > rule.thresholdBytes-resources.MinMemoryBytes/2 {
 			interval = busyCheckInterval
 		}
 		metrics.Read(samples)

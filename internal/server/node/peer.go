@@ -18,7 +18,9 @@ type peerServer struct {
 	*node
 }
 
-func (s peerServer) ExchangeStatus(_ context.Context, other *clusterpb.ReplicaStatus) (*clusterpb.ReplicaStatus, error) {
+func (s peerServer) ExchangeStatus(
+	_ context.Context, other *clusterpb.ReplicaStatus,
+) (*clusterpb.ReplicaStatus, error) {
 	return s.replica.ExchangeStatus(other)
 }
 
@@ -26,23 +28,31 @@ func (s peerServer) Join(ctx context.Context, request *clusterpb.JoinRequest) (*
 	return &bulkmoverpb.Empty{}, s.replica.Join(ctx, request.NodeId, request.ReplicaId)
 }
 
-func (s peerServer) RemoveMember(ctx context.Context, request *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.Empty, error) {
+func (s peerServer) RemoveMember(
+	ctx context.Context, request *bulkmoverpb.RemoveNodeRequest,
+) (*bulkmoverpb.Empty, error) {
 	if request.NodeId == s.config.ID && s.replica.GetLeadership().IsLeader {
 		s.warmSuccessor(ctx, 0, shutdownWarmingTimeout)
 	}
 	return &bulkmoverpb.Empty{}, s.replica.RemoveMember(ctx, request.NodeId)
 }
 
-func (s peerServer) TransferLeader(ctx context.Context, request *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
+func (s peerServer) TransferLeader(
+	ctx context.Context, request *bulkmoverpb.TransferLeaderRequest,
+) (*bulkmoverpb.Empty, error) {
 	return &bulkmoverpb.Empty{}, s.replica.TransferLeader(ctx, request.NodeId)
 }
 
 func (s peerServer) Propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.ProposeResponse, error) {
 	result, err := s.replica.Propose(ctx, command)
-	return &clusterpb.ProposeResponse{Index: result.Index, StoreId: result.StoreID, StoreLastIndex: result.StoreLastIndex}, err
+	return &clusterpb.ProposeResponse{
+		Index: result.Index, StoreId: result.StoreID, StoreLastIndex: result.StoreLastIndex,
+	}, err
 }
 
-func (s peerServer) GetGroupStatus(ctx context.Context, request *clusterpb.GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error) {
+func (s peerServer) GetGroupStatus(
+	ctx context.Context, request *clusterpb.GetGroupStatusRequest,
+) (*bulkmoverpb.GroupStatus, error) {
 	if addresses := request.Control.NewRoute().Addresses; len(addresses) > 0 {
 		s.router.controlAddresses.Store(&addresses)
 		s.router.isPolled.Store(true)
@@ -64,7 +74,9 @@ func (s peerServer) GetGroupStatus(ctx context.Context, request *clusterpb.GetGr
 	return status, nil
 }
 
-func (s peerServer) GetOutgoingMove(ctx context.Context, request *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error) {
+func (s peerServer) GetOutgoingMove(
+	ctx context.Context, request *clusterpb.GetOutgoingMoveRequest,
+) (*clusterpb.GetOutgoingMoveResponse, error) {
 	if request.RequireLeader {
 		if err := s.replica.ConfirmLeader(ctx); err != nil {
 			return nil, err

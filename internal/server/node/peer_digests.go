@@ -6,6 +6,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-func (s peerServer) GetDigestSamples(context.Context, *clusterpb.GetDigestSamplesRequest) (*clusterpb.DigestSamples, error) {
+func (s peerServer) GetDigestSamples(
+	context.Context, *clusterpb.GetDigestSamplesRequest,
+) (*clusterpb.DigestSamples, error) {
 	return s.replica.GetCopies().GetSamples(), nil
 }

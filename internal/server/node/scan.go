@@ -53,10 +53,12 @@ func readPage(
 	var stopError error
 	keyCount, keysSinceRecord := 0, 0
 	admitKey := func(key []byte) bool {
-		if keyCount++; keyCount%scanStepCount == 0 {
+		keyCount++
+		if keyCount%scanStepCount == 0 {
 			yield()
 		}
-		if keysSinceRecord++; keysSinceRecord%tombstoneStepCount != 0 {
+		keysSinceRecord++
+		if keysSinceRecord%tombstoneStepCount != 0 {
 			return true
 		}
 		if hasReachedLimit() {

@@ -64,9 +64,12 @@ func (n *node) newClientServer(config transport.Config, healthServer *health.Ser
 }
 
 // serve runs the node until shutdown ends or a part of it fails.
-func (n *node) serve(shutdown context.Context, transportConfig transport.Config, listener, httpListener net.Listener) error {
+func (n *node) serve(
+	shutdown context.Context, transportConfig transport.Config, listener, httpListener net.Listener,
+) error {
 	healthServer := health.NewServer()
-	serverForClients, serverForPeers := n.newClientServer(transportConfig, healthServer), n.newPeerServer(transportConfig)
+	serverForClients, serverForPeers :=
+		n.newClientServer(transportConfig, healthServer), n.newPeerServer(transportConfig)
 	clientListener, peerListener, bulkListener := transport.SplitListener(n.connections.WrapListener(listener))
 	httpServer := &http.Server{Handler: n.newHTTPHandler(), ReadHeaderTimeout: 10 * time.Second}
 	running, stop := context.WithCancel(context.WithoutCancel(shutdown))
@@ -77,7 +80,8 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	workers.Go(func() error { return serverForPeers.Serve(peerListener) })
 	workers.Go(func() error { return serverForClients.Serve(n.pool.GetLocalListener()) })
 	if httpListener != nil {
-		httpListener, httpServer.Handler = n.credentials.SecureHTTP(n.connections.WrapListener(httpListener), httpServer.Handler)
+		httpListener, httpServer.Handler = n.credentials.SecureHTTP(n.connections.WrapListener(httpListener),
+			httpServer.Handler)
 		workers.Go(func() error { return httpServer.Serve(httpListener) })
 	}
 	var background sync.WaitGroup
@@ -100,7 +104,8 @@ func (n *node) serve(shutdown context.Context, transportConfig transport.Config,
 	if n.credentials != nil {
 		background.Go(func() { n.credentials.Watch(ctx, n.logger) })
 	}
-	n.logger.Info("node started", "address", n.config.getAddress(), "data_directory", n.config.DataDirectory, "tls", n.credentials != nil)
+	n.logger.Info("node started", "address", n.config.getAddress(), "data_directory", n.config.DataDirectory,
+		"tls", n.credentials != nil)
 
 	isShutdown := false
 	select {

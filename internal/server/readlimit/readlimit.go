@@ -69,7 +69,8 @@ func (l *Limiter) Acquire(ctx context.Context) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if queued.isCancelled = true; len(queued.result) > 0 {
+	queued.isCancelled = true
+	if len(queued.result) > 0 {
 		return <-queued.result
 	}
 	return status.FromContextError(ctx.Err()).Err()

@@ -25,7 +25,8 @@ func (c *Cluster) PlanBalance(maxMoveCount int) *Plan {
 		var selected *candidate
 		for _, source := range c.listOverloadedGroups() {
 			var note string
-			if selected, note = c.selectMove(source); selected != nil {
+			selected, note = c.selectMove(source)
+			if selected != nil {
 				break
 			}
 			notes = append(notes, note)

@@ -77,7 +77,8 @@ func (j *leaderRejection) deposeIfAgreed(ctx context.Context) {
 			return
 		}
 		if l.GetLeadership().NodeID != 0 {
-			l.logger.Warn("deposing the leader, which a majority rejects", "leader", rejected.NodeID, "term", rejected.Term)
+			l.logger.Warn("deposing the leader, which a majority rejects", "leader", rejected.NodeID,
+				"term", rejected.Term)
 		}
 		l.deposedNodeID, l.deposedUntil = rejected.NodeID, time.Now().Add(2*l.config.ElectionTimeout)
 		// Neither call can fail: raft ignores them in a state to which they do not apply.

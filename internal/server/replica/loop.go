@@ -56,7 +56,10 @@ type loop struct {
 }
 
 func newLoop(r *Replica) (*loop, error) {
-	l := &loop{Replica: r, replicaID: r.peers.getReplicaID(), lastID: rand.Uint64(), pending: map[uint64]*proposal{}, lastLeaderAt: time.Now()}
+	l := &loop{
+		Replica: r, replicaID: r.peers.getReplicaID(), lastID: rand.Uint64(), pending: map[uint64]*proposal{},
+		lastLeaderAt: time.Now(),
+	}
 	l.appender, l.flow = newAppender(r), newFlowControl()
 	var err error
 	l.raw, err = raft.NewRawNode(&raft.Config{
@@ -65,7 +68,9 @@ func newLoop(r *Replica) (*loop, error) {
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxCommittedBytes,
 		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
 		CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
-		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.With("component", "raft").Handler(), slog.LevelDebug)},
+		Logger: &raft.DefaultLogger{
+			Logger: slog.NewLogLogger(r.logger.With("component", "raft").Handler(), slog.LevelDebug),
+		},
 	})
 	return l, err
 }
@@ -121,7 +126,8 @@ func (l *loop) run(ctx context.Context) (err error) {
 			l.tick()
 		}
 		// Whatever else has arrived shares this iteration's append and messages.
-		for count, startedAt := len(l.messages), time.Now(); count > 0 && err == nil && time.Since(startedAt) < tickInterval; count-- {
+		for count, startedAt := len(l.messages), time.Now(); count > 0 && err == nil &&
+			time.Since(startedAt) < tickInterval; count-- {
 			err = l.receiveMessage(<-l.messages)
 		}
 		if err != nil {
@@ -150,7 +156,8 @@ func (r *Replica) runInLoop(ctx context.Context, request func(*loop)) error {
 func (l *loop) tick() {
 	now := time.Now()
 	l.tickFlowControl(now)
-	if l.pendingTickCount++; l.pendingTickCount >= l.getTimeoutFactor() {
+	l.pendingTickCount++
+	if l.pendingTickCount >= l.getTimeoutFactor() {
 		l.pendingTickCount = 0
 		l.raw.Tick()
 		l.tickLeaderSilence()
@@ -162,7 +169,8 @@ func (l *loop) tick() {
 	l.expireReadBatches(now)
 	if status := l.raw.BasicStatus(); status.RaftState == raft.StateLeader {
 		l.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			l.peers.recordAcknowledgedState(id, &clusterpb.AcknowledgedState{MatchIndex: min(progress.Match, status.GetCommit())})
+			l.peers.recordAcknowledgedState(id,
+				&clusterpb.AcknowledgedState{MatchIndex: min(progress.Match, status.GetCommit())})
 		})
 	}
 }
@@ -174,7 +182,8 @@ func (r *Replica) Deliver(ctx context.Context, message *raftpb.Message) error {
 	}
 	inbox := r.messages
 	switch message.GetType() {
-	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
+		raftpb.MsgVote, raftpb.MsgVoteResp:
 		inbox = r.heartbeats
 	}
 	select {
@@ -206,7 +215,8 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 	case raftpb.MsgHeartbeat:
 		// A heartbeat's commit index is one that this replica acknowledged; raft would panic.
 		if lastIndex, _ := l.log.LastIndex(); message.GetCommit() > lastIndex {
-			return fmt.Errorf("%w: it acknowledged index %d and its log ends at %d", errLostState, message.GetCommit(), lastIndex)
+			return fmt.Errorf("%w: it acknowledged index %d and its log ends at %d",
+				errLostState, message.GetCommit(), lastIndex)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgVoteResp:
 		// A replica sends these only after its term and vote are durable.
@@ -254,7 +264,9 @@ func (l *loop) handleReady(ready raft.Ready) error {
 
 func (l *loop) updateLeadership() {
 	status := l.raw.BasicStatus()
-	current := Leadership{NodeID: getNodeID(status.Lead), Term: status.GetTerm(), IsLeader: status.RaftState == raft.StateLeader}
+	current := Leadership{
+		NodeID: getNodeID(status.Lead), Term: status.GetTerm(), IsLeader: status.RaftState == raft.StateLeader,
+	}
 	previous := l.GetLeadership()
 	if current == previous {
 		return

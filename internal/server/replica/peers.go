@@ -187,7 +187,8 @@ func (p *peerSet) hasCaughtUpWith(nodeID, index uint64) bool {
 func (p *peerSet) findCurrentCopy(storeID uint64) uint64 {
 	members := p.getMembers()
 	for _, member := range members {
-		if status := p.getStatus(member); status.GetLeaderNodeId() != 0 && member.Voter && !slices.Contains(status.LaggingStoreIds, storeID) {
+		if status := p.getStatus(member); status.GetLeaderNodeId() != 0 && member.Voter &&
+			!slices.Contains(status.LaggingStoreIds, storeID) {
 			return member.NodeId
 		}
 	}
@@ -200,7 +201,8 @@ func (p *peerSet) hasVoterAhead(term, index uint64) bool {
 	members := p.getMembers()
 	return slices.ContainsFunc(members, func(member *clusterpb.Member) bool {
 		status := p.getStatus(member)
-		return member.Voter && (status.GetLastLogTerm() > term || status.GetLastLogTerm() == term && status.GetLastLogIndex() > index)
+		return member.Voter &&
+			(status.GetLastLogTerm() > term || status.GetLastLogTerm() == term && status.GetLastLogIndex() > index)
 	})
 }
 
@@ -225,7 +227,9 @@ func (p *peerSet) run(ctx context.Context, getStatus func() *clusterpb.ReplicaSt
 	})
 }
 
-func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, known *peer, own *clusterpb.ReplicaStatus) {
+func (p *peerSet) exchange(
+	ctx context.Context, node *bulkmoverpb.NodeAddress, known *peer, own *clusterpb.ReplicaStatus,
+) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	var answer *clusterpb.ReplicaStatus
@@ -239,13 +243,16 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	known.isLive, known.hasEnded, known.isExchanging = err == nil, true, false
-	known.isCatalogCurrent = err == nil && answer.LeaderNodeId != 0 && answer.AppliedIndex >= max(known.previousIndex, 1)
-	known.isCurrent = known.isCatalogCurrent && len(answer.LaggingStoreIds) == 0 && answer.Node.GetAppliedIndex() >= known.previousIndex
+	known.isCatalogCurrent = err == nil && answer.LeaderNodeId != 0 &&
+		answer.AppliedIndex >= max(known.previousIndex, 1)
+	known.isCurrent = known.isCatalogCurrent && len(answer.LaggingStoreIds) == 0 &&
+		answer.Node.GetAppliedIndex() >= known.previousIndex
 	known.previousIndex, known.roundTrip = own.AppliedIndex, time.Since(known.startedAt)
 	if err == nil {
 		known.earlierIndex = cmp.Or(known.status, answer).AppliedIndex
 		known.status, known.lastError = answer, ""
-	} else if code := status.Code(err); known.lastError != err.Error() && (code == codes.InvalidArgument || code == codes.FailedPrecondition) {
+	} else if code := status.Code(err); known.lastError != err.Error() &&
+		(code == codes.InvalidArgument || code == codes.FailedPrecondition) {
 		known.lastError = err.Error()
 		p.logger.Error("a peer does not belong to this group", "peer", node.Id, "error", err)
 	}
@@ -254,16 +261,19 @@ func (p *peerSet) exchange(ctx context.Context, node *bulkmoverpb.NodeAddress, k
 // mergeStatus learns the membership and acknowledged states in another member's status.
 func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 	if other.Group != p.group {
-		return bulkmoverpb.NewInvalid("node %d is in group %d and node %d is in group %d", other.NodeId, other.Group, p.nodeID, p.group)
+		return bulkmoverpb.NewInvalid("node %d is in group %d and node %d is in group %d",
+			other.NodeId, other.Group, p.nodeID, p.group)
 	}
 	p.mutex.RLock()
 	incarnation, otherIncarnation := getIncarnation(p.metadata.InitialMembers), getIncarnation(other.InitialMembers)
 	p.mutex.RUnlock()
 	if incarnation != 0 && otherIncarnation != 0 && incarnation != otherIncarnation {
-		return bulkmoverpb.NewInvalid("the disk of node %d or %d is from before a rebuild of group %d", other.NodeId, p.nodeID, p.group)
+		return bulkmoverpb.NewInvalid("the disk of node %d or %d is from before a rebuild of group %d",
+			other.NodeId, p.nodeID, p.group)
 	}
 	// What a replica knew before an accepted restore is void after it.
-	if p.observeRestoreCount(other.RestoreCount); other.RestoreCount != p.restoreCount {
+	p.observeRestoreCount(other.RestoreCount)
+	if other.RestoreCount != p.restoreCount {
 		return nil
 	}
 	p.observeMembers(other.Members, other.AppliedIndex)
@@ -280,7 +290,8 @@ func (p *peerSet) recordAcknowledgedState(replicaID uint64, seen *clusterpb.Ackn
 	defer p.mutex.Unlock()
 	acknowledged := p.metadata.AcknowledgedStates[replicaID]
 	if acknowledged == nil {
-		if member := catalog.FindMember(p.metadata.Members, getNodeID(replicaID)); member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
+		if member := catalog.FindMember(p.metadata.Members,
+			getNodeID(replicaID)); member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
 			return
 		}
 		acknowledged = &clusterpb.AcknowledgedState{}

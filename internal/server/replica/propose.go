@@ -27,8 +27,9 @@ const (
 
 // Neither error has a Refusal detail: the command may have applied, or may still apply.
 var (
-	errOutcomeUnknown = status.Error(codes.Unavailable, "the replica lost contact with its leader; the outcome is unknown")
-	errStopped        = status.Error(codes.Unavailable, "the replica stopped; the outcome is unknown")
+	errOutcomeUnknown = status.Error(codes.Unavailable,
+		"the replica lost contact with its leader; the outcome is unknown")
+	errStopped = status.Error(codes.Unavailable, "the replica stopped; the outcome is unknown")
 )
 
 // Result describes an applied command.
@@ -78,7 +79,8 @@ func (r *Replica) Write(ctx context.Context, write *clusterpb.Write, term uint64
 	}
 	if write.Id != nil {
 		write.GenerationSize = storemachine.GenerationSize
-		if table := r.getResultTable(owned.StoreID); storemachine.IsStaleWriteID(table, write.Id, write.GenerationSize) {
+		if table := r.getResultTable(owned.StoreID); storemachine.IsStaleWriteID(table, write.Id,
+			write.GenerationSize) {
 			return partition.WriteResult{}, bulkmoverpb.NewStaleWriteIDError(write.Partition, write.Id, table.GetEnd())
 		}
 	}
@@ -126,11 +128,14 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (Resu
 // admitRequest returns the ownership of partition name if this replica should serve a request for it: as
 // the leader, or in place of a leader whose copy is lagging. The check only saves work and routes
 // the client; correctness rests on the checks at apply and after ReadIndex.
-func (r *Replica) admitRequest(leader Leadership, name string, resolve func(*catalog.Catalog, string) (catalog.Ownership, error)) (catalog.Ownership, error) {
+func (r *Replica) admitRequest(
+	leader Leadership, name string, resolve func(*catalog.Catalog, string) (catalog.Ownership, error),
+) (catalog.Ownership, error) {
 	r.catalogMutex.RLock()
 	owned, err := resolve(r.catalog, name)
 	if r.isRestoringLocked() {
-		err = bulkmoverpb.NewUnavailable("group %d was restored from old disks, and has not fenced its stale epochs yet", r.config.Group)
+		err = bulkmoverpb.NewUnavailable(
+			"group %d was restored from old disks, and has not fenced its stale epochs yet", r.config.Group)
 	}
 	local := r.copies.Get(owned.StoreID)
 	r.catalogMutex.RUnlock()
@@ -146,12 +151,16 @@ func (r *Replica) admitRequest(leader Leadership, name string, resolve func(*cat
 	}
 }
 
-func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term uint64, change *raftpb.ConfChangeSingle) (Result, error) {
+func (r *Replica) propose(
+	ctx context.Context, command *clusterpb.Command, term uint64, change *raftpb.ConfChangeSingle,
+) (Result, error) {
 	data, err := encodeEntry(command)
 	if err != nil {
 		return Result{}, bulkmoverpb.NewInvalid("encode the command: %v", err)
 	}
-	submitted := &proposal{data: data, configurationChange: change, term: term, release: func(bool) {}, done: make(chan struct{})}
+	submitted := &proposal{
+		data: data, configurationChange: change, term: term, release: func(bool) {}, done: make(chan struct{}),
+	}
 	// Catalog commands are few and small, and must get through when writes are refused.
 	if command.GetWrite() != nil {
 		if submitted.release, err = r.reserveWrite(ctx, command.GetWrite().Partition, len(data)); err != nil {
@@ -176,7 +185,9 @@ func (r *Replica) propose(ctx context.Context, command *clusterpb.Command, term 
 
 // reserveWrite charges a write of sizeBytes to the write limit and to the log's cap, until release.
 // The writes in progress count as part of the log, so at most one write takes it past the cap.
-func (r *Replica) reserveWrite(ctx context.Context, partitionName string, sizeBytes int) (release func(isApplied bool), err error) {
+func (r *Replica) reserveWrite(
+	ctx context.Context, partitionName string, sizeBytes int,
+) (release func(isApplied bool), err error) {
 	reservation := r.writeLimiter.Reserve(ctx, partitionName, sizeBytes, writeLimitTimeout)
 	if reservation == nil {
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
@@ -186,7 +197,8 @@ func (r *Replica) reserveWrite(ctx context.Context, partitionName string, sizeBy
 	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > r.getLogCapBytes() {
 		reservation.Release(false)
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority has flushed every partition",
+			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority has "+
+				"flushed every partition",
 			r.config.Group, logBytes, earlierBytes)
 	}
 	return reservation.Release, nil
@@ -203,7 +215,8 @@ func (l *loop) submitProposals() {
 	var entryIDs []uint64
 	entryBytes := 0
 	submitEntries := func() {
-		if len(entries) > 0 && l.raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.replicaID, Entries: entries}) != nil {
+		if len(entries) > 0 &&
+			l.raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.replicaID, Entries: entries}) != nil {
 			l.refuseProposals(entryIDs...)
 		}
 		entries, entryIDs, entryBytes = nil, nil, 0
@@ -224,7 +237,9 @@ func (l *loop) submitProposals() {
 			entries, entryIDs = append(entries, &raftpb.Entry{Data: submitted.data}), append(entryIDs, l.lastID)
 			continue
 		}
-		change := &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{submitted.configurationChange}, Context: submitted.data}
+		change := &raftpb.ConfChangeV2{
+			Changes: []*raftpb.ConfChangeSingle{submitted.configurationChange}, Context: submitted.data,
+		}
 		if l.raw.ProposeConfChange(change) != nil {
 			l.refuseProposals(l.lastID)
 		}
@@ -254,5 +269,7 @@ func (l *loop) failPendingProposals(isFailed func(*proposal) bool, err error) {
 
 func (l *loop) expireProposals(now time.Time) {
 	isLeaderless := now.Sub(l.lastLeaderAt) > leaderlessTimeoutFactor*l.config.ElectionTimeout
-	l.failPendingProposals(func(pending *proposal) bool { return isLeaderless || now.Sub(pending.proposedAt) > proposalTimeout }, errOutcomeUnknown)
+	l.failPendingProposals(func(pending *proposal) bool {
+		return isLeaderless || now.Sub(pending.proposedAt) > proposalTimeout
+	}, errOutcomeUnknown)
 }

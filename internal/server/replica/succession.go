@@ -63,7 +63,9 @@ func (r *Replica) runLeadershipRule(ctx context.Context) error {
 	workers.Go(func() error {
 		return notify.RunPeriodically(ctx, r.getSampleInterval(), func() error {
 			history.Add(meter.takeSample(time.Now()))
-			next := &decision{leader: r.GetLeadership(), delay: history.NewReport(), queueing: meter.cpu.GetPeakQueueing()}
+			next := &decision{
+				leader: r.GetLeadership(), delay: history.NewReport(), queueing: meter.cpu.GetPeakQueueing(),
+			}
 			next.timeoutFactor = r.computeTimeoutFactor(next)
 			next.view = r.newView(next.leader, next.delay)
 			next.successorID, next.verdict = judge.Decide(&next.view)
@@ -105,7 +107,8 @@ func (r *Replica) newView(leader Leadership, ownDelay *clusterpb.DelayReport) le
 		if member.NodeId == r.config.NodeID {
 			seen.Delay, seen.CanLead = ownDelay, !r.hasLaggingPartition()
 		}
-		if seen.IsCurrent = r.isCurrent(member); member.Voter && seen.Delay != nil {
+		seen.IsCurrent = r.isCurrent(member)
+		if member.Voter && seen.Delay != nil {
 			view.Members = append(view.Members, seen)
 		}
 	}

@@ -89,7 +89,8 @@ func (t *truncator) step(ctx context.Context) error {
 	if err := t.truncateLog(); err != nil {
 		return err
 	}
-	if own = r.GetStatus(); own.DurableIndex < t.latest.index {
+	own = r.GetStatus()
+	if own.DurableIndex < t.latest.index {
 		t.flushStores(ctx)
 		if err := t.truncateLog(); err != nil {
 			return err
@@ -122,7 +123,8 @@ func (t *truncator) selectPersistent(blockingIDs []uint64, now time.Time) (ids [
 	previous := t.blockingSince
 	t.blockingSince = map[uint64]time.Time{}
 	for _, id := range blockingIDs {
-		if t.blockingSince[id] = cmp.Or(previous[id], now); now.Sub(t.blockingSince[id]) >= abandonDelay {
+		t.blockingSince[id] = cmp.Or(previous[id], now)
+		if now.Sub(t.blockingSince[id]) >= abandonDelay {
 			ids = append(ids, id)
 		}
 	}

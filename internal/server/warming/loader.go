@@ -177,7 +177,8 @@ func (w *loadWorker) runStep(ctx context.Context) (stepBytes int, _ error) {
 		}
 		w.creditBytes -= float64(loadedBytes)
 		stepBytes += loadedBytes
-		if w.loadCount++; loadedBytes == 0 || isSparse {
+		w.loadCount++
+		if loadedBytes == 0 || isSparse {
 			w.loadCount = 0
 		}
 		if w.loadCount == sparseLoadCount {

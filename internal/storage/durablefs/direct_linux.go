@@ -11,7 +11,8 @@ import (
 // a file system that has no direct I/O.
 func SetDirectIO(file vfs.File, isDirect bool) error {
 	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
-	if flags &^= unix.O_DIRECT; isDirect {
+	flags &^= unix.O_DIRECT
+	if isDirect {
 		flags |= unix.O_DIRECT
 	}
 	if err == nil {

@@ -114,7 +114,8 @@ func (r *cachedRecords) visitValue(
 	buffers := recordBufferPool.Get().(*recordBuffers)
 	defer recordBufferPool.Put(buffers)
 	stripe := buffers.setKey(r.cache, namespace, dataKey)
-	if buffers.entry = r.cache.entries.Get(buffers.entry[:0], buffers.key); len(buffers.entry) > 0 {
+	buffers.entry = r.cache.entries.Get(buffers.entry[:0], buffers.key)
+	if len(buffers.entry) > 0 {
 		if buffers.entry[0] == presentMarker {
 			visit(buffers.entry[1:])
 		}

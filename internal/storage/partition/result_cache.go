@@ -54,7 +54,8 @@ func (c *resultCache) findResult(
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	key := resultKey{part.storeNumber, id}
-	if outcome, isFound = c.current[key]; !isFound && (c.epoch != part.epoch || id.Position < part.currentFrom) {
+	outcome, isFound = c.current[key]
+	if !isFound && (c.epoch != part.epoch || id.Position < part.currentFrom) {
 		outcome, isFound = c.previous[key]
 	}
 	return outcome, isFound, c.getCachedFromLocked(part, end)

@@ -179,10 +179,11 @@ func (w *resultWriter) AddResult(result storemachine.StoredResult) error {
 	if w.uncommitted != nil {
 		w.uncommitted[result.ID] = result.Outcome
 	}
-	if w.segment, w.lastPosition = appendToSegment(
+	w.segment, w.lastPosition = appendToSegment(
 		w.segment,
 		result,
-	), result.Position; len(
+	), result.Position
+	if len(
 		w.segment,
 	) >= maxSegmentBytes {
 		return w.writeSegment()

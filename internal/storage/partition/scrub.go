@@ -187,7 +187,8 @@ func (s *Store) readFirstUnreadTable(ctx context.Context, progress *ScrubProgres
 			break
 		}
 		failures[uint64(table.BackingSSTNum)] = err
-		if failedBytes += table.Size; failedBytes >= maxDamagedRunBytes {
+		failedBytes += table.Size
+		if failedBytes >= maxDamagedRunBytes {
 			break
 		}
 	}

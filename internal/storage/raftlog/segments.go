@@ -41,7 +41,8 @@ func (s *segment) closeFile() error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	file := s.file
-	if s.file = nil; file == nil {
+	s.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

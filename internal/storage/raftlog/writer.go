@@ -195,7 +195,8 @@ func (w *writer) runZeroFiller() {
 		if err != nil && !wasFailing && w.segments.getFailure() == nil {
 			slog.Warn("cannot prepare a raft log segment", "directory", w.segments.directory, "error", err)
 		}
-		if wasFailing = err != nil; wasFailing {
+		wasFailing = err != nil
+		if wasFailing {
 			select {
 			case <-w.stopRequested:
 			case <-time.After(zeroFillRetryInterval):

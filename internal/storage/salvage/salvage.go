@@ -94,7 +94,8 @@ func (d *Directory) replayLog() error {
 	if err := errors.Join(snapshotErr, stateErr, err); err != nil {
 		return err
 	}
-	if d.CommitIndex = hardState.GetCommit(); snapshot.GetMetadata().GetIndex() == 0 {
+	d.CommitIndex = hardState.GetCommit()
+	if snapshot.GetMetadata().GetIndex() == 0 {
 		return fmt.Errorf("the log in %s is empty; the node has not joined its group", d.path)
 	}
 	if d.catalog, err = catalog.Decode(snapshot.GetData()); err != nil {
