@@ -345,11 +345,8 @@ func (c *call) waitForNextRound(ctx context.Context) error {
 		return c.newUnreachableError()
 	}
 	if c.retryTimeout > 0 && elapsed >= c.retryTimeout {
-		return fmt.Errorf(
-			"still unavailable after %v of retries through endpoints %s",
-			c.retryTimeout,
-			strings.Join(c.client.endpoints, ","),
-		)
+		return fmt.Errorf("still unavailable after %v of retries through endpoints %s",
+			c.retryTimeout, strings.Join(c.client.endpoints, ","))
 	}
 	c.refreshRoute()
 	c.backoff = computeBackoff(c.backoff, elapsed)

@@ -34,13 +34,8 @@ func (w *FencedWriter) Batch(ctx context.Context, mutations []*bulkmoverpb.Mutat
 	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
 		return newCallError(err, false, nil)
 	}
-	batch := w.client.newCall(
-		bulkmoverpb.KV_Batch_FullMethodName,
-		kindIdentifiedWrite,
-		w.partition,
-		request,
-		&bulkmoverpb.WriteResponse{},
-	)
+	batch := w.client.newCall(bulkmoverpb.KV_Batch_FullMethodName, kindIdentifiedWrite, w.partition, request,
+		&bulkmoverpb.WriteResponse{})
 	// After another writer's start or a move, the call sends the refused batch again with the current fence.
 	batch.fence = &w.fence
 	return batch.run(ctx)

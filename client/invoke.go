@@ -56,11 +56,8 @@ var methodKinds = map[string]callKind{
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	kind, ok := methodKinds[method]
 	if !ok {
-		return newCallError(
-			bulkmoverpb.NewInvalid("method %s is not part of the KV, Directory or Admin service", method),
-			false,
-			nil,
-		)
+		return newCallError(bulkmoverpb.NewInvalid("method %s is not part of the KV, Directory or Admin service",
+			method), false, nil)
 	}
 	partition, err := bulkmoverpb.ValidateRequest(request)
 	if err != nil {
@@ -108,10 +105,7 @@ func addRequestID(request any) any {
 
 // NewStream always fails: the only stream, KV.Multiplex, belongs to one node.
 func (c *Client) NewStream(
-	_ context.Context,
-	_ *grpc.StreamDesc,
-	method string,
-	_ ...grpc.CallOption,
+	_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method %s: the client routes only unary calls", method)
 }

@@ -62,13 +62,8 @@ type connection struct {
 }
 
 func newNode(clientContext context.Context, address string, settings *settings) *node {
-	err := bulkmoverpb.NewRefusal(
-		bulkmoverpb.Refusal_REASON_OVERLOADED,
-		nil,
-		"%s is overloaded or paused: %v",
-		address,
-		multiplex.ErrQueueFull,
-	)
+	err := bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil, "%s is overloaded or paused: %v",
+		address, multiplex.ErrQueueFull)
 	return &node{
 		address: address, settings: settings, clientContext: clientContext,
 		queueFull:    outcome{err: err, refusal: bulkmoverpb.GetRefusal(err)},
@@ -225,11 +220,7 @@ const (
 
 // send makes one unary call on connection.
 func (n *node) send(
-	ctx context.Context,
-	connection *connection,
-	mode forwarding,
-	method string,
-	request, response any,
+	ctx context.Context, connection *connection, mode forwarding, method string, request, response any,
 	options []grpc.CallOption,
 ) outcome {
 	callContext := ctx

@@ -224,15 +224,8 @@ func (n *node) sendProbe(ctx context.Context, partition string, mode forwarding)
 	}
 	if partition == "" {
 		request := &bulkmoverpb.LookupRequest{Partition: probeName}
-		return n.send(
-			ctx,
-			connection,
-			mode,
-			bulkmoverpb.Directory_Lookup_FullMethodName,
-			request,
-			&bulkmoverpb.Route{},
-			nil,
-		)
+		return n.send(ctx, connection, mode, bulkmoverpb.Directory_Lookup_FullMethodName, request,
+			&bulkmoverpb.Route{}, nil)
 	}
 	request := &bulkmoverpb.GetRequest{Partition: partition, Key: []byte(probeName)}
 	return n.send(ctx, connection, mode, bulkmoverpb.KV_Get_FullMethodName, request, &bulkmoverpb.GetResponse{}, nil)

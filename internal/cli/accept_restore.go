@@ -23,10 +23,8 @@ the partitions that have been moved away or dropped since. To keep one, save it 
 			return err
 		}
 		if !isConfirmed {
-			return newUsageError(
-				"accepting the restore of group %d loses the writes that its disks lack; add --yes",
-				group,
-			)
+			return newUsageError("accepting the restore of group %d loses the writes that its disks lack; add --yes",
+				group)
 		}
 		return in.printGroup(in.client.Admin().AcceptRestore(in.ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group}))
 	})

@@ -26,20 +26,27 @@ type benchClusterFlags struct {
 	json       bool
 }
 
-func addBenchClusterFlags(cmd *cobra.Command, config *benchmark.ClusterConfig, defaultGroupCount int) *benchClusterFlags {
+func addBenchClusterFlags(
+	cmd *cobra.Command, config *benchmark.ClusterConfig, defaultGroupCount int,
+) *benchClusterFlags {
 	f := &benchClusterFlags{config: config}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "use the existing cluster at `HOST:PORT,...` instead of a local one")
+	flags.StringSliceVar(&config.Endpoints, "endpoints", nil,
+		"use the existing cluster at `HOST:PORT,...` instead of a local one")
 	addCertificatesFlag(cmd, &config.CertificateDirectory)
 	flags.BoolVar(&config.TLS, "tls", false, "use mutual TLS in a local cluster, which ignores --certs")
-	flags.StringVar(&config.Profile, "profile", "native", "the limits of a local cluster's nodes: native, reference, cold or slow")
+	flags.StringVar(&config.Profile, "profile", "native",
+		"the limits of a local cluster's nodes: native, reference, cold or slow")
 	flags.IntVar(&f.groupCount, "groups", defaultGroupCount, "use data groups 1 to `N`")
 	flags.UintSliceVar(&f.groupIDs, "group-ids", nil, "use the data groups `G,...` of an existing cluster")
-	flags.StringVar(&config.ParentDirectory, "dir", "", "create a local cluster's directory in `DIR` (default: the temporary directory)")
+	flags.StringVar(&config.ParentDirectory, "dir", "",
+		"create a local cluster's directory in `DIR` (default: the temporary directory)")
 	flags.Uint64Var(&config.Seed, "seed", 0, "the seed of the data and the traffic (default: random)")
-	flags.BoolVar(&config.KeepData, "keep-data", false, "keep the data, which a later benchmark with the same --seed uses instead of loading")
-	flags.DurationVar(&config.SettleTimeout, "settle-timeout", time.Minute, "the longest wait for compactions before a measurement")
+	flags.BoolVar(&config.KeepData, "keep-data", false,
+		"keep the data, which a later benchmark with the same --seed uses instead of loading")
+	flags.DurationVar(&config.SettleTimeout, "settle-timeout", time.Minute,
+		"the longest wait for compactions before a measurement")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("groups", "group-ids")
 	cmd.Args = cobra.ArbitraryArgs
@@ -104,14 +111,20 @@ node. It ignores $` + endpointsVariable + `.`,
 	cluster := addBenchClusterFlags(cmd, &config.ClusterConfig, 2)
 	flags := cmd.Flags()
 	flags.StringVar(&outputDirectory, "output", "", "write report.json and a plot of each run, run-N.svg, into `DIR`")
-	flags.StringVar((*string)(&config.Shape), "shape", "blobs", "the moving records: blobs, edges, graph, mixed, small (200 B), large (16 KiB) or huge (128 KiB)")
-	flags.StringVar((*string)(&config.OtherShape), "other-shape", "small", "the records of the other partitions, as for --shape")
+	flags.StringVar((*string)(&config.Shape), "shape", "blobs",
+		"the moving records: blobs, edges, graph, mixed, small (200 B), large (16 KiB) or huge (128 KiB)")
+	flags.StringVar((*string)(&config.OtherShape), "other-shape", "small",
+		"the records of the other partitions, as for --shape")
 	flags.Var(newSizeValue(&config.Size), "size", "the logical size of each moving partition")
-	flags.Var(newSizeValue(&config.OtherSize), "other-size", "the logical size of each group's other partitions; 0 omits them and their traffic")
-	flags.IntVar(&config.MoveCount, "moves", 1, "the number of concurrent moves; they share groups only if there are too few")
-	flags.IntVar(&config.RunCount, "runs", 1, "the number of runs, back and forth on the same data; 0 only loads, with --keep-data")
+	flags.Var(newSizeValue(&config.OtherSize), "other-size",
+		"the logical size of each group's other partitions; 0 omits them and their traffic")
+	flags.IntVar(&config.MoveCount, "moves", 1,
+		"the number of concurrent moves; they share groups only if there are too few")
+	flags.IntVar(&config.RunCount, "runs", 1,
+		"the number of runs, back and forth on the same data; 0 only loads, with --keep-data")
 	flags.Var(newSizeValue(&config.MaxRate), "max-rate", "limit each move to `RATE`; 0 is no limit")
-	flags.DurationVar(&config.MoveTimeout, "move-timeout", 30*time.Minute, "fail if a run's moves take longer; 0 is no limit")
+	flags.DurationVar(&config.MoveTimeout, "move-timeout", 30*time.Minute,
+		"fail if a run's moves take longer; 0 is no limit")
 	flags.DurationVar(&config.Warmup, "warmup", 5*time.Second, "the traffic before the baselines")
 	flags.DurationVar(&config.Baseline, "baseline", 15*time.Second, "the length of each of the two baselines")
 	flags.DurationVar(&config.After, "after", time.Minute, "the traffic after the moves")
@@ -122,27 +135,38 @@ node. It ignores $` + endpointsVariable + `.`,
 	flags.Float64Var(&totalRates.Reads, "total-reads", 0, "--reads as a sum over all groups")
 	flags.Float64Var(&totalRates.Writes, "total-writes", 0, "--writes as a sum over all groups")
 	flags.Float64Var(&config.Skew, "skew", 0, "make the Nth group's share of that traffic proportional to N^-`S`")
-	flags.Float64Var(&config.MovingRates.Reads, "moving-reads", 5000, "the reads/s of the partitions that leave one group")
-	flags.Float64Var(&config.MovingRates.Writes, "moving-writes", 750, "the writes/s of the partitions that leave one group")
-	flags.Var(newSizeValue(&config.OverwriteRate), "overwrite-rate", "also overwrite uniform keys of each moving partition at `RATE`")
-	flags.Float64Var(&config.SourceLoad, "source-load", 0, "scale those rates to `FACTOR` times the most that the source can serve, which each run measures")
-	flags.Float64Var(&config.HotReads, "hot-reads", 0, "the added reads/s of each moving partition's hot set (default: 10000 with --profile cold)")
+	flags.Float64Var(&config.MovingRates.Reads, "moving-reads", 5000,
+		"the reads/s of the partitions that leave one group")
+	flags.Float64Var(&config.MovingRates.Writes, "moving-writes", 750,
+		"the writes/s of the partitions that leave one group")
+	flags.Var(newSizeValue(&config.OverwriteRate), "overwrite-rate",
+		"also overwrite uniform keys of each moving partition at `RATE`")
+	flags.Float64Var(&config.SourceLoad, "source-load", 0,
+		"scale those rates to `FACTOR` times the most that the source can serve, which each run measures")
+	flags.Float64Var(&config.HotReads, "hot-reads", 0,
+		"the added reads/s of each moving partition's hot set (default: 10000 with --profile cold)")
 	flags.Var(newSizeValue(&config.HotSetSize), "hot-size", "the logical size of that hot set")
 	flags.BoolVar(&config.IsIdle, "idle", false, "send no traffic at all")
-	flags.Float64Var(&config.JumpFactor, "jump-factor", 1, "multiply the destination's traffic in mid-move, and in each baseline")
+	flags.Float64Var(&config.JumpFactor, "jump-factor", 1,
+		"multiply the destination's traffic in mid-move, and in each baseline")
 	flags.DurationVar(&config.JumpStart, "jump-start", 5*time.Second, "the time from the move command to the jump")
 	flags.DurationVar(&config.JumpDuration, "jump-duration", 8*time.Second, "the length of the jump")
 	flags.StringVar((*string)(&config.Kill), "fault-node", "",
 		"apply --fault to `NODE`: source-leader, source-follower, destination-leader or destination-follower")
-	flags.StringVar((*string)(&config.Fault), "fault", "", "the `KIND` of fault (default kill): "+benchmark.FormatFaultKinds())
-	flags.StringVar(&config.FaultCommand, "fault-command", "", "apply the fault with `PROGRAM` begin|end KIND NODE_ID, as an existing cluster needs")
+	flags.StringVar((*string)(&config.Fault),
+		"fault", "", "the `KIND` of fault (default kill): "+benchmark.FormatFaultKinds())
+	flags.StringVar(&config.FaultCommand, "fault-command", "",
+		"apply the fault with `PROGRAM` begin|end KIND NODE_ID, as an existing cluster needs")
 	flags.StringVar((*string)(&config.Kill), "kill", "", "short for --fault kill --fault-node `NODE`")
 	cmd.MarkFlagsMutuallyExclusive("kill", "fault-node")
 	cmd.MarkFlagsMutuallyExclusive("kill", "fault")
-	flags.Float64Var(&config.KillFraction, "kill-at", 0.4, "the fraction of the first move that is copied before the fault")
+	flags.Float64Var(&config.KillFraction, "kill-at", 0.4,
+		"the fraction of the first move that is copied before the fault")
 	flags.DurationVar(&config.RestartAfter, "restart-after", 10*time.Second, "the duration of the fault")
-	flags.UintSliceVar(&downNodeIDs, "down-nodes", nil, "do not wait for the replicas on the nodes `N,...` while you keep them down")
-	flags.BoolVar(&config.SkipPreparation, "quick", false, "skip the wait for compactions, the cache eviction and the roofline; the figures are not comparable")
+	flags.UintSliceVar(&downNodeIDs, "down-nodes", nil,
+		"do not wait for the replicas on the nodes `N,...` while you keep them down")
+	flags.BoolVar(&config.SkipPreparation, "quick", false,
+		"skip the wait for compactions, the cache eviction and the roofline; the figures are not comparable")
 	cmd.MarkFlagsMutuallyExclusive("reads", "total-reads")
 	cmd.MarkFlagsMutuallyExclusive("writes", "total-writes")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
@@ -193,7 +217,8 @@ func runMoveBenchmark(cmd *cobra.Command, config benchmark.Config, outputDirecto
 	if outputDirectory != "" {
 		errs = append(errs, writeBenchReport(filepath.Join(outputDirectory, "report.json"), report))
 		for _, run := range report.Runs {
-			errs = append(errs, os.WriteFile(filepath.Join(outputDirectory, fmt.Sprintf("run-%d.svg", run.Number)), report.RenderPlot(run), 0o666))
+			errs = append(errs, os.WriteFile(filepath.Join(outputDirectory, fmt.Sprintf("run-%d.svg", run.Number)),
+				report.RenderPlot(run), 0o666))
 		}
 	}
 	return errors.Join(errs...)

@@ -33,7 +33,8 @@ shard writes its own keys, and keeps the partitions. 'bench merge' combines the 
 	cluster := addBenchClusterFlags(cmd, &config.ClusterConfig, 1)
 	flags := cmd.Flags()
 	flags.StringVar(&outputPath, "output", "", "write the report, with its histograms and history, to `FILE`")
-	flags.StringVar((*string)(&config.Shape), "shape", "small", "the records: small (200 B), blobs, edges, graph, mixed, large (16 KiB) or huge (128 KiB)")
+	flags.StringVar((*string)(&config.Shape), "shape", "small",
+		"the records: small (200 B), blobs, edges, graph, mixed, large (16 KiB) or huge (128 KiB)")
 	flags.Var(newSizeValue(&config.Size), "size", "the logical size of each partition")
 	flags.IntVar(&config.PartitionsPerGroup, "partitions-per-group", 2, "the number of partitions in each group")
 	flags.Float64Var(&config.Rates.Reads, "reads", 100_000, "the total reads/s")
@@ -44,7 +45,8 @@ shard writes its own keys, and keeps the partitions. 'bench merge' combines the 
 	flags.DurationVar(&config.Duration, "duration", 30*time.Second, "the length of the measurement")
 	flags.IntVar(&config.ShardCount, "shard-count", 1, "the number of processes that send the traffic")
 	flags.IntVar(&config.ShardIndex, "shard-index", 0, "the index of this process, from 0")
-	flags.Int64Var(&config.StartSecond, "start-at", 0, "start the measurement at this Unix `SECOND` (default: after the load and the warm-up)")
+	flags.Int64Var(&config.StartSecond, "start-at", 0,
+		"start the measurement at this Unix `SECOND` (default: after the load and the warm-up)")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if err := cluster.completeConfig(cmd, arguments); err != nil {
 			return err
@@ -110,8 +112,10 @@ An interval's bounds are seconds from the start of the measurement, or Unix seco
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVar(&intervalTexts, "interval", nil, "report the p99 of the seconds `START-END`; the first interval is the baseline")
-	flags.DurationVar(&options.ClockSkew, "clock-skew", 5*time.Millisecond, "the largest difference between the machines' clocks")
+	flags.StringArrayVar(&intervalTexts, "interval", nil,
+		"report the p99 of the seconds `START-END`; the first interval is the baseline")
+	flags.DurationVar(&options.ClockSkew, "clock-skew", 5*time.Millisecond,
+		"the largest difference between the machines' clocks")
 	flags.BoolVar(&isJSON, "json", false, "print the merged report as JSON")
 	return cmd
 }

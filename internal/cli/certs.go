@@ -33,7 +33,9 @@ func newCreateAuthorityCommand() *cobra.Command {
 			if _, err := security.CreateAuthority(arguments[0], clusterID, time.Duration(dayCount)*day); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Created the CA of cluster %q in %s. No node needs its ca.key; keep that private.\n", clusterID, arguments[0])
+			fmt.Fprintf(cmd.ErrOrStderr(),
+				"Created the CA of cluster %q in %s. No node needs its ca.key; keep that private.\n",
+				clusterID, arguments[0])
 			return nil
 		},
 	}
@@ -87,7 +89,8 @@ files within seconds.`,
 	flags.StringVar(&authorityDirectory, "ca", "", "the CA's `DIR`")
 	flags.StringVar(&role, "role", "", "node, admin, client or monitor")
 	flags.StringVar(&request.Name, "name", "", "the holder's name, which the log of admin actions shows")
-	flags.StringSliceVar(&request.Hosts, "hosts", nil, "for a node: the DNS names and IP addresses that others dial, as `HOST,...`")
+	flags.StringSliceVar(&request.Hosts, "hosts", nil,
+		"for a node: the DNS names and IP addresses that others dial, as `HOST,...`")
 	flags.Uint16Var(&dayCount, "days", uint16(security.DefaultCertificateLifetime/day), "the certificate's lifetime")
 	requireFlags(issue, "ca")
 	return issue
@@ -114,7 +117,8 @@ func printCertificate(in *invocation, directory string) error {
 	}
 	if err := in.printResult(description, func(table *textTable) {
 		table.addRow("CLUSTER", "ROLE", "NAME", "EXPIRY", "HOSTS")
-		table.addRow(description.ClusterID, description.Role, description.Name, description.Expiry.Format(time.RFC3339), strings.Join(description.Hosts, ","))
+		table.addRow(description.ClusterID, description.Role, description.Name,
+			description.Expiry.Format(time.RFC3339), strings.Join(description.Hosts, ","))
 	}); err != nil {
 		return err
 	}

@@ -51,7 +51,8 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 			d.topology = newTopology(basePort, existing...)
 			switch {
 			case d.clusterID == "" || strings.ContainsAny(d.clusterID+d.dataDirectory, "\"\r\n"):
-				err = errors.New("--cluster-id must not be empty, and neither it nor --data-directory may hold a double quote or a line break")
+				err = errors.New("--cluster-id must not be empty, and neither it nor --data-directory may hold a " +
+					"double quote or a line break")
 			case groupCount < 1 || groupCount > maxPlannedGroups:
 				err = fmt.Errorf("--groups is %d; it must be 1 to %d", groupCount, maxPlannedGroups)
 			case topologyFile != "":
@@ -78,8 +79,10 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 	flags.StringSliceVar(&hosts, "hosts", nil, "place groups of three nodes on these hosts in rotation, as `HOST,...`")
 	flags.IntVar(&groupCount, "groups", 2, "with --hosts: the number of data groups")
 	flags.StringVar(&topologyFile, "topology", "", "read each group's hosts from `FILE`")
-	flags.IntVar(&basePort, "base-port", 7001, "the first gRPC port of each host; a node's HTTP port is 1000 higher than its gRPC port")
-	flags.StringVar(&d.dataDirectory, "data-directory", "/var/lib/bulkmover", "each node keeps its data in `DIR`/node-ID on its host")
+	flags.IntVar(&basePort, "base-port", 7001,
+		"the first gRPC port of each host; a node's HTTP port is 1000 higher than its gRPC port")
+	flags.StringVar(&d.dataDirectory, "data-directory", "/var/lib/bulkmover",
+		"each node keeps its data in `DIR`/node-ID on its host")
 	flags.BoolVar(&d.insecure, "insecure", false, "use no TLS, which gives anyone who can connect full access")
 	addJSONFlag(initialize)
 	requireFlags(initialize, "cluster-id")
@@ -101,7 +104,9 @@ type plannedNodeView struct {
 
 func (d *deployment) printSummary(in *invocation) error {
 	views := mapSlice(slices.Concat(d.topology.groups...), func(node plannedNode) plannedNodeView {
-		return plannedNodeView{node.id, node.group, node.host, node.getAddress(), filepath.Join(d.getNodeDirectory(node), nodeConfigFile)}
+		return plannedNodeView{
+			node.id, node.group, node.host, node.getAddress(), filepath.Join(d.getNodeDirectory(node), nodeConfigFile),
+		}
 	})
 	err := in.printResult(map[string]any{"nodes": views}, func(table *textTable) {
 		table.addRow("NODE", "GROUP", "ADDRESS", "CONFIGURATION")

@@ -56,7 +56,8 @@ http-listen = %s
 data-directory = "%s"
 %s
 `, d.clusterID, node.id, node.group, strings.Join(peers, ","), d.getEndpoints(),
-		net.JoinHostPort(node.getListenHost(), strconv.Itoa(node.port)), net.JoinHostPort(node.getListenHost(), strconv.Itoa(node.port+httpPortOffset)),
+		net.JoinHostPort(node.getListenHost(), strconv.Itoa(node.port)),
+		net.JoinHostPort(node.getListenHost(), strconv.Itoa(node.port+httpPortOffset)),
 		filepath.Join(d.dataDirectory, node.getName()), transportSecurity)
 }
 
@@ -89,11 +90,13 @@ func (d *deployment) writeFiles() error {
 		if err := os.MkdirAll(d.getNodeDirectory(node), 0o755); err != nil {
 			return err
 		}
-		if err := os.WriteFile(filepath.Join(d.getNodeDirectory(node), nodeConfigFile), []byte(content), 0o644); err != nil {
+		if err := os.WriteFile(filepath.Join(d.getNodeDirectory(node), nodeConfigFile), []byte(content),
+			0o644); err != nil {
 			return err
 		}
 	}
-	script := fmt.Sprintf("export %s=%s\nexport %s=%s\n", endpointsVariable, quoteForShell(d.getEndpoints()), certificatesVariable, quoteForShell(adminDirectory))
+	script := fmt.Sprintf("export %s=%s\nexport %s=%s\n",
+		endpointsVariable, quoteForShell(d.getEndpoints()), certificatesVariable, quoteForShell(adminDirectory))
 	return os.WriteFile(filepath.Join(d.outputDirectory, "env.sh"), []byte(script), 0o644)
 }
 
@@ -116,7 +119,9 @@ func (d *deployment) issueCertificates(configs map[plannedNode]string) error {
 	for node := range configs {
 		// A probe on the node's own host dials localhost.
 		hosts := slices.Compact([]string{node.host, "localhost"})
-		requests[d.getNodeDirectory(node)] = security.Request{Role: security.RoleNode, Name: node.getName(), Hosts: hosts}
+		requests[d.getNodeDirectory(node)] = security.Request{
+			Role: security.RoleNode, Name: node.getName(), Hosts: hosts,
+		}
 	}
 	for directory, request := range requests {
 		request.Lifetime = security.DefaultCertificateLifetime

@@ -130,10 +130,12 @@ func (t *topology) assignPort(address string) (host string, port int, err error)
 		port++
 	}
 	if err != nil || port < 1 || port > maxNodePort {
-		return "", 0, fmt.Errorf("%q needs a port of 1 to %d, since HTTP uses the port %d higher", address, maxNodePort, httpPortOffset)
+		return "", 0, fmt.Errorf("%q needs a port of 1 to %d, since HTTP uses the port %d higher",
+			address, maxNodePort, httpPortOffset)
 	}
 	if isUsed(port) {
-		return "", 0, fmt.Errorf("port %d or HTTP port %d of host %s belongs to an earlier node", port, port+httpPortOffset, host)
+		return "", 0, fmt.Errorf("port %d or HTTP port %d of host %s belongs to an earlier node",
+			port, port+httpPortOffset, host)
 	}
 	t.usedPorts[host] = append(t.usedPorts[host], port, port+httpPortOffset)
 	return host, port, nil
@@ -141,7 +143,8 @@ func (t *topology) assignPort(address string) (host string, port int, err error)
 
 // spreadGroups adds the control group and dataGroupCount more, taking hosts in rotation.
 func (t *topology) spreadGroups(hosts []string, dataGroupCount int) error {
-	if distinct := slices.Compact(slices.Sorted(slices.Values(hosts))); len(hosts) < replicasPerGroup || len(distinct) < len(hosts) {
+	if distinct := slices.Compact(slices.Sorted(slices.Values(hosts))); len(hosts) < replicasPerGroup ||
+		len(distinct) < len(hosts) {
 		return fmt.Errorf("--hosts is %q; expected at least %d hosts, all distinct", hosts, replicasPerGroup)
 	}
 	for group := range dataGroupCount + 1 {
@@ -159,7 +162,8 @@ func (t *topology) spreadGroups(hosts []string, dataGroupCount int) error {
 // readFile adds a group for each line "GROUP HOST[:PORT]...".
 func (t *topology) readFile(path string) error {
 	err := visitLines(path, func(line string) error {
-		fields := strings.FieldsFunc(trimComment(line), func(character rune) bool { return unicode.IsSpace(character) || character == ',' })
+		fields := strings.FieldsFunc(trimComment(line),
+			func(character rune) bool { return unicode.IsSpace(character) || character == ',' })
 		if len(fields) > 0 {
 			if id, err := strconv.ParseUint(fields[0], 10, 64); err == nil {
 				return t.addGroup(id, fields[1:])
@@ -168,7 +172,8 @@ func (t *topology) readFile(path string) error {
 		return errors.New(`expected a group ID and its hosts, as in "1 db1 db2 db3"`)
 	})
 	if err == nil && len(t.groups) < 2 {
-		return fmt.Errorf("%s lists %d groups; expected the control group, 0, and at least one data group", path, len(t.groups))
+		return fmt.Errorf("%s lists %d groups; expected the control group, 0, and at least one data group",
+			path, len(t.groups))
 	}
 	return err
 }

@@ -43,8 +43,9 @@ func runDemo(cmd *cobra.Command) error {
 			Binary: binary, Profile: "native", GroupIDs: benchmark.ListGroupIDs(2), Seed: drawBenchSeed(),
 			NodeArguments: []string{"--chunk-size", "1MiB"},
 		},
-		Shape: workload.ShapeBlobs, Size: 30e6, OtherSize: 1e6, MoveCount: 1, RunCount: 1, MaxRate: demoMaxRate, MoveTimeout: 2 * time.Minute,
-		Baseline: time.Second, After: time.Second, OtherRates: rates, MovingRates: rates, SkipPreparation: true,
+		Shape: workload.ShapeBlobs, Size: 30e6, OtherSize: 1e6, MoveCount: 1, RunCount: 1, MaxRate: demoMaxRate,
+		MoveTimeout: 2 * time.Minute,
+		Baseline:    time.Second, After: time.Second, OtherRates: rates, MovingRates: rates, SkipPreparation: true,
 	}
 	var mutex sync.Mutex
 	progress := newProgressPrinter(cmd.ErrOrStderr())
@@ -77,7 +78,8 @@ Clients sent %d requests, of which %d failed. The longest gap between writes was
 Verified: every answer was correct, and all replicas hold every acknowledged write.
 
 Next: 'bulkmover dev' runs a cluster to experiment with, and 'bulkmover bench' measures full speed.
-`, formatByteCount(move.LogicalBytes), move.KeyCount, move.SourceGroup, move.DestinationGroup, move.Seconds, textformat.FormatByteRate(demoMaxRate),
+`, formatByteCount(move.LogicalBytes), move.KeyCount, move.SourceGroup, move.DestinationGroup, move.Seconds,
+		textformat.FormatByteRate(demoMaxRate),
 		requestCount, failureCount, move.WriteGapMs)
 	return err
 }

@@ -51,9 +51,11 @@ Arguments after -- are passed to every node.`,
 	flags.StringVar(&config.Directory, "dir", "", "the directory for data, logs and cluster.json (required)")
 	flags.IntVar(&config.BasePort, "base-port", defaultBasePort,
 		"group G listens on `P`+10G+1 to P+10G+3 and serves HTTP 5 ports higher; 0 selects free ports")
-	flags.StringVar(&config.Profile, "profile", "", "disk, network and core limits for every node: native, reference, cold or slow")
+	flags.StringVar(&config.Profile, "profile", "",
+		"disk, network and core limits for every node: native, reference, cold or slow")
 	flags.BoolVar(&config.TLS, "tls", false, "use mutual TLS, with certificates in DIR/certs")
-	flags.BoolVar(&config.EnableFaults, "enable-faults", false, "make every node watch the fault file DIR/node-ID.faults.json")
+	flags.BoolVar(&config.EnableFaults, "enable-faults", false,
+		"make every node watch the fault file DIR/node-ID.faults.json")
 	return cmd
 }
 
@@ -81,7 +83,8 @@ func runDevCluster(cmd *cobra.Command, config localcluster.Config) (err error) {
 		return err
 	}
 	if cmd.Flags().Changed("base-port") && cluster.GetBasePort() != config.BasePort {
-		printProgress("--base-port %d is ignored: the cluster in %s keeps its ports.", config.BasePort, config.Directory)
+		printProgress("--base-port %d is ignored: the cluster in %s keeps its ports.",
+			config.BasePort, config.Directory)
 	}
 	printDevCluster(cmd.OutOrStdout(), cluster)
 	printProgress("The cluster is ready and described in %s. Press Ctrl-C to stop it.", descriptionPath)
@@ -98,7 +101,8 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tGROUP\tPID\tADDRESS\tHTTP")
 	for _, node := range cluster.GetNodes() {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s://%s\n", node.ID, node.Group, node.PID, node.Address, scheme, node.HTTPAddress)
+		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s://%s\n",
+			node.ID, node.Group, node.PID, node.Address, scheme, node.HTTPAddress)
 	}
 	_ = table.Flush()
 	fmt.Fprintf(output, "\nexport %s=%s\n", endpointsVariable, strings.Join(cluster.GetEndpoints(), ","))

@@ -49,7 +49,8 @@ The group can receive partitions again until 'group remove' unregisters it.`,
 		if isDryRun {
 			return in.printPlan(plan)
 		}
-		if err := in.applyPlan(plan, options, flags.isDetached); err != nil || flags.isDetached || options.HoldCutover || in.ctx.Err() != nil {
+		if err := in.applyPlan(plan, options, flags.isDetached); err != nil || flags.isDetached ||
+			options.HoldCutover || in.ctx.Err() != nil {
 			return err
 		}
 		return in.waitUntilDrained(id)
@@ -77,7 +78,8 @@ func (in *invocation) waitUntilDrained(id uint64) error {
 	}
 	for _, partition := range listed.Partitions {
 		if partition.Group == id {
-			return fmt.Errorf("group %d still owns partition %q; see 'bulkmover move list', and repeat the drain", id, partition.Name)
+			return fmt.Errorf("group %d still owns partition %q; see 'bulkmover move list', and repeat the drain",
+				id, partition.Name)
 		}
 	}
 	fmt.Fprintf(in.stderr, "Group %d owns no partition.\n", id)

@@ -31,7 +31,8 @@ snapshot: each page of records is one linearizable read.`,
 		Example: "  bulkmover export users > users.jsonl",
 		Args:    requireArguments("PARTITION"),
 	}, func(in *invocation) error {
-		return exportRecords(in.ctx, in.client.ScanAll(in.ctx, &bulkmoverpb.ScanRequest{Partition: in.arguments[0]}), in.stdout)
+		return exportRecords(in.ctx, in.client.ScanAll(in.ctx, &bulkmoverpb.ScanRequest{Partition: in.arguments[0]}),
+			in.stdout)
 	})
 }
 
@@ -70,7 +71,9 @@ func exportRecords(ctx context.Context, records iter.Seq2[*bulkmoverpb.Record, e
 }
 
 // splitRecords passes records to visit in blocks of about exportBlockBytes.
-func splitRecords(records iter.Seq2[*bulkmoverpb.Record, error], visit func(block []*bulkmoverpb.Record, blockBytes int) error) error {
+func splitRecords(
+	records iter.Seq2[*bulkmoverpb.Record, error], visit func(block []*bulkmoverpb.Record, blockBytes int) error,
+) error {
 	var block []*bulkmoverpb.Record
 	blockBytes, visitedCount := 0, uint64(0)
 	for record, err := range records {

@@ -37,7 +37,8 @@ After a failure the directory keeps events.log, history.json, and each node's lo
 			case config.MoveCount < 1:
 				return newUsageError("--moves is %d; it must be at least 1", config.MoveCount)
 			case config.ConcurrentFaults < 1 || config.ConcurrentFaults > maxConcurrentFaults:
-				return newUsageError("--concurrent-faults is %d; it must be 1 to %d", config.ConcurrentFaults, maxConcurrentFaults)
+				return newUsageError("--concurrent-faults is %d; it must be 1 to %d",
+					config.ConcurrentFaults, maxConcurrentFaults)
 			}
 			config.NodeArguments = arguments
 			return runFaultTest(cmd, config)
@@ -46,7 +47,8 @@ After a failure the directory keeps events.log, history.json, and each node's lo
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 0, "the seed of the load and the faults (default: random)")
 	cmd.Flags().IntVar(&config.MoveCount, "moves", 50, "the number of moves that must complete")
 	cmd.Flags().IntVar(&config.ConcurrentFaults, "concurrent-faults", 5, "the most faults at a time")
-	cmd.Flags().StringVar(&config.Directory, "dir", "", "an empty directory, which is kept (default: a temporary one, kept only after a failure)")
+	cmd.Flags().StringVar(&config.Directory, "dir", "",
+		"an empty directory, which is kept (default: a temporary one, kept only after a failure)")
 	addJSONFlag(cmd)
 	return cmd
 }

@@ -40,11 +40,13 @@ type clientFlags struct {
 func addClientFlags(cmd *cobra.Command) *clientFlags {
 	flags := &clientFlags{}
 	cmd.Flags().StringVar(&flags.endpoints, "endpoints", "",
-		fmt.Sprintf("addresses of any nodes, as `HOST:PORT,...` (default $%s, or %s)", endpointsVariable, defaultEndpoints))
+		fmt.Sprintf("addresses of any nodes, as `HOST:PORT,...` (default $%s, or %s)",
+			endpointsVariable, defaultEndpoints))
 	cmd.Flags().StringVar(&flags.clusterID, "cluster-id", os.Getenv(clusterIDVariable),
 		"call only the cluster `NAME` (or set $"+clusterIDVariable+"; default: that of the first endpoint to answer)")
 	addCertificatesFlag(cmd, &flags.certificateDirectory)
-	cmd.Flags().DurationVar(&flags.retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry a refused request; 0 is no limit")
+	cmd.Flags().DurationVar(&flags.retryTimeout, "retry-timeout", defaultRetryTimeout,
+		"how long to retry a refused request; 0 is no limit")
 	return flags
 }
 
@@ -68,7 +70,8 @@ func (f *clientFlags) newClient() (*client.Client, error) {
 		return nil, newUsageError("--retry-timeout is %v; it must not be negative", f.retryTimeout)
 	}
 	cluster, err := client.New(f.getEndpoints(), client.WithClusterID(f.clusterID),
-		client.WithCertificates(f.certificateDirectory), client.WithRetryTimeout(f.retryTimeout), client.WithUnreachableTimeout(unreachableTimeout))
+		client.WithCertificates(f.certificateDirectory), client.WithRetryTimeout(f.retryTimeout),
+		client.WithUnreachableTimeout(unreachableTimeout))
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}

@@ -65,14 +65,18 @@ func runImport(in *invocation) error {
 		return err
 	}
 	duration := time.Since(startedAt)
-	view := importView{Partition: partition, RecordCount: pipeline.recordCount, LogicalBytes: pipeline.logicalBytes, DurationMs: duration.Seconds() * 1000}
+	view := importView{
+		Partition: partition, RecordCount: pipeline.recordCount, LogicalBytes: pipeline.logicalBytes,
+		DurationMs: duration.Seconds() * 1000,
+	}
 	return in.printResult(view, func(table *textTable) {
 		table.addLine("Imported %s.", describeThroughput(view.RecordCount, view.LogicalBytes, duration))
 	})
 }
 
 func describeThroughput(recordCount, logicalBytes uint64, duration time.Duration) string {
-	return fmt.Sprintf("%s (%s at %s)", formatRecordCount(recordCount), formatByteCount(logicalBytes), textformat.FormatByteRate(float64(logicalBytes)/duration.Seconds()))
+	return fmt.Sprintf("%s (%s at %s)", formatRecordCount(recordCount), formatByteCount(logicalBytes),
+		textformat.FormatByteRate(float64(logicalBytes)/duration.Seconds()))
 }
 
 func formatRecordCount(count uint64) string {
@@ -114,11 +118,13 @@ func (m *importer) run(ctx context.Context, input io.Reader) error {
 		writeError = m.finishOldestWrite()
 	}
 	if writeError != nil {
-		return fmt.Errorf("import stopped at line %d: %w; %s imported before it, and some later records may have been; repeat the import to finish it",
+		return fmt.Errorf("import stopped at line %d: %w; %s imported before it, and some later records may have "+
+			"been; repeat the import to finish it",
 			m.lineCount+1, writeError, formatRecordCount(m.recordCount))
 	}
 	if inputError != nil {
-		return fmt.Errorf("line %d: %w; %s imported before it", m.lineCount+1, inputError, formatRecordCount(m.recordCount))
+		return fmt.Errorf("line %d: %w; %s imported before it",
+			m.lineCount+1, inputError, formatRecordCount(m.recordCount))
 	}
 	return nil
 }

@@ -25,7 +25,10 @@ type invocation struct {
 
 func newInvocation(cmd *cobra.Command, arguments []string) *invocation {
 	isJSON, _ := cmd.Flags().GetBool("json") // A command without the flag prints text.
-	return &invocation{ctx: cmd.Context(), arguments: arguments, json: isJSON, stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr()}
+	return &invocation{
+		ctx: cmd.Context(), arguments: arguments, json: isJSON, stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(),
+		stderr: cmd.ErrOrStderr(),
+	}
 }
 
 func addJSONFlag(cmd *cobra.Command) { cmd.Flags().Bool("json", false, "print the result as JSON") }

@@ -78,7 +78,8 @@ func (d *lineDecoder) decodeLine(line []byte) (*bulkmoverpb.Mutation, error) {
 	}
 	switch rest := bytes.Trim(line[d.decoder.InputOffset():], " \t\r\n"); {
 	case len(rest) > 0:
-		return nil, fmt.Errorf("unexpected %.20q after the record; each line holds one JSON object and ends with LF or CRLF", rest)
+		return nil, fmt.Errorf(
+			"unexpected %.20q after the record; each line holds one JSON object and ends with LF or CRLF", rest)
 	case key.name == "":
 		return nil, errors.New(`the record has no "key" or "key_base64"`)
 	case value.name == "":
@@ -101,7 +102,8 @@ func (d *lineDecoder) decodeMember(key, value *recordField) error {
 	case "value", "value_base64":
 		field = value
 	default:
-		return fmt.Errorf(`unknown field %.64q; a record has "key" or "key_base64", and "value" or "value_base64"`, name)
+		return fmt.Errorf(`unknown field %.64q; a record has "key" or "key_base64", and "value" or "value_base64"`,
+			name)
 	}
 	if field.name == name {
 		return fmt.Errorf("the record has %q twice", name)

@@ -29,7 +29,8 @@ func newNodeAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return in.printGroup(in.client.Admin().ReplaceNode(in.ctx, &bulkmoverpb.ReplaceNodeRequest{Group: group, NewNode: address}))
+		return in.printGroup(in.client.Admin().ReplaceNode(in.ctx,
+			&bulkmoverpb.ReplaceNodeRequest{Group: group, NewNode: address}))
 	})
 	cmd.Flags().Uint64Var(&group, "group", 0, "the node's group")
 	requireFlags(cmd, "group")
@@ -56,7 +57,8 @@ func newNodeReplaceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return in.printGroup(in.client.Admin().ReplaceNode(in.ctx, &bulkmoverpb.ReplaceNodeRequest{OldNodeId: id, NewNode: address}))
+		return in.printGroup(in.client.Admin().ReplaceNode(in.ctx,
+			&bulkmoverpb.ReplaceNodeRequest{OldNodeId: id, NewNode: address}))
 	})
 	cmd.Flags().StringVar(&replacement, "with", "", "the new node, as `ID=HOST:PORT`")
 	requireFlags(cmd, "with")
@@ -117,14 +119,16 @@ Its nodes can then be stopped and deleted. The group's ID cannot be used again.`
 		if err != nil {
 			return err
 		}
-		if _, err := in.client.Admin().RemoveGroup(in.ctx, &bulkmoverpb.RemoveGroupRequest{Id: id, Force: force}); err != nil {
+		if _, err := in.client.Admin().RemoveGroup(in.ctx,
+			&bulkmoverpb.RemoveGroupRequest{Id: id, Force: force}); err != nil {
 			return err
 		}
 		return in.printResult(map[string]any{"id": id, "removed": true}, func(table *textTable) {
 			table.addLine("Removed group %d. Stop its nodes, and delete their data directories.", id)
 		})
 	})
-	cmd.Flags().BoolVar(&force, "force", false, "if the group is unavailable, give up the source copies that it retains")
+	cmd.Flags().BoolVar(&force, "force", false,
+		"if the group is unavailable, give up the source copies that it retains")
 	return cmd
 }
 
@@ -144,7 +148,8 @@ is replaced only if it stalls or fails.`,
 		if err != nil {
 			return err
 		}
-		return in.printGroup(in.client.Admin().TransferLeader(in.ctx, &bulkmoverpb.TransferLeaderRequest{Group: group, NodeId: nodeID}))
+		return in.printGroup(in.client.Admin().TransferLeader(in.ctx,
+			&bulkmoverpb.TransferLeaderRequest{Group: group, NodeId: nodeID}))
 	})
 	transfer.Flags().Uint64Var(&nodeID, "to", 0, "the `NODE` ID of the new leader (default any current voter)")
 	cmd := &cobra.Command{Use: "leader", Short: "Manage group leaders"}

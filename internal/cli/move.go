@@ -21,7 +21,8 @@ const maxConcurrentUpdates = 128
 func newMoveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "move", Short: "Move partitions between groups, and control the moves"}
 	cmd.AddCommand(
-		newMoveStartCommand(), newMoveReverseCommand(), newMoveWaitCommand(), newMoveCancelCommand(), newMoveCutoverCommand(),
+		newMoveStartCommand(), newMoveReverseCommand(), newMoveWaitCommand(), newMoveCancelCommand(),
+		newMoveCutoverCommand(),
 		newMovePauseCommand("pause", "Pause a move; it keeps its progress", true),
 		newMovePauseCommand("resume", "Resume a paused move", false),
 		newMoveIDCommand(&cobra.Command{
@@ -96,7 +97,8 @@ func runMoveFinalize(in *invocation, id uint64) error {
 	if view := newMoveView(move); view.state != bulkmoverpb.MoveState_MOVE_STATE_COMPLETED {
 		return fmt.Errorf("move %d is %s; only a completed move can be finalized", id, view.State)
 	}
-	return in.printMove(in.client.Admin().UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: id, KeepSourceMs: new(uint64(0))}))
+	return in.printMove(in.client.Admin().UpdateMove(in.ctx,
+		&bulkmoverpb.UpdateMoveRequest{Id: id, KeepSourceMs: new(uint64(0))}))
 }
 
 func newMoveCutoverCommand() *cobra.Command {
@@ -148,7 +150,8 @@ func newMovePauseCommand(name, summary string, paused bool) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return in.printMove(in.client.Admin().UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: id, Paused: &paused}))
+		return in.printMove(in.client.Admin().UpdateMove(in.ctx,
+			&bulkmoverpb.UpdateMoveRequest{Id: id, Paused: &paused}))
 	})
 	cmd.Flags().BoolVar(&isAll, "all", false, name+" every move that has not ended")
 	return cmd

@@ -28,7 +28,8 @@ func newMoveWaitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if move, err = in.watchMove(move, func(move *bulkmoverpb.Move) bool { return untilReady && isMoveReady(move) }); err != nil {
+		if move, err = in.watchMove(move,
+			func(move *bulkmoverpb.Move) bool { return untilReady && isMoveReady(move) }); err != nil {
 			return err
 		}
 		return in.printMoveOutcome(move)
@@ -48,7 +49,9 @@ func isMoveHeld(move *bulkmoverpb.Move) bool {
 
 // watchMove shows the progress of move until it ends or isDone holds. It always returns the latest
 // report, with an error if the wait stopped early.
-func (in *invocation) watchMove(move *bulkmoverpb.Move, isDone func(*bulkmoverpb.Move) bool) (*bulkmoverpb.Move, error) {
+func (in *invocation) watchMove(
+	move *bulkmoverpb.Move, isDone func(*bulkmoverpb.Move) bool,
+) (*bulkmoverpb.Move, error) {
 	ctx, cancel := context.WithCancel(in.ctx)
 	defer cancel()
 	progress := newProgressPrinter(in.stderr)
@@ -62,7 +65,8 @@ func (in *invocation) watchMove(move *bulkmoverpb.Move, isDone func(*bulkmoverpb
 			case view.hasEnded || isDone(move):
 				cancel()
 			case progress.isTerminal:
-				progress.update(view.State, formatProgressBar(view.progress.GetFraction(view.CopiedBytes))+" "+view.formatProgress())
+				progress.update(view.State,
+					formatProgressBar(view.progress.GetFraction(view.CopiedBytes))+" "+view.formatProgress())
 			default:
 				progress.update(view.State, fmt.Sprintf("Move %d: %s", view.ID, view.formatProgress()))
 			}
@@ -70,9 +74,11 @@ func (in *invocation) watchMove(move *bulkmoverpb.Move, isDone func(*bulkmoverpb
 		switch {
 		case client.HasEnded(move) || isDone(move):
 		case in.ctx.Err() != nil:
-			return move, fmt.Errorf("detached from move %d, which continues; follow it with 'bulkmover move wait %[1]d'", move.Id)
+			return move, fmt.Errorf(
+				"detached from move %d, which continues; follow it with 'bulkmover move wait %[1]d'", move.Id)
 		case errors.Is(err, client.ErrRetryable) && time.Since(reportedAt) < maxMoveReportAge:
-			progress.update("unavailable", fmt.Sprintf("Move %d: no report: %s", move.Id, textformat.EscapeText(err.Error())))
+			progress.update("unavailable",
+				fmt.Sprintf("Move %d: no report: %s", move.Id, textformat.EscapeText(err.Error())))
 			time.Sleep(terminalProgressInterval)
 		default:
 			return move, fmt.Errorf("get the state of move %d, which may still be running: %w", move.Id, err)

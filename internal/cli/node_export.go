@@ -23,8 +23,9 @@ Without PARTITION, list the partitions. The node's data is not changed.
 
 The export is as of the last entry in this node's log. It lacks any later write that the group
 acknowledged without this node, and can hold writes that were never acknowledged.`,
-		Example: "  bulkmover node export /var/lib/bulkmover/node-4\n  bulkmover node export /var/lib/bulkmover/node-4 users > users.jsonl",
-		Args:    cobra.RangeArgs(1, 2),
+		Example: "  bulkmover node export /var/lib/bulkmover/node-4\n  bulkmover node export " +
+			"/var/lib/bulkmover/node-4 users > users.jsonl",
+		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) (err error) {
 			in := newInvocation(cmd, arguments)
 			directory, err := salvage.Open(arguments[0], temporaryParent)
@@ -32,13 +33,16 @@ acknowledged without this node, and can hold writes that were never acknowledged
 				return err
 			}
 			defer func() { err = errors.Join(err, directory.Close()) }()
-			fmt.Fprintf(in.stderr, "The log ends at term %d, index %d, and is known to be committed through index %d. Later writes may be missing.\n",
+			fmt.Fprintf(in.stderr, "The log ends at term %d, index %d, and is known to be committed through index "+
+				"%d. Later writes may be missing.\n",
 				directory.LastTerm, directory.LastIndex, directory.CommitIndex)
 			if len(arguments) == 2 {
 				return exportSalvagedPartition(in, directory, arguments[1])
 			}
 			partitions := directory.ListPartitions()
-			return in.printResult(map[string]any{"last_term": directory.LastTerm, "last_index": directory.LastIndex, "partitions": partitions}, func(table *textTable) {
+			return in.printResult(map[string]any{
+				"last_term": directory.LastTerm, "last_index": directory.LastIndex, "partitions": partitions,
+			}, func(table *textTable) {
 				table.addRow("PARTITION", "IN CUTOVER", "CANCELLED MOVE")
 				for _, listed := range partitions {
 					table.addRow(listed.Name, listed.InCutover, listed.IsRevoked)
@@ -46,7 +50,8 @@ acknowledged without this node, and can hold writes that were never acknowledged
 			})
 		},
 	}
-	cmd.Flags().StringVar(&temporaryParent, "temporary-directory", "", "copy the log and the partition's files into `DIR` (default: the system's temporary directory)")
+	cmd.Flags().StringVar(&temporaryParent, "temporary-directory", "",
+		"copy the log and the partition's files into `DIR` (default: the system's temporary directory)")
 	addJSONFlag(cmd)
 	return cmd
 }
@@ -58,10 +63,12 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name 
 		return fmt.Errorf("the node has no complete copy of partition %q", name)
 	}
 	if partitions[index].InCutover {
-		fmt.Fprintf(in.stderr, "Partition %q was in a cutover. If the move's other group serves it, that copy is newer.\n", name)
+		fmt.Fprintf(in.stderr,
+			"Partition %q was in a cutover. If the move's other group serves it, that copy is newer.\n", name)
 	}
 	if partitions[index].IsRevoked {
-		fmt.Fprintf(in.stderr, "Partition %q is the copy of a cancelled move. Each key may lack the source's latest writes.\n", name)
+		fmt.Fprintf(in.stderr,
+			"Partition %q is the copy of a cancelled move. Each key may lack the source's latest writes.\n", name)
 	}
 	return directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
 		err := exportRecords(in.ctx, func(yield func(*bulkmoverpb.Record, error) bool) {
@@ -75,7 +82,8 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name 
 			}
 		}, in.stdout)
 		if state := view.GetState(); err == nil {
-			fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n", formatRecordCount(state.Summary.KeyCount), state.AppliedIndex, state.Summary.FormatDigest())
+			fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n",
+				formatRecordCount(state.Summary.KeyCount), state.AppliedIndex, state.Summary.FormatDigest())
 		}
 		return err
 	})

@@ -27,7 +27,8 @@ type partitionView struct {
 func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
 	return partitionView{
 		Name: partition.Name, CreationID: partition.CreationId, Group: partition.Group, Epoch: partition.Epoch,
-		Version: partition.Version, KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes, Digest: partition.Digest,
+		Version: partition.Version, KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes,
+		Digest:      partition.Digest,
 		StoredBytes: partition.StoredBytes, Load: newLoadView(partition.Load),
 	}
 }
@@ -83,7 +84,8 @@ func newPartitionCreateCommand() *cobra.Command {
 		Example: "  bulkmover partition create users --group 1",
 		Args:    requireArguments("NAME"),
 	}, func(in *invocation) error {
-		partition, err := in.client.Admin().CreatePartition(in.ctx, &bulkmoverpb.CreatePartitionRequest{Name: in.arguments[0], Group: group})
+		partition, err := in.client.Admin().CreatePartition(in.ctx,
+			&bulkmoverpb.CreatePartitionRequest{Name: in.arguments[0], Group: group})
 		if err != nil {
 			return err
 		}
@@ -105,7 +107,8 @@ func runPartitionList(in *invocation) error {
 	return in.printResult(views, func(table *textTable) {
 		table.addRow("NAME", "GROUP", "EPOCH", "VERSION", "KEYS", "SIZE", "DIGEST")
 		for _, view := range views {
-			table.addRow(view.Name, view.Group, view.Epoch, view.Version, view.KeyCount, formatByteCount(view.LogicalBytes), view.Digest)
+			table.addRow(view.Name, view.Group, view.Epoch, view.Version, view.KeyCount,
+				formatByteCount(view.LogicalBytes), view.Digest)
 		}
 	})
 }
@@ -122,9 +125,11 @@ func runPartitionShow(in *invocation) error {
 		table.addRow("Epoch:", view.Epoch)
 		table.addRow("Version:", view.Version)
 		table.addRow("Keys:", view.KeyCount)
-		table.addRow("Size:", fmt.Sprintf("%s (%s on disk)", formatByteCount(view.LogicalBytes), formatByteCount(view.StoredBytes)))
+		table.addRow("Size:",
+			fmt.Sprintf("%s (%s on disk)", formatByteCount(view.LogicalBytes), formatByteCount(view.StoredBytes)))
 		table.addRow("Digest:", view.Digest)
-		table.addRow("Load:", fmt.Sprintf("%.0f reads/s, %.0f writes/s", view.Load.ReadsPerSecond, view.Load.WritesPerSecond))
+		table.addRow("Load:",
+			fmt.Sprintf("%.0f reads/s, %.0f writes/s", view.Load.ReadsPerSecond, view.Load.WritesPerSecond))
 	})
 }
 
@@ -157,16 +162,20 @@ func runPartitionVerify(in *invocation) error {
 		return err
 	}
 	view := verificationView{
-		Name: verification.Name, Version: verification.Version, Digest: verification.Digest, Consistent: verification.Consistent,
+		Name: verification.Name, Version: verification.Version, Digest: verification.Digest,
+		Consistent: verification.Consistent,
 		Replicas: mapSlice(verification.Replicas, func(replica *bulkmoverpb.Verification_Replica) verifiedReplicaView {
-			return verifiedReplicaView{NodeID: replica.NodeId, Digest: replica.Digest, KeyCount: replica.KeyCount, Error: replica.Error}
+			return verifiedReplicaView{
+				NodeID: replica.NodeId, Digest: replica.Digest, KeyCount: replica.KeyCount, Error: replica.Error,
+			}
 		}),
 	}
 	err = in.printResult(view, func(table *textTable) {
 		table.addLine("Partition %q at version %d has digest %s.", view.Name, view.Version, view.Digest)
 		table.addRow("NODE", "KEYS", "DIGEST", "RESULT")
 		for _, replica := range view.Replicas {
-			table.addRow(replica.NodeID, replica.KeyCount, cmp.Or(replica.Digest, "-"), cmp.Or(describeVerificationFailure(view, replica), "ok"))
+			table.addRow(replica.NodeID, replica.KeyCount, cmp.Or(replica.Digest, "-"),
+				cmp.Or(describeVerificationFailure(view, replica), "ok"))
 		}
 	})
 	if err != nil || view.Consistent {

@@ -83,7 +83,8 @@ A move that would only relocate a hot spot is never proposed.`,
 			return err
 		}
 		if outputPath == "" && !in.json && len(plan.Moves) > 0 {
-			fmt.Fprintln(in.stderr, "\nSave a plan with --output FILE, and run it with 'bulkmover rebalance apply FILE'.")
+			fmt.Fprintln(in.stderr,
+				"\nSave a plan with --output FILE, and run it with 'bulkmover rebalance apply FILE'.")
 		}
 		return nil
 	})
@@ -107,8 +108,9 @@ func newRebalanceApplyCommand() *cobra.Command {
 		Short: "Run the moves of a plan",
 		Long: `Check every move of the plan in FILE, or on standard input if FILE is -, then start them and wait.
 Ctrl-C only detaches. Applying a plan again starts no move twice. The exit code is 1 if a move aborts.`,
-		Example: "  bulkmover rebalance apply plan.json --max-rate 80MB/s\n  bulkmover rebalance plan --json | bulkmover rebalance apply -",
-		Args:    requireArguments("FILE"),
+		Example: "  bulkmover rebalance apply plan.json --max-rate 80MB/s\n  bulkmover rebalance plan --json | " +
+			"bulkmover rebalance apply -",
+		Args: requireArguments("FILE"),
 	}, func(in *invocation) error {
 		options, err := flags.getOptions()
 		if err != nil {
@@ -130,12 +132,14 @@ func (in *invocation) printPlan(plan *rebalance.Plan) error {
 			table.addRow("PARTITION", "FROM", "TO", "LOAD", "SIZE")
 		}
 		for _, move := range plan.Moves {
-			table.addRow(move.Partition, move.SourceGroup, move.DestinationGroup, plan.Metric.FormatValue(move.Load), formatByteCount(move.LogicalBytes))
+			table.addRow(move.Partition, move.SourceGroup, move.DestinationGroup, plan.Metric.FormatValue(move.Load),
+				formatByteCount(move.LogicalBytes))
 		}
 		table.addRow()
 		table.addRow("GROUP", "LOAD", "PROJECTED LOAD", "SIZE", "PROJECTED SIZE")
 		for _, group := range plan.Groups {
-			table.addRow(group.ID, plan.Metric.FormatValue(group.Before.Load), plan.Metric.FormatValue(group.After.Load),
+			table.addRow(group.ID, plan.Metric.FormatValue(group.Before.Load),
+				plan.Metric.FormatValue(group.After.Load),
 				formatByteCount(group.Before.LogicalBytes), formatByteCount(group.After.LogicalBytes))
 		}
 		if len(plan.Notes) > 0 {
@@ -159,7 +163,8 @@ func (in *invocation) applyPlan(plan *rebalance.Plan, options *bulkmoverpb.MoveO
 			fmt.Fprintf(in.stderr, "[%d/%d] %s\n", index+1, len(moves), describeMoveStart(moves[index]))
 			// A move that is held for a manual cutover keeps its slot, so a queued move could wait for it forever.
 			moves[index], err = in.watchMove(moves[index], func(move *bulkmoverpb.Move) bool {
-				return isMoveHeld(move) || options.HoldCutover && move.Progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_QUEUED
+				return isMoveHeld(move) ||
+					options.HoldCutover && move.Progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_QUEUED
 			})
 			if err != nil && in.ctx.Err() == nil {
 				return err

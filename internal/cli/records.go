@@ -94,9 +94,10 @@ func newGetCommand() *cobra.Command {
 	var encoding argumentEncoding
 	var isRaw bool
 	cmd := newClientCommand(&cobra.Command{
-		Use:     "get PARTITION KEY",
-		Short:   "Print a key's value",
-		Long:    "Print a key's value and a newline. On a terminal an unprintable value is escaped.\nThe exit code is 1 if the key does not exist.",
+		Use:   "get PARTITION KEY",
+		Short: "Print a key's value",
+		Long: "Print a key's value and a newline. On a terminal an unprintable value is escaped.\nThe exit code " +
+			"is 1 if the key does not exist.",
 		Example: "  bulkmover get users alice\n  bulkmover get photos alice --raw > alice.jpg",
 		Args:    requireArguments("PARTITION", "KEY"),
 	}, func(in *invocation) error {
@@ -138,7 +139,8 @@ func newDeleteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return in.printWrite(bulkmoverpb.NewKVClient(in.client).Delete(in.ctx, &bulkmoverpb.DeleteRequest{Partition: in.arguments[0], Key: key}))
+		return in.printWrite(bulkmoverpb.NewKVClient(in.client).Delete(in.ctx,
+			&bulkmoverpb.DeleteRequest{Partition: in.arguments[0], Key: key}))
 	}))
 }
 
@@ -183,7 +185,8 @@ func (in *invocation) printRecords(request *bulkmoverpb.ScanRequest) error {
 		if in.json {
 			line = appendRecordLine(line[:0], record.Key, record.Value)
 		} else {
-			line = fmt.Appendf(line[:0], "%s\t%s\n", textformat.EscapeText(string(record.Key)), textformat.EscapeText(string(record.Value)))
+			line = fmt.Appendf(line[:0], "%s\t%s\n",
+				textformat.EscapeText(string(record.Key)), textformat.EscapeText(string(record.Value)))
 		}
 		if _, err := output.Write(line); err != nil {
 			return err

@@ -99,7 +99,8 @@ func runStatus(in *invocation) error {
 	if err != nil {
 		return err
 	}
-	view := clusterView{ClusterID: cluster.ClusterId, Groups: mapSlice(cluster.Groups, newGroupView), Moves: mapSlice(cluster.Moves, newMoveView)}
+	view := clusterView{ClusterID: cluster.ClusterId, Groups: mapSlice(cluster.Groups,
+		newGroupView), Moves: mapSlice(cluster.Moves, newMoveView)}
 	return in.printResult(view, func(table *textTable) {
 		table.addLine("Cluster %s", textformat.EscapeText(view.ClusterID))
 		table.addRow()
@@ -131,7 +132,8 @@ func writeNodeTable(table *textTable, groups ...groupView) {
 			if node.FenceReason != "" {
 				health = "fenced"
 			}
-			table.addRow(node.ID, group.ID, node.Address, role, health, node.AppliedIndex, formatByteCount(node.FreeDiskBytes), node.Scrub.formatSummary())
+			table.addRow(node.ID, group.ID, node.Address, role, health, node.AppliedIndex,
+				formatByteCount(node.FreeDiskBytes), node.Scrub.formatSummary())
 		}
 	}
 }
@@ -146,7 +148,9 @@ func writeFenceReasons(table *textTable, groups []groupView) {
 			}
 		}
 		if isFenced && group.LeaderNodeID == 0 {
-			table.addLine("Group %d serves nothing. Start its other nodes, or see 'bulkmover group accept-restore --help'.", group.ID)
+			table.addLine(
+				"Group %d serves nothing. Start its other nodes, or see 'bulkmover group accept-restore --help'.",
+				group.ID)
 		}
 	}
 }

@@ -24,14 +24,16 @@ func visitLines(path string, visit func(line string) error) error {
 		return err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxTextFileBytes+1))
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)),
+		maxTextFileBytes+1))
 	if err != nil {
 		return err
 	}
 	if len(content) > maxTextFileBytes {
 		return fmt.Errorf("%s is larger than %d bytes", path, maxTextFileBytes)
 	}
-	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), "\n") {
+	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)),
+		"\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}

@@ -108,14 +108,18 @@ func (in *invocation) fetchTopView(metric rebalance.Metric, limit int) (topView,
 		Groups: mapSlice(selectMostLoaded(groups, metric, limit), func(group *bulkmoverpb.GroupStatus) topGroupView {
 			return topGroupView{newGroupView(group), getShare(group, clusterLoad)}
 		}),
-		Partitions: mapSlice(selectMostLoaded(partitions, metric, limit), func(partition *bulkmoverpb.Partition) topPartitionView {
-			return topPartitionView{newPartitionView(partition), getShare(partition, groupLoads[partition.Group]), moveIDs[partition.Name]}
-		}),
+		Partitions: mapSlice(selectMostLoaded(partitions, metric, limit),
+			func(partition *bulkmoverpb.Partition) topPartitionView {
+				return topPartitionView{newPartitionView(partition), getShare(partition,
+					groupLoads[partition.Group]), moveIDs[partition.Name]}
+			}),
 	}, nil
 }
 
 func selectMostLoaded[Subject rebalance.Subject](subjects []Subject, metric rebalance.Metric, limit int) []Subject {
-	slices.SortStableFunc(subjects, func(a, b Subject) int { return cmp.Compare(metric.GetValue(b), metric.GetValue(a)) })
+	slices.SortStableFunc(subjects, func(a, b Subject) int {
+		return cmp.Compare(metric.GetValue(b), metric.GetValue(a))
+	})
 	return subjects[:min(len(subjects), cmp.Or(limit, len(subjects)))]
 }
 
@@ -124,10 +128,12 @@ func (v topView) writeTables(table *textTable) {
 		table.addRow(append([]any{
 			first, fmt.Sprintf("%.0f%%", 100*share), uint64(load.ReadsPerSecond), uint64(load.WritesPerSecond),
 			textformat.FormatByteRate(load.ReadBytesPerSecond + load.WriteBytesPerSecond),
-			textformat.FormatLatency(load.ReadP99Ms), textformat.FormatLatency(load.WriteP99Ms), formatByteCount(logicalBytes),
+			textformat.FormatLatency(load.ReadP99Ms), textformat.FormatLatency(load.WriteP99Ms),
+			formatByteCount(logicalBytes),
 		}, last...)...)
 	}
-	table.addRow("GROUP", "OF CLUSTER", "READS/S", "WRITES/S", "BANDWIDTH", "READ P99", "WRITE P99", "SIZE", "PARTITIONS")
+	table.addRow("GROUP",
+		"OF CLUSTER", "READS/S", "WRITES/S", "BANDWIDTH", "READ P99", "WRITE P99", "SIZE", "PARTITIONS")
 	for _, group := range v.Groups {
 		count := fmt.Sprint(group.PartitionCount)
 		if group.LeaderNodeID == 0 {

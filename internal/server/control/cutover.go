@@ -25,17 +25,12 @@ func (s *session) checkReady(record *clusterpb.MoveRecord) error {
 		return nil
 	case move.Options.Paused:
 		return bulkmoverpb.NewInvalid(
-			"move %d is paused, so it cannot cut over; run 'bulkmover move resume %[1]d' first",
-			move.Id,
-		)
+			"move %d is paused, so it cannot cut over; run 'bulkmover move resume %[1]d' first", move.Id)
 	case !move.Options.HoldCutover:
 		return nil
 	case s.outages.blocks(move):
-		return bulkmoverpb.NewInvalid(
-			"move %d cannot cut over, and still holds its cutover: %s",
-			move.Id,
-			s.outages.describeMove(move),
-		)
+		return bulkmoverpb.NewInvalid("move %d cannot cut over, and still holds its cutover: %s",
+			move.Id, s.outages.describeMove(move))
 	case state == bulkmoverpb.MoveState_MOVE_STATE_READY:
 		return nil
 	default:
@@ -45,8 +40,6 @@ func (s *session) checkReady(record *clusterpb.MoveRecord) error {
 		}
 		return bulkmoverpb.NewInvalid(
 			"move %d is %s, not ready, and still holds its cutover; run 'bulkmover move wait %[1]d --ready' first",
-			move.Id,
-			description,
-		)
+			move.Id, description)
 	}
 }

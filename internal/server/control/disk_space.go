@@ -18,10 +18,8 @@ const reservationReportDelay = time.Second
 func (s *session) checkDiskSpace(move *bulkmoverpb.Move, poll groupPoll) error {
 	space, isKnown := s.buildLedger(move.DestinationGroup, poll).GetSpace(move.DestinationGroup)
 	if !poll.isAnswered || !isKnown {
-		return bulkmoverpb.NewUnavailable(
-			"group %d is unavailable: no leader reported its disk space",
-			move.DestinationGroup,
-		)
+		return bulkmoverpb.NewUnavailable("group %d is unavailable: no leader reported its disk space",
+			move.DestinationGroup)
 	}
 	move.AvailableDiskBytes = space.AvailableBytes
 	if move.RequiredDiskBytes > space.AvailableBytes {

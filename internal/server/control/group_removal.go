@@ -13,8 +13,7 @@ import (
 // RemoveGroup unregisters a data group that no partition or move refers to. The group's nodes may be
 // down. It succeeds without a change if the group is already removed.
 func (s *Service) RemoveGroup(
-	ctx context.Context,
-	request *bulkmoverpb.RemoveGroupRequest,
+	ctx context.Context, request *bulkmoverpb.RemoveGroupRequest,
 ) (*bulkmoverpb.Empty, error) {
 	current, err := s.beginAction(ctx, "RemoveGroup", request)
 	if err != nil {
@@ -74,10 +73,7 @@ func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs
 			getReason(err) != bulkmoverpb.Refusal_REASON_NOT_FOUND {
 			return nil, bulkmoverpb.NewInvalid(
 				"move %[2]d may have left the only copy of partition %[1]q, whose owner does not answer: %[3]s",
-				move.Partition,
-				move.Id,
-				getMessage(err),
-			)
+				move.Partition, move.Id, getMessage(err))
 		}
 		if move.DestinationGroup == id && isSourceRetained(record) {
 			// The partition has left the destination since, which can no longer tell the source that.
@@ -121,17 +117,12 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 		if _, err := s.getGroup(record.Move.DestinationGroup); err != nil {
 			continue
 		}
-		response, _ := source.leader.GetOutgoingMove(
-			ctx,
-			&clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true},
-		)
+		response, _ := source.leader.GetOutgoingMove(ctx,
+			&clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true})
 		if outgoing := response.GetMove(); outgoing != nil && !outgoing.Delivered {
 			return bulkmoverpb.NewInvalid(
 				"group %d has not delivered the abort of move %d; repeat the command once group %d is available",
-				id,
-				record.Move.Id,
-				record.Move.DestinationGroup,
-			)
+				id, record.Move.Id, record.Move.DestinationGroup)
 		}
 	}
 	return nil
@@ -148,16 +139,10 @@ func (s *session) checkOwnsNothing(id uint64) error {
 		case s.outages.includes(id):
 			return bulkmoverpb.NewInvalid(
 				"%s. It still owns partition %q; start its nodes, or rebuild it as docs/lost-quorum.md describes",
-				s.outages.describeGroup(id),
-				name,
-			)
+				s.outages.describeGroup(id), name)
 		default:
-			return bulkmoverpb.NewInvalid(
-				"group %d still owns partition %q; run 'bulkmover group drain %d'",
-				id,
-				name,
-				id,
-			)
+			return bulkmoverpb.NewInvalid("group %d still owns partition %q; run 'bulkmover group drain %d'",
+				id, name, id)
 		}
 	}
 	return nil
@@ -188,9 +173,7 @@ func (s *session) newGroupInUseError(id uint64, record *clusterpb.MoveRecord) er
 	case move.Options.KeepSourceMs > 0:
 		return bulkmoverpb.NewInvalid(
 			"group %d retains the source copy of move %d; run 'bulkmover move finalize %[2]d'",
-			move.SourceGroup,
-			move.Id,
-		)
+			move.SourceGroup, move.Id)
 	default:
 		return bulkmoverpb.NewInvalid(
 			"group %d has not released the source copy of move %d; that needs its leader, "+

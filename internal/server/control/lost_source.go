@@ -105,9 +105,7 @@ func (s *session) abortWithoutSource(tracker *moveTracker) error {
 // deliverPendingAbort tells a source that has the partition of the abort, and the source then tells the
 // destination. If the source was rebuilt, it tells the destination itself, once the partition is dropped.
 func (s *session) deliverPendingAbort(
-	tracker *moveTracker,
-	record *clusterpb.MoveRecord,
-	spec *clusterpb.MoveSpec,
+	tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec,
 ) error {
 	receiver, command := tracker.source, newAbortCommand(spec, record.AbortReason)
 	if s.isDroppedSince(record.Move) {
@@ -143,10 +141,7 @@ func (s *session) checkNoPendingAbort(entry *clusterpb.DirectoryEntry) error {
 			!tracker.isSourceRebuilt {
 			return bulkmoverpb.NewUnavailable(
 				"group %d is unavailable: it has not confirmed the abort of move %d of partition %q",
-				record.Move.SourceGroup,
-				id,
-				entry.Name,
-			)
+				record.Move.SourceGroup, id, entry.Name)
 		}
 	}
 	return nil

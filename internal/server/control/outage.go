@@ -31,11 +31,8 @@ func (o outages) describeGroup(groupID uint64) string {
 	if !o.includes(groupID) {
 		return ""
 	}
-	return fmt.Sprintf(
-		"group %d is unavailable: no leader has answered for %s",
-		groupID,
-		time.Since(o[groupID]).Round(time.Second),
-	)
+	return fmt.Sprintf("group %d is unavailable: no leader has answered for %s",
+		groupID, time.Since(o[groupID]).Round(time.Second))
 }
 
 // describeMove names the outage that blocks move; "" if there is none.
@@ -55,10 +52,9 @@ func (s *session) watchOutages() {
 	for notify.Sleep(s.ctx, outageCheckInterval) == nil {
 		silenceStartTimes = s.findSilentGroups(silenceStartTimes)
 		latest := maps.Clone(silenceStartTimes)
-		maps.DeleteFunc(
-			latest,
-			func(_ uint64, startTime time.Time) bool { return time.Since(startTime) < minOutageDuration },
-		)
+		maps.DeleteFunc(latest, func(_ uint64, startTime time.Time) bool {
+			return time.Since(startTime) < minOutageDuration
+		})
 		s.mutex.Lock()
 		isChanged := !maps.Equal(s.outages, latest)
 		s.outages = latest

@@ -104,18 +104,14 @@ func (s *session) beginRestore(groupID uint64) error {
 	case len(incarnations) == 0:
 		return bulkmoverpb.NewInvalid("no running node of group %d reports an old disk", groupID)
 	case len(incarnations) > 1:
-		return bulkmoverpb.NewInvalid(
-			"the disks of group %d are from before and after a rebuild; use only one set",
-			groupID,
-		)
+		return bulkmoverpb.NewInvalid("the disks of group %d are from before and after a rebuild; use only one set",
+			groupID)
 	}
 	resetProgress(progress, slices.Collect(maps.Keys(incarnations))[0], restoreCount+1)
 	if err := s.saveProgress(progress); err != nil {
 		s.cancel()
-		return newOutcomeUnknown(
-			"the control group did not confirm the request, which may still take effect: %s",
-			getMessage(err),
-		)
+		return newOutcomeUnknown("the control group did not confirm the request, which may still take effect: %s",
+			getMessage(err))
 	}
 	s.witness.mutex.Lock()
 	defer s.witness.mutex.Unlock()

@@ -102,10 +102,8 @@ func (w *witness) recordStatus(status *bulkmoverpb.GroupStatus) {
 		for _, node := range status.Nodes {
 			if previous := progress.AcknowledgedStates[node.ReplicaId]; node.ReplicaId != 0 {
 				states[node.ReplicaId] = &clusterpb.AcknowledgedState{
-					Term: max(
-						previous.GetTerm(),
-						node.SyncedTerm,
-					), MatchIndex: max(previous.GetMatchIndex(), node.SyncedIndex),
+					Term:       max(previous.GetTerm(), node.SyncedTerm),
+					MatchIndex: max(previous.GetMatchIndex(), node.SyncedIndex),
 				}
 			}
 		}

@@ -81,9 +81,7 @@ func Run(ctx context.Context, config Config) error {
 
 // runOnce opens the node, serves, and closes it. The ports are bound first, so that a node that cannot
 // listen does not change its data directory.
-func runOnce(
-	ctx context.Context, config Config, beginShutdown context.CancelCauseFunc,
-) (err error) {
+func runOnce(ctx context.Context, config Config, beginShutdown context.CancelCauseFunc) (err error) {
 	credentials, err := config.loadCredentials()
 	if err != nil {
 		return err

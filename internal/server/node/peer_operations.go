@@ -17,8 +17,7 @@ func (s peerServer) GetNodeStatus(context.Context, *bulkmoverpb.Empty) (*bulkmov
 }
 
 func (s peerServer) OfferLeadership(
-	ctx context.Context,
-	request *bulkmoverpb.TransferLeaderRequest,
+	ctx context.Context, request *bulkmoverpb.TransferLeaderRequest,
 ) (*bulkmoverpb.Empty, error) {
 	return &bulkmoverpb.Empty{}, s.replica.OfferLeadership(ctx, request.NodeId)
 }

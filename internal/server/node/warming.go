@@ -44,10 +44,8 @@ func newCacheWarming(budget *resources.Budget, pool *transport.Pool) *cacheWarmi
 			Reads: warming.NewRecentReads(min(budget.MemoryBytes/256, maxRecentReadBytes)),
 			Send:  send,
 		},
-		loader: warming.NewLoader(
-			max(budget.MemoryBytes/2, budget.CacheBytes),
-			min(budget.ReadCount/2, maxWarmingWorkerCount),
-		),
+		loader: warming.NewLoader(max(budget.MemoryBytes/2, budget.CacheBytes),
+			min(budget.ReadCount/2, maxWarmingWorkerCount)),
 	}
 }
 
@@ -76,8 +74,7 @@ func (n *node) warmSuccessor(ctx context.Context, nodeID uint64, timeout time.Du
 }
 
 func (s peerServer) PrepareHandover(
-	ctx context.Context,
-	request *bulkmoverpb.TransferLeaderRequest,
+	ctx context.Context, request *bulkmoverpb.TransferLeaderRequest,
 ) (*bulkmoverpb.Empty, error) {
 	if !s.replica.GetLeadership().IsLeader {
 		return nil, s.replica.NewNotLeaderError()

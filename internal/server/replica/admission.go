@@ -86,10 +86,8 @@ func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAns
 			answers.absentNodeID = member.NodeId
 		}
 	}
-	answers.hasMajority = catalog.HasMajority(
-		members,
-		func(member *clusterpb.Member) bool { return hasAnswered[member.NodeId] },
-	)
+	answers.hasMajority = catalog.HasMajority(members,
+		func(member *clusterpb.Member) bool { return hasAnswered[member.NodeId] })
 	return answers
 }
 
@@ -108,10 +106,8 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 	case !isChecked && !hasControlCallEnded:
 		return "the control group has not answered", nil
 	case !isChecked && answers.absentNodeID != 0:
-		return fmt.Sprintf(
-			"neither the control group nor node %d answers, so an old disk could go unnoticed",
-			answers.absentNodeID,
-		), nil
+		return fmt.Sprintf("neither the control group nor node %d answers, so an old disk could go unnoticed",
+			answers.absentNodeID), nil
 	case r.getAppliedIndex() == 0 && initialMembers == nil:
 		return r.formGroup(members)
 	case !answers.hasMajority:
@@ -145,9 +141,7 @@ func (r *Replica) resumeLog(answers peerAnswers) (waitReason string, err error) 
 	if committedIndex := r.getWitnessedCommitIndex(); lastIndex < committedIndex {
 		waitReason = fmt.Sprintf(
 			"a disk of the group is old: the control group saw index %d committed, and the logs end at %d",
-			committedIndex,
-			lastIndex,
-		)
+			committedIndex, lastIndex)
 		r.control.fenceReason.Store(&waitReason)
 		return waitReason, nil
 	}
@@ -171,17 +165,13 @@ func (r *Replica) formGroup(seeds []*clusterpb.Member) (waitReason string, err e
 		replicaID := r.peers.getReplicaID()
 		if known := r.peers.getPeer(seed.NodeId); seed.NodeId != r.config.NodeID {
 			if !known.isLive || seed.NodeId < r.config.NodeID {
-				return fmt.Sprintf(
-					"a new group forms once all of its nodes are up; waiting for node %d",
-					seed.NodeId,
-				), nil
+				return fmt.Sprintf("a new group forms once all of its nodes are up; waiting for node %d",
+					seed.NodeId), nil
 			}
 			replicaID = known.status.ReplicaId
 		}
-		initialMembers = append(
-			initialMembers,
-			&clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true},
-		)
+		initialMembers = append(initialMembers,
+			&clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true})
 	}
 	slices.SortFunc(initialMembers, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
 	return "", r.bootstrap(initialMembers)

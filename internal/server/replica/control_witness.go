@@ -121,11 +121,8 @@ func checkStart(metadata *clusterpb.ReplicaMetadata, progress *clusterpb.GroupPr
 	case isMember:
 		return checkLogState(start, acknowledged, "the control group")
 	case progress.Incarnation == incarnation && start.MembersIndex > 0 && start.MembersIndex <= progress.MembersIndex:
-		return fmt.Errorf(
-			"%w: the control group knows that replica %x is no longer a member",
-			errLostState,
-			metadata.ReplicaId,
-		)
+		return fmt.Errorf("%w: the control group knows that replica %x is no longer a member",
+			errLostState, metadata.ReplicaId)
 	}
 	return nil
 }

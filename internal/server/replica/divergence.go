@@ -59,12 +59,8 @@ func (l *loop) checkAppliedTerm(index, leaderTerm uint64) error {
 	}
 	// Terms never fall along a log, which also bounds the term of a truncated entry.
 	if term, err := l.log.Term(index); leaderTerm > l.appliedTerm || err == nil && term != leaderTerm {
-		return fmt.Errorf(
-			"%w: the leader's entry %d has term %d, and this node has applied another",
-			errDiverged,
-			index,
-			leaderTerm,
-		)
+		return fmt.Errorf("%w: the leader's entry %d has term %d, and this node has applied another",
+			errDiverged, index, leaderTerm)
 	}
 	return nil
 }

@@ -104,10 +104,7 @@ func (c *StoreReplica) restoreMetadata(ctx context.Context, store *partition.Sto
 }
 
 func (s *Scrubber) restoreRange(
-	ctx context.Context,
-	local *StoreReplica,
-	store *partition.Store,
-	keyRange *clusterpb.KeyRange,
+	ctx context.Context, local *StoreReplica, store *partition.Store, keyRange *clusterpb.KeyRange,
 ) error {
 	restore := store.NewRestore(keyRange)
 	defer restore.Close()
@@ -161,10 +158,7 @@ type exporter struct {
 // fetchMissingRanges adds chunks until restore lacks nothing. A chunk ends before its exporter's first damaged block,
 // so the range is complete if each block is intact in some copy.
 func (s *Scrubber) fetchMissingRanges(
-	ctx context.Context,
-	local *StoreReplica,
-	restore *partition.Restore,
-	peers []exporter,
+	ctx context.Context, local *StoreReplica, restore *partition.Restore, peers []exporter,
 ) error {
 	exporters := append(peers, exporter{address: s.set.config.Address, storeID: local.id})
 	for missing := restore.ListMissingRanges(); len(missing) > 0; missing = restore.ListMissingRanges() {
@@ -174,12 +168,8 @@ func (s *Scrubber) fetchMissingRanges(
 		}
 		sources := local.listSourceExporters(ctx, s.findPartition(local.id))
 		if sourceErr := local.fetchChunk(ctx, restore, missing[0], sources); sourceErr != nil {
-			return fmt.Errorf(
-				"no replica has the records from key %q on: %w; the source of the last move: %w",
-				missing[0].Start,
-				err,
-				sourceErr,
-			)
+			return fmt.Errorf("no replica has the records from key %q on: %w; the source of the last move: %w",
+				missing[0].Start, err, sourceErr)
 		}
 		local.logger.Warn("no replica has a key range intact; it was fetched from the source of the last move")
 	}
@@ -189,13 +179,8 @@ func (s *Scrubber) fetchMissingRanges(
 // listPeerExporters returns the other members that have a usable and undisputed copy, the intact ones first.
 func (c *StoreReplica) listPeerExporters(ctx context.Context) (peers []exporter) {
 	for _, address := range c.set.group.GetPeers().ListAddresses() {
-		report, err := callPeer[*clusterpb.StoreReport](
-			ctx,
-			c.set,
-			address,
-			&clusterpb.WatchStoreRequest{StoreId: c.id},
-			peerCallTimeout,
-		)
+		report, err := callPeer[*clusterpb.StoreReport](ctx, c.set, address,
+			&clusterpb.WatchStoreRequest{StoreId: c.id}, peerCallTimeout)
 		if err != nil || report.State == nil || report.IsDisputed {
 			continue
 		}
@@ -233,10 +218,7 @@ func (c *StoreReplica) listSourceExporters(
 
 // fetchChunk adds the start of keyRange to restore, from the first of exporters that can read it.
 func (c *StoreReplica) fetchChunk(
-	ctx context.Context,
-	restore *partition.Restore,
-	keyRange *clusterpb.KeyRange,
-	exporters []exporter,
+	ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, exporters []exporter,
 ) error {
 	if len(exporters) == 0 {
 		return errors.New("no copy is reachable")
@@ -253,10 +235,7 @@ func (c *StoreReplica) fetchChunk(
 }
 
 func (c *StoreReplica) fetchChunkFrom(
-	ctx context.Context,
-	restore *partition.Restore,
-	keyRange *clusterpb.KeyRange,
-	from exporter,
+	ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, from exporter,
 ) error {
 	request := &clusterpb.ExportRequest{
 		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Range{Range: keyRange},
@@ -286,11 +265,8 @@ func (c *StoreReplica) fetchChunkFrom(
 	if from.activatedIndex != 0 {
 		// A reverse move changes the kept copy in place, and a lagging source replica has not reached the commit.
 		if summary := response.State.Summary; !summary.HasSameRecords(from.committedSummary) {
-			return fmt.Errorf(
-				"the copy has digest %s, and the move committed %s",
-				summary.FormatDigest(),
-				from.committedSummary.FormatDigest(),
-			)
+			return fmt.Errorf("the copy has digest %s, and the move committed %s",
+				summary.FormatDigest(), from.committedSummary.FormatDigest())
 		}
 		state = &clusterpb.StoreState{AppliedIndex: from.activatedIndex}
 	}
@@ -300,13 +276,8 @@ func (c *StoreReplica) fetchChunkFrom(
 // releaseChunkFile frees a restore's file in staging and at its exporter, which otherwise frees it after a timeout.
 func (c *StoreReplica) releaseChunkFile(ctx context.Context, address clusterpb.PeerAddress, file *clusterpb.File) {
 	c.set.config.Staging.MarkApplied(c.id, file)
-	_, _ = callPeer[*bulkmoverpb.Empty](
-		ctx,
-		c.set,
-		address,
-		&clusterpb.ReleaseExportRequest{File: file},
-		peerCallTimeout,
-	)
+	_, _ = callPeer[*bulkmoverpb.Empty](ctx, c.set, address,
+		&clusterpb.ReleaseExportRequest{File: file}, peerCallTimeout)
 }
 
 // callPeer sends request to the Peer service at address.

@@ -19,8 +19,7 @@ const (
 // waitForEntries returns the store's commands in (after, through], or false if the queue does not hold them all
 // within queueTimeout.
 func (c *StoreReplica) waitForEntries(
-	ctx context.Context,
-	after, through uint64,
+	ctx context.Context, after, through uint64,
 ) (entries []storemachine.Entry, isComplete bool) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()

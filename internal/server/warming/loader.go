@@ -52,11 +52,8 @@ func (l *Loader) GetLoadedBytes() uint64 { return l.loadedBytes.Load() }
 // RepeatReads loads the blocks that reads need from store, and charges those that were not cached to pacer.
 // totalReadCount is that of the request.
 func (l *Loader) RepeatReads(
-	ctx context.Context,
-	store *partition.Store,
-	reads *clusterpb.WarmCacheRequest_Reads,
-	totalReadCount uint64,
-	pacer pacing.Pacer,
+	ctx context.Context, store *partition.Store, reads *clusterpb.WarmCacheRequest_Reads,
+	totalReadCount uint64, pacer pacing.Pacer,
 ) error {
 	if len(reads.Keys) != len(reads.ScannedBytes) || uint64(len(reads.Keys)) > totalReadCount {
 		return bulkmoverpb.NewInvalid("the request has %d keys, %d scanned_bytes and a total_read_count of %d",

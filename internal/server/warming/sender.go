@@ -42,9 +42,7 @@ func (s *Sender) sendReads(
 		return nil
 	}
 	// If ctx ends first, the partitions with the most reads are warm.
-	slices.SortStableFunc(
-		request.Reads,
-		func(a, b *clusterpb.WarmCacheRequest_Reads) int { return len(b.Keys) - len(a.Keys) },
-	)
+	slices.SortStableFunc(request.Reads,
+		func(a, b *clusterpb.WarmCacheRequest_Reads) int { return len(b.Keys) - len(a.Keys) })
 	return s.Send(ctx, address, request)
 }

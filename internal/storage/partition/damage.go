@@ -100,10 +100,9 @@ func (s *Store) ListDamage() (Damage, error) {
 	}
 	var damage Damage
 	isLive := map[uint64]bool{}
-	slices.SortFunc(
-		tables,
-		func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) },
-	)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int {
+		return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey)
+	})
 	// runStart is the first key of the consecutive damaged tables so far, and runBytes their size.
 	var runStart []byte
 	var runBytes uint64
@@ -122,10 +121,8 @@ func (s *Store) ListDamage() (Damage, error) {
 			runStart, runBytes = decodeDataKey(table.Smallest.UserKey), 0
 		}
 		runBytes += table.Size
-		damage.Ranges = keyrange.Add(
-			damage.Ranges,
-			&clusterpb.KeyRange{Start: runStart, End: getNextKey(decodeDataKey(table.Largest.UserKey))},
-		)
+		damage.Ranges = keyrange.Add(damage.Ranges,
+			&clusterpb.KeyRange{Start: runStart, End: getNextKey(decodeDataKey(table.Largest.UserKey))})
 	}
 	s.damagedTables.mutex.Lock()
 	defer s.damagedTables.mutex.Unlock()

@@ -63,9 +63,7 @@ func (c *resultCache) findResult(
 
 // addResults adds the committed results of one batch, which have consecutive positions up to end.
 func (c *resultCache) addResults(
-	part *cachedResults,
-	end uint64,
-	outcomes map[storemachine.WriteID]storemachine.Outcome,
+	part *cachedResults, end uint64, outcomes map[storemachine.WriteID]storemachine.Outcome,
 ) {
 	if len(outcomes) == 0 {
 		return

@@ -79,9 +79,8 @@ func (v *View) readResults(from, through uint64) ([]storemachine.StoredResult, e
 		return true, nil
 	})
 	if err == nil && uint64(len(newestFirst)) != through-from {
-		err = v.store.classifyError(
-			fmt.Errorf("%w: it has %d write results in (%d, %d]", ErrDamaged, len(newestFirst), from, through),
-		)
+		err = v.store.classifyError(fmt.Errorf("%w: it has %d write results in (%d, %d]",
+			ErrDamaged, len(newestFirst), from, through))
 	}
 	slices.Reverse(newestFirst)
 	return newestFirst, err
@@ -123,11 +122,8 @@ func (s *Store) newResultFinder(writes []IndexedWrite) resultFinder {
 
 func (f *resultFinder) findResult(id storemachine.WriteID) (outcome storemachine.Outcome, isFound bool, err error) {
 	s := f.store
-	outcome, isFound, cachedFrom := s.engine.results.findResult(
-		&s.cachedResults,
-		s.GetState().Summary.Results.GetEnd(),
-		id,
-	)
+	outcome, isFound, cachedFrom := s.engine.results.findResult(&s.cachedResults,
+		s.GetState().Summary.Results.GetEnd(), id)
 	if isFound || id.Position >= cachedFrom {
 		return outcome, isFound, nil
 	}
@@ -179,13 +175,8 @@ func (w *resultWriter) AddResult(result storemachine.StoredResult) error {
 	if w.uncommitted != nil {
 		w.uncommitted[result.ID] = result.Outcome
 	}
-	w.segment, w.lastPosition = appendToSegment(
-		w.segment,
-		result,
-	), result.Position
-	if len(
-		w.segment,
-	) >= maxSegmentBytes {
+	w.segment, w.lastPosition = appendToSegment(w.segment, result), result.Position
+	if len(w.segment) >= maxSegmentBytes {
 		return w.writeSegment()
 	}
 	return nil

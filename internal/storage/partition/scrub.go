@@ -84,9 +84,7 @@ func (s *Store) loadScrubProgress() {
 	}
 	defer file.Close()
 	var stored ScrubProgress
-	if content, err := io.ReadAll(
-		file,
-	); err == nil && json.Unmarshal(content, &stored) == nil &&
+	if content, err := io.ReadAll(file); err == nil && json.Unmarshal(content, &stored) == nil &&
 		stored.FormatVersion == scrubFormatVersion {
 		s.scrub.progress.Store(&stored)
 	}

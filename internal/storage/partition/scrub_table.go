@@ -109,11 +109,8 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 			return err
 		}
 		if !hasValidChecksum(content) {
-			return fmt.Errorf(
-				"the block of %d bytes at offset %d does not match its checksum",
-				handle.Length,
-				handle.Offset,
-			)
+			return fmt.Errorf("the block of %d bytes at offset %d does not match its checksum",
+				handle.Length, handle.Offset)
 		}
 	}
 	return nil
