@@ -10,8 +10,9 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
@@ -37,7 +38,7 @@ func getExportKey(file *clusterpb.File) exportKey {
 
 type exportedFile struct {
 	key    exportKey
-	buffer *partition.Buffer
+	buffer *move.Buffer
 	// budget is charged the buffer's size.
 	budget *exportBudget
 	// referenceCount counts the unreleased exports with this content.
@@ -111,7 +112,7 @@ func (e *Exports) isClosed() bool {
 // the budget, so that a waiting export pins no snapshot; openView must wait for request.MinIndex.
 // A file that is not inline is held until Release, or until it has had no reader for 5 seconds.
 func (e *Exports) Export(
-	ctx context.Context, request *clusterpb.ExportRequest, openView func() (*partition.View, error), pacer pacing.Pacer,
+	ctx context.Context, request *clusterpb.ExportRequest, openView func() (move.View, error), pacer pacing.Pacer,
 ) (*clusterpb.ExportResponse, error) {
 	budget, maxBytes := &e.changeBudget, uint64(transfer.MaxChangeFileBytes)
 	if request.GetChanges() == nil {
@@ -190,8 +191,8 @@ func (e *Exports) releaseChunkBytes(byteCount int64) {
 
 // buildExport returns a buffer only if it succeeds and the transfer has a file that is not inline.
 func buildExport(
-	ctx context.Context, request *clusterpb.ExportRequest, maxBytes int, openView func() (*partition.View, error), pacer pacing.Pacer,
-) (*clusterpb.ExportResponse, *partition.Buffer, error) {
+	ctx context.Context, request *clusterpb.ExportRequest, maxBytes int, openView func() (move.View, error), pacer pacing.Pacer,
+) (*clusterpb.ExportResponse, *move.Buffer, error) {
 	if request.Kind == nil {
 		return nil, nil, fmt.Errorf("the export request for store %d has neither a range nor changes", request.StoreId)
 	}
@@ -204,10 +205,13 @@ func buildExport(
 	if state.AppliedIndex < request.MinIndex {
 		return nil, nil, fmt.Errorf("store %d is at index %d, below min_index %d", request.StoreId, state.AppliedIndex, request.MinIndex)
 	}
-	var buffer *partition.Buffer
+	var buffer *move.Buffer
 	exported := &clusterpb.Transfer{}
 	if changes := request.GetChanges(); changes != nil {
 		exported.Changes, buffer, err = view.ExportChanges(ctx, changes, maxBytes, pacer)
+		if buffer != nil && buffer.Size() <= move.MaxInlineBytes {
+			exported.Changes.File.InlineData, buffer = buffer.TakeBytes(), nil
+		}
 	} else {
 		exported.Chunks = make([]*clusterpb.Chunk, 1)
 		exported.Chunks[0], buffer, err = view.ExportChunk(ctx, request.GetRange(), maxBytes, pacer)
@@ -215,7 +219,7 @@ func buildExport(
 			exported.Chunks[0].File.InlineData, buffer = buffer.TakeBytes(), nil
 		}
 	}
-	if errors.Is(err, partition.ErrBelowFloor) {
+	if errors.Is(err, storemachine.ErrBelowFloor) {
 		return &clusterpb.ExportResponse{State: state}, nil, nil
 	}
 	if err != nil {
@@ -226,7 +230,7 @@ func buildExport(
 }
 
 // holdFile takes ownership of buffer. It requires e.mutex.
-func (e *Exports) holdFile(key exportKey, buffer *partition.Buffer, budget *exportBudget) {
+func (e *Exports) holdFile(key exportKey, buffer *move.Buffer, budget *exportBudget) {
 	held := e.files[key]
 	if held == nil {
 		held = &exportedFile{key: key, buffer: buffer, budget: budget}

@@ -18,6 +18,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/transfer"
@@ -72,7 +73,7 @@ func newChangesExportRequest(from uint64) *clusterpb.ExportRequest {
 
 func (f *exportFixture) runExport(request *clusterpb.ExportRequest) *clusterpb.ExportResponse {
 	f.t.Helper()
-	response, err := f.Export(f.t.Context(), request, f.store.NewView, pacing.Unlimited{})
+	response, err := f.Export(f.t.Context(), request, f.openView, pacing.Unlimited{})
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -147,7 +148,7 @@ func TestExportsHandleRequestVariants(t *testing.T) {
 		}
 		request.MinIndex = 21
 		for _, request := range []*clusterpb.ExportRequest{request, {}} {
-			if _, err := f.Export(t.Context(), request, f.store.NewView, pacing.Unlimited{}); err == nil {
+			if _, err := f.Export(t.Context(), request, f.openView, pacing.Unlimited{}); err == nil {
 				t.Errorf("Export(%v) succeeded", request)
 			}
 		}
@@ -160,7 +161,7 @@ func TestExportsWaitForBudgetInPriorityOrder(t *testing.T) {
 		errNoView := errors.New("no view")
 		startExport := func(ctx context.Context, name string, priority clusterpb.Priority) {
 			go func() {
-				_, err := f.Export(ctx, newChunkExportRequest(priority), func() (*partition.View, error) {
+				_, err := f.Export(ctx, newChunkExportRequest(priority), func() (move.View, error) {
 					admitted <- name
 					<-finish
 					return nil, errNoView
@@ -211,3 +212,5 @@ func TestExportsWaitForBudgetInPriorityOrder(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func (f *exportFixture) openView() (move.View, error) { return f.store.NewView() }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
@@ -96,7 +97,7 @@ func (c *StoreReplica) getStagedPath(file *clusterpb.File) string {
 
 // discardDamagedFile removes the file that err blames, if any, so that it is fetched again.
 func (c *StoreReplica) discardDamagedFile(err error) error {
-	var fileError *partition.FileError
+	var fileError *move.FileError
 	if !errors.As(err, &fileError) {
 		return err
 	}

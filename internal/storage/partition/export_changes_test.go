@@ -63,8 +63,8 @@ func TestBacklogWithoutRewritesIsNotReadToItsEnd(t *testing.T) {
 	defer view.Close()
 	batch, _, err := view.ExportChanges(t.Context(), &clusterpb.ExportRequest_Changes{From: 1}, 1000, counter)
 	requireNoError(t, err)
-	if batch.Through != 2 || counter.byteCount > 2*lookaheadAllowanceBytes {
+	if batch.Through != 2 || counter.byteCount > 2*storemachine.LookaheadAllowanceBytes {
 		t.Errorf("the batch ends at index %d and read %d bytes; expected index 2 and at most %d",
-			batch.Through, counter.byteCount, 2*lookaheadAllowanceBytes)
+			batch.Through, counter.byteCount, 2*storemachine.LookaheadAllowanceBytes)
 	}
 }

@@ -6,17 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
-
-// recordOverheadBytes is an upper estimate of what a table adds to the key and value of a record.
-const recordOverheadBytes = 16
 
 // maxCompressionFactor bounds a chunk's keys and values relative to the limit on its file, and so the time for
 // which its export holds a snapshot.
@@ -27,29 +25,22 @@ const maxCompressionFactor = 8
 // is nil if the range has no record; otherwise the caller must release it.
 func (v *View) ExportChunk(
 	ctx context.Context, keyRange *clusterpb.KeyRange, maxBytes int, pacer pacing.Pacer,
-) (*clusterpb.Chunk, *Buffer, error) {
-	keyRange = &clusterpb.KeyRange{Start: keyRange.GetStart(), End: keyRange.GetEnd()}
-	if v.state.Repair != nil {
-		return nil, nil, fmt.Errorf("export chunk: %w", storemachine.ErrUnderRepair)
-	}
-	if keyrange.IsEmpty(keyRange) || !keyrange.Contains(v.state.Coverage, keyRange) {
-		return nil, nil, fmt.Errorf("export [%q, %q) at index %d: %w",
-			keyRange.Start, keyRange.End, v.state.AppliedIndex, storemachine.ErrNotCovered)
-	}
-	builder := v.store.engine.newTableBuilder()
-	defer builder.discard()
-	recordCount, err := v.copyRecords(builder, keyRange, maxBytes, &pacingMeter{ctx: ctx, pacer: pacer})
+) (*clusterpb.Chunk, *move.Buffer, error) {
+	chunk, err := storemachine.NewChunk(v.state, keyRange)
 	if err != nil {
 		return nil, nil, err
 	}
-	chunk := &clusterpb.Chunk{
-		Range: keyRange, SnapshotIndex: v.state.AppliedIndex, Summary: &clusterpb.Summary{},
-		AddsSnapshotBound: true, SnapshotBoundLimit: storemachine.NewSnapshotBoundLimit(),
+	v.store.deferral.renewAt(time.Now())
+	builder := v.store.engine.newTableBuilder()
+	defer builder.discard()
+	recordCount, err := v.copyRecords(builder, chunk.Range, maxBytes, &pacingMeter{ctx: ctx, pacer: pacer})
+	if err != nil {
+		return nil, nil, err
 	}
 	if recordCount == 0 {
 		return chunk, nil, nil
 	}
-	var buffer *Buffer
+	var buffer *move.Buffer
 	if chunk.File, buffer, err = builder.finish(); err != nil {
 		return nil, nil, err
 	}
@@ -59,7 +50,7 @@ func (v *View) ExportChunk(
 	})
 	if err != nil {
 		buffer.Release()
-		return nil, nil, fmt.Errorf("read back chunk [%q, %q): %w", keyRange.Start, keyRange.End, err)
+		return nil, nil, fmt.Errorf("read back chunk [%q, %q): %w", chunk.Range.Start, chunk.Range.End, err)
 	}
 	return chunk, buffer, nil
 }
@@ -74,8 +65,8 @@ func (v *View) copyRecords(
 	var lastKey []byte
 	err = v.scanUncached(newDataBounds(keyRange.Start, keyRange.End), meter, func(dataKey, value []byte) (bool, error) {
 		recordBytes := len(dataKey) + len(value)
-		if sizeBound += recordBytes + recordOverheadBytes; sizeBound > maxBytes {
-			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + recordOverheadBytes
+		if sizeBound += recordBytes + storemachine.RecordOverheadBytes; sizeBound > maxBytes {
+			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + storemachine.RecordOverheadBytes
 		}
 		if logicalBytes += recordBytes; recordCount > 0 &&
 			(sizeBound > maxBytes || logicalBytes/maxCompressionFactor > maxBytes) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/move"
 )
 
 // retryDelay separates the attempts of a failing flush, compaction or manifest write.
@@ -49,10 +50,10 @@ func (s *Store) markDamaged(cause error) {
 	}
 }
 
-// classifyError records a corruption error, and makes it match ErrRangeDamaged or ErrDamaged. A *FileError
+// classifyError records a corruption error, and makes it match ErrRangeDamaged or ErrDamaged. A *move.FileError
 // concerns a transfer file, not the store.
 func (s *Store) classifyError(err error) error {
-	if _, isFileError := errors.AsType[*FileError](err); err == nil || isFileError {
+	if _, isFileError := errors.AsType[*move.FileError](err); err == nil || isFileError {
 		return err
 	}
 	switch {

@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/move"
 )
 
 // damages maps a name to a function that returns damaged content, or nil for a missing file.
@@ -58,7 +60,7 @@ func damageFile(t *testing.T, fs vfs.FS, path string, damage func([]byte) []byte
 func TestDamagedTransferFileChangesNothing(t *testing.T) {
 	source, random := newSource(t), newRandom(1)
 	source.writeRandom(random, 30)
-	source.write(newPut("large", generateBytes(random, MaxInlineBytes)))
+	source.write(newPut("large", generateBytes(random, move.MaxInlineBytes)))
 	part := mergeExports(source.exportChunk(newRange("", "m"), 1<<20), source.exportChunk(newRange("m", ""), 1<<20),
 		source.exportChanges(1, 0, 4<<20))
 	for name, damage := range damages {
@@ -70,15 +72,15 @@ func TestDamagedTransferFileChangesNothing(t *testing.T) {
 				damageFile(t, destination.fs, getStagedPath(file), damage)
 				err := copyVerifiedFile(io.Discard, destination.fs, getStagedPath(file), file)
 				if err != nil {
-					err = &FileError{File: file, Err: err}
+					err = &move.FileError{File: file, Err: err}
 				}
 				// Only staging's checksum covers the inner blocks of a chunk.
 				if name != "middle-byte" || file == part.transfer.Changes.File {
 					err = destination.ApplyTransfer(2, part.transfer, getStagedPath)
 				}
-				if fileError, _ := errors.AsType[*FileError](err); fileError == nil || fileError.File != file ||
+				if fileError, _ := errors.AsType[*move.FileError](err); fileError == nil || fileError.File != file ||
 					destination.IsDamaged() {
-					t.Fatalf("error is %v and IsDamaged is %t, expected only a FileError for %v",
+					t.Fatalf("error is %v and IsDamaged is %t, expected only a move.FileError for %v",
 						err, destination.IsDamaged(), file)
 				}
 				requireEqualMessages(t, destination.GetState(), state)
@@ -96,9 +98,9 @@ func TestChunkWithKeysOutsideItsRangeIsRefused(t *testing.T) {
 	destination, part := newDestination(source), source.exportChunk(newRange("", ""), 1<<20)
 	part.transfer.Chunks[0].Range = newRange("", "z")
 	destination.stageFiles(part)
-	if _, isFileError := errors.AsType[*FileError](destination.ApplyTransfer(2, part.transfer,
+	if _, isFileError := errors.AsType[*move.FileError](destination.ApplyTransfer(2, part.transfer,
 		getStagedPath)); !isFileError {
-		t.Error("ApplyTransfer returned no FileError")
+		t.Error("ApplyTransfer returned no move.FileError")
 	}
 }
 

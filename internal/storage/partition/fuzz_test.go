@@ -13,6 +13,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -65,8 +66,8 @@ func FuzzReadChanges(f *testing.F) {
 			ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(len(content)), InlineData: content,
 		}
 		_, err := source.readFileContent(file, keyrange.NewFull(), getStagedPath)
-		if _, isFileError := errors.AsType[*FileError](err); err != nil && !isFileError {
-			t.Errorf("error %v is not a FileError", err)
+		if _, isFileError := errors.AsType[*move.FileError](err); err != nil && !isFileError {
+			t.Errorf("error %v is not a move.FileError", err)
 		}
 	})
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
@@ -212,7 +213,7 @@ type exported struct {
 	files    map[string][]byte
 }
 
-func newExported(t testing.TB, transfer *clusterpb.Transfer, file *clusterpb.File, buffer *Buffer) exported {
+func newExported(t testing.TB, transfer *clusterpb.Transfer, file *clusterpb.File, buffer *move.Buffer) exported {
 	result := exported{transfer, map[string][]byte{}}
 	if buffer != nil {
 		defer buffer.Release()
@@ -256,6 +257,9 @@ func (s *testStore) exportRequestedChanges(request *clusterpb.ExportRequest_Chan
 	defer view.Close()
 	batch, buffer, err := view.ExportChanges(s.t.Context(), request, maxBytes, unpaced)
 	requireNoError(s.t, err)
+	if buffer != nil && buffer.Size() <= move.MaxInlineBytes {
+		batch.File.InlineData, buffer = buffer.TakeBytes(), nil
+	}
 	return newExported(s.t, &clusterpb.Transfer{Changes: batch}, batch.File, buffer)
 }
 

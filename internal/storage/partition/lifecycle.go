@@ -2,11 +2,12 @@ package partition
 
 import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // ApplyCommand applies the store command at index. It waits for no file and discards a write's result.
-func (s *Store) ApplyCommand(index uint64, command *clusterpb.Command, path PathFunc) error {
+func (s *Store) ApplyCommand(index uint64, command *clusterpb.Command, path move.PathFunc) error {
 	switch kind := command.GetKind().(type) {
 	case *clusterpb.Command_Write:
 		_, err := s.ApplyWrites([]IndexedWrite{{Index: index, Write: kind.Write}})

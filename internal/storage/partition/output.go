@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"sync"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -9,6 +11,12 @@ const (
 	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
+
+const bufferBlockBytes = 256 << 10
+
+type bufferBlock [bufferBlockBytes]byte
+
+var bufferBlockPool = sync.Pool{New: func() any { return new(bufferBlock) }}
 
 // outputFS keeps flushes and compactions from filling the disk's queue ahead of the log's syncs.
 type outputFS struct {

@@ -20,6 +20,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/staging"
 )
 
@@ -247,7 +248,7 @@ func (r *powerLossRun) runMove() {
 	r.commitTransfer(exportChunk("m", "n"), firstChunk)
 	r.truncateLog()
 	r.commitTransfer(exportChunk("n", "\xff")) // Holds no record.
-	r.commitTransfer(exportNewChanges(newPut("b", generateBytes(random, MaxInlineBytes))))
+	r.commitTransfer(exportNewChanges(newPut("b", generateBytes(random, move.MaxInlineBytes))))
 	changes := exportNewChanges(newDelete("b"))
 	r.commitTransfer(exportChunk("", "\x01"), changes)
 	r.peer.requireContent(source.model)
@@ -331,7 +332,7 @@ func TestPowerLossDuringRepair(t *testing.T) {
 			requireNoError(t, node.BeginRepair(node.getIndex()))
 			for _, keyRange := range []*clusterpb.KeyRange{newRange("m", ""), newRange("", "m")} {
 				run.applyRepair(peer.exportChunk(keyRange, 1<<20))
-				peer.write(append(generateMutations(random), newPut("large", generateBytes(random, MaxInlineBytes)))...)
+				peer.write(append(generateMutations(random), newPut("large", generateBytes(random, move.MaxInlineBytes)))...)
 				run.applyRepair(peer.exportChanges(node.GetState().Repair.ChangesThrough, 0, 1<<20))
 			}
 			requireNoError(t, node.FinishRepair(peer.GetState()))

@@ -17,15 +17,13 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // ingestFilePrefix begins the names of the temporary inputs of an ingest in the store's directory.
 const ingestFilePrefix = "ingest-"
-
-// PathFunc returns the path of a staged file. The store hard-links the file and leaves it in place.
-type PathFunc func(*clusterpb.File) string
 
 // ListNeededFiles returns the staged files that applying transfer now would open.
 func (s *Store) ListNeededFiles(transfer *clusterpb.Transfer) []*clusterpb.File {
@@ -35,10 +33,10 @@ func (s *Store) ListNeededFiles(transfer *clusterpb.Transfer) []*clusterpb.File 
 // ApplyTransfer applies the log entry at index: the chunks and the change batch of transfer that
 // the move's checkpoint accepts. Rejected parts are no-ops.
 //
-// A missing or damaged file gives a *FileError and changes nothing. A change batch is verified in
+// A missing or damaged file gives a *move.FileError and changes nothing. A change batch is verified in
 // full. Of a chunk only the size, the table structure and the key bounds are checked, because
 // staging has verified its checksum.
-func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path PathFunc) error {
+func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path move.PathFunc) error {
 	return s.runMutation(func(state *clusterpb.StoreState) error {
 		if err := storemachine.CheckNextIndex(state, index); err != nil {
 			return err
@@ -49,7 +47,7 @@ func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path P
 
 // ApplyRepair is ApplyTransfer for the repair's checkpoint. The applied index does not change. A store under repair
 // cannot restore a key range, so a damaged table gives ErrDamaged.
-func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
+func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path move.PathFunc) error {
 	err := s.runMutation(func(state *clusterpb.StoreState) error {
 		if state.Repair == nil {
 			return storemachine.ErrNoRepair
@@ -66,7 +64,7 @@ func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path PathFunc) error {
 // the applied index. A replay after the first alone rejects the chunks as covered, and applies the
 // change batch.
 func (s *Store) applyTransfer(
-	state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path PathFunc,
+	state *clusterpb.StoreState, index uint64, transfer *clusterpb.Transfer, path move.PathFunc,
 ) error {
 	s.deferral.renewAt(time.Now())
 	accepted, state := storemachine.PlanTransfer(state, transfer)
@@ -121,14 +119,14 @@ type fileContent struct {
 
 // readFileContent verifies a file, which may be nil, and returns its results and its mutations in coverage.
 func (s *Store) readFileContent(
-	file *clusterpb.File, coverage keyrange.Set, path PathFunc,
+	file *clusterpb.File, coverage keyrange.Set, path move.PathFunc,
 ) (content fileContent, _ error) {
 	if file == nil {
 		return content, nil
 	}
 	encoded, err := readVerifiedFile(s.engine.fs, file, path)
 	if err != nil {
-		return content, &FileError{File: file, Err: err}
+		return content, &move.FileError{File: file, Err: err}
 	}
 	visitSegment := func(segment []byte) (err error) {
 		content.results, err = decodeSegment(nil, segment)
@@ -142,12 +140,12 @@ func (s *Store) readFileContent(
 			}
 		})
 	if err != nil {
-		return content, &FileError{File: file, Err: err}
+		return content, &move.FileError{File: file, Err: err}
 	}
 	return content, nil
 }
 
-func readVerifiedFile(fs vfs.FS, file *clusterpb.File, path PathFunc) ([]byte, error) {
+func readVerifiedFile(fs vfs.FS, file *clusterpb.File, path move.PathFunc) ([]byte, error) {
 	if !file.NeedsStaging() {
 		return file.InlineData, compareChecksum(xxh3.Hash128(file.InlineData), file)
 	}
@@ -158,7 +156,7 @@ func readVerifiedFile(fs vfs.FS, file *clusterpb.File, path PathFunc) ([]byte, e
 
 // writeChunks is ingestChunks for inline files: their records go through the memtable.
 func (s *Store) writeChunks(
-	chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc,
+	chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path move.PathFunc,
 ) (isWritten bool, err error) {
 	batch := s.database.NewBatch()
 	defer batch.Close()
@@ -181,7 +179,7 @@ func (s *Store) writeChunks(
 // ingestChunks ingests the files of chunks together with state. If no chunk has a file, it does
 // nothing and returns false.
 func (s *Store) ingestChunks(
-	chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc,
+	chunks []*clusterpb.Chunk, state *clusterpb.StoreState, path move.PathFunc,
 ) (isIngested bool, err error) {
 	fs := s.engine.fs
 	var inputs []string
@@ -197,14 +195,14 @@ func (s *Store) ingestChunks(
 		}
 		stagedPath, input := path(chunk.File), s.getIngestPath(len(inputs))
 		if err := s.checkChunkFile(stagedPath, chunk); err != nil {
-			return false, &FileError{File: chunk.File, Err: err}
+			return false, &move.FileError{File: chunk.File, Err: err}
 		}
 		if err := ignoreNotExist(fs.Remove(input)); err != nil {
 			return false, err
 		}
 		if err := vfs.LinkOrCopy(fs, stagedPath, input); err != nil {
 			if ignoreNotExist(err) == nil {
-				return false, &FileError{File: chunk.File, Err: err}
+				return false, &move.FileError{File: chunk.File, Err: err}
 			}
 			return false, err
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
@@ -122,7 +123,7 @@ func (r *Restore) findPart(key []byte) *restorePart {
 
 // AddChunk adds a chunk within the missing ranges, whose records are those of this group's store in state. It copies
 // the file, because a staged file with the same checksum can be a hard link to the damaged table.
-func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, path PathFunc) error {
+func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, path move.PathFunc) error {
 	if keyrange.IsEmpty(chunk.Range) || !keyrange.Contains(r.ListMissingRanges(), chunk.Range) {
 		return fmt.Errorf(
 			"chunk [%q, %q) is outside the ranges that the restore lacks",
@@ -139,7 +140,7 @@ func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, 
 		part.path = partPath
 		copyErr := copyVerifiedFile(file, r.store.engine.fs, path(chunk.File), chunk.File)
 		if err := errors.Join(copyErr, file.Sync(), file.Close()); err != nil {
-			return &FileError{File: chunk.File, Err: err}
+			return &move.FileError{File: chunk.File, Err: err}
 		}
 	}
 	r.parts = append(r.parts, part)
@@ -206,7 +207,7 @@ func (r *Restore) collectChangedKeys() error {
 			"update a chunk from index %d with floor %d: %w",
 			minIndex,
 			view.state.ChangeIndexFloor,
-			ErrBelowFloor,
+			storemachine.ErrBelowFloor,
 		)
 	}
 	meter := &pacingMeter{ctx: context.Background(), pacer: pacing.Unlimited{}}

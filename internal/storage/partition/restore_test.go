@@ -11,6 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // damagedKeyIndex is in the second block of the fourth table.
@@ -220,7 +221,7 @@ func TestChunkOlderThanTheChangeIndexIsRefused(t *testing.T) {
 	restore := store.fetchRange(store.damageRecord(damagedKeyIndex), replicas[1])
 	store.write(newDelete(formatKey(damagedKeyIndex + 30)))
 	requireNoError(t, store.ResetMetadata())
-	requireError(t, restore.Apply(), ErrBelowFloor)
+	requireError(t, restore.Apply(), storemachine.ErrBelowFloor)
 }
 
 func TestDamagedMetadataIsRewrittenFromMemory(t *testing.T) {
@@ -233,7 +234,7 @@ func TestDamagedMetadataIsRewrittenFromMemory(t *testing.T) {
 	}
 	requireNoError(t, store.ResetMetadata())
 	store.requireIntact(store.model)
-	requireError(t, store.tryExportChanges(1), ErrBelowFloor)
+	requireError(t, store.tryExportChanges(1), storemachine.ErrBelowFloor)
 }
 
 func TestReplacementHidesNoRecordFromConcurrentReads(t *testing.T) {

@@ -184,7 +184,7 @@ func TestChangeIndexIsTrimmedAndRefusesIndexesBelowItsFloor(t *testing.T) {
 		t.Errorf("the change index holds %d bytes with limit %d and state %v", storedBytes, minChangeIndexBytes, state)
 	}
 	requireNoError(t, source.tryExportChanges(state.ChangeIndexFloor))
-	requireError(t, source.tryExportChanges(state.ChangeIndexFloor-1), ErrBelowFloor)
+	requireError(t, source.tryExportChanges(state.ChangeIndexFloor-1), storemachine.ErrBelowFloor)
 }
 
 func TestCheckpointBehindExportIndexIsNotComparable(t *testing.T) {
@@ -236,7 +236,7 @@ func TestRepairAdoptsPeerStateAndRaisesFloor(t *testing.T) {
 	follower.catchUp(peer)
 	requireNoError(t, follower.FinishRepair(peer.GetState()))
 	requireEqualMessages(t, follower.GetState().Move, peer.GetState().Move)
-	requireError(t, follower.tryExportChanges(peer.getIndex()-1), ErrBelowFloor)
+	requireError(t, follower.tryExportChanges(peer.getIndex()-1), storemachine.ErrBelowFloor)
 	requireNoError(t, follower.tryExportChanges(peer.getIndex()))
 	follower.catchUp(source)
 	follower.requireContent(source.model)

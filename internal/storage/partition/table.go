@@ -15,9 +15,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move"
 )
 
-// tableBuilder writes an SSTable into a Buffer. Its owner must call discard, also after finish.
+// tableBuilder writes an SSTable into a move.Buffer. Its owner must call discard, also after finish.
 type tableBuilder struct {
 	// writer is nil once it has been closed.
 	writer *sstable.Writer
@@ -25,14 +26,10 @@ type tableBuilder struct {
 }
 
 // tableOutput is the objstorage.Writable of a tableBuilder.
-type tableOutput struct {
-	buffer *Buffer
-	hasher *xxh3.Hasher
-}
+type tableOutput struct{ buffer *move.Buffer }
 
 func (o tableOutput) Write(data []byte) error {
-	o.buffer.appendBytes(data)
-	_, err := o.hasher.Write(data)
+	_, err := o.buffer.Write(data)
 	return err
 }
 
@@ -40,22 +37,19 @@ func (tableOutput) Finish() error { return nil }
 func (tableOutput) Abort()        {}
 
 func (e *Engine) newTableBuilder() *tableBuilder {
-	output := tableOutput{buffer: &Buffer{}, hasher: xxh3.New()}
+	output := tableOutput{&move.Buffer{}}
 	return &tableBuilder{writer: sstable.NewWriter(output, e.writerOptions), output: output}
 }
 
 // finish completes the table and passes the ownership of its buffer to the caller.
-func (b *tableBuilder) finish() (*clusterpb.File, *Buffer, error) {
+func (b *tableBuilder) finish() (*clusterpb.File, *move.Buffer, error) {
 	writer, buffer := b.writer, b.output.buffer
 	b.writer = nil
 	if err := writer.Close(); err != nil {
 		buffer.Release()
 		return nil, nil, fmt.Errorf("finish table: %w", err)
 	}
-	checksum := b.output.hasher.Sum128()
-	return &clusterpb.File{
-		ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(buffer.Size()),
-	}, buffer, nil
+	return buffer.DescribeFile(), buffer, nil
 }
 
 // discard releases an unfinished table.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -32,9 +31,8 @@ func (s *Store) NewView() (*View, error) { return s.newView(false) }
 
 // NewExportView returns a view whose point reads stop at the newest level that has the key, where a
 // seek reads a block of the bottom level too. Opening and closing it take the database's mutex.
-// It defers the store's compactions.
+// An export from it defers the store's compactions.
 func (s *Store) NewExportView() (*View, error) {
-	s.deferral.renewAt(time.Now())
 	return s.newView(true)
 }
 

@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"cmp"
-	"fmt"
+	"encoding/binary"
+	"errors"
+	"slices"
 	"sort"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
-	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
@@ -72,30 +74,28 @@ func (s *store) splitRange(keyRange *clusterpb.KeyRange) (ranges []*clusterpb.Ke
 	return ranges
 }
 
-// exportTransfer models transfer.Exports.Export on a view of the store's present state.
+// exportTransfer is the simulator's move.View, for the store's present state.
 func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.ExportResponse, error) {
 	response := &clusterpb.ExportResponse{State: s.state}
 	if changes := request.GetChanges(); changes != nil {
-		through := min(cmp.Or(changes.MaxThrough, s.state.AppliedIndex), s.state.AppliedIndex)
-		switch {
-		case changes.From < s.state.ChangeIndexFloor:
+		batch, err := storemachine.BuildChangeBatch(s.state, changes, transfer.MaxChangeFileBytes, s.scanChanges, s.buildChangeFile)
+		if errors.Is(err, storemachine.ErrBelowFloor) {
 			s.counts["export below the floor"]++
-		case changes.From > through:
-			s.failf("the export {%v} starts after index %d, where it must end", request, through)
-		default:
-			response.Transfer = &clusterpb.Transfer{Changes: s.exportChanges(changes, through)}
+			return response, nil
 		}
+		s.requireAccepted(err)
+		response.Transfer = &clusterpb.Transfer{Changes: batch}
 		return response, nil
 	}
-	if keyrange.IsEmpty(request.GetRange()) || !keyrange.Contains(s.state.Coverage, request.GetRange()) {
+	chunk, err := storemachine.NewChunk(s.state, request.GetRange())
+	if err != nil {
 		s.counts["export outside the coverage"]++
-		return nil, fmt.Errorf("export {%v}: %w", request, storemachine.ErrNotCovered)
+		return nil, err
 	}
-	records, covered := s.readRecords(request.GetRange(), min(cmp.Or(request.MaxChunkBytes, transfer.MaxChunkFileBytes), transfer.MaxChunkFileBytes))
-	chunk := &clusterpb.Chunk{
-		Range: covered, SnapshotIndex: s.state.AppliedIndex, Summary: &clusterpb.Summary{}, File: s.buildFile(records),
-		AddsSnapshotBound: true, SnapshotBoundLimit: storemachine.NewSnapshotBoundLimit(),
-	}
+	var records []record
+	maxBytes := min(cmp.Or(request.MaxChunkBytes, transfer.MaxChunkFileBytes), transfer.MaxChunkFileBytes)
+	records, chunk.Range = s.readRecords(chunk.Range, maxBytes)
+	chunk.File = s.buildFile(records)
 	for _, member := range records {
 		s.updateSummary(chunk.Summary, member, partition.AddRecord)
 	}
@@ -103,37 +103,50 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 	return response, nil
 }
 
-func (s *store) exportChanges(request *clusterpb.ExportRequest_Changes, through uint64) *clusterpb.ChangeBatch {
-	from, bounds := request.From, storemachine.SnapshotBounds(request.SnapshotBounds)
-	batch := &clusterpb.ChangeBatch{From: from, Through: through, SnapshotIndex: s.state.AppliedIndex, ExporterSummary: s.state.Summary}
-	keys, sizeBytes := map[int]bool{}, uint64(0)
-	first := sort.Search(len(s.changeIndex), func(position int) bool { return s.changeIndex[position].index > from })
-	for _, change := range s.changeIndex[first:] {
-		if change.index > through {
-			break
-		}
-		if sizeBytes >= transfer.MaxChangeFileBytes {
-			batch.Through = change.index - 1
-			break
-		}
+// listChanges returns the change index's records in (from, through].
+func (s *store) listChanges(from, through uint64) []changeRecord {
+	findPositionAfter := func(index uint64) int {
+		return sort.Search(len(s.changeIndex), func(position int) bool { return s.changeIndex[position].index > index })
+	}
+	return s.changeIndex[findPositionAfter(from):findPositionAfter(through)]
+}
+
+// scanChanges is a storemachine.ChangeScanner.
+func (s *store) scanChanges(from, through uint64, visit func(index uint64, key []byte, valueBytes int) bool) error {
+	for _, change := range s.listChanges(from, through) {
 		for _, key := range change.keys {
-			if bounds.ContainsWrite(encodeKey(key), change.index) {
-				s.counts["write omitted from a change batch"]++
-			} else if !keys[key] {
-				keys[key], sizeBytes = true, sizeBytes+s.model.getRecordBytes(key)
+			if !visit(change.index, encodeKey(key), int(s.model.getRecordBytes(key))) {
+				return nil
 			}
 		}
 	}
-	batch.SnapshotBounds = bounds.SelectForBatch(from, batch.Through)
+	return nil
+}
+
+// buildChangeFile is a storemachine.ChangeFileBuilder. A key's modelled size is constant, so no value grows.
+func (s *store) buildChangeFile(batch *clusterpb.ChangeBatch, keys []string, _ int) error {
 	var records []record
-	for _, key := range listKeys(keys) {
+	for _, encoded := range keys {
+		key := int(binary.BigEndian.Uint32([]byte(encoded)))
 		records = append(records, record{key, s.values[key]})
 	}
-	batch.ResultsFrom = storemachine.GetResultsFrom(s.state.Summary.Results, request.ResultsFrom)
+	s.countOmittedWrites(batch, keys)
 	results := s.listResultsAfter(batch.ResultsFrom)
 	s.counts["write result exported"] += len(results)
-	if batch.File = s.buildFile(records, results...); batch.File != nil && batch.File.Size <= partition.MaxInlineBytes {
+	if batch.File = s.buildFile(records, results...); batch.File != nil && batch.File.Size <= move.MaxInlineBytes {
 		batch.File.InlineData = []byte{0}
 	}
-	return batch
+	return nil
+}
+
+// countOmittedWrites counts, by reason, the writes of batch's interval whose key is not among its sorted keys.
+func (s *store) countOmittedWrites(batch *clusterpb.ChangeBatch, keys []string) {
+	_ = s.scanChanges(batch.From, batch.Through, func(index uint64, key []byte, _ int) bool {
+		if storemachine.SnapshotBounds(batch.SnapshotBounds).ContainsWrite(key, index) {
+			s.counts["write omitted from a change batch"]++
+		} else if _, isSent := slices.BinarySearch(keys, string(key)); !isSent {
+			s.counts["rewritten key omitted from a change batch"]++
+		}
+		return true
+	})
 }

@@ -109,7 +109,8 @@ func (g *group) applyToReference(index uint64, command *clusterpb.Command, store
 	}
 }
 
-// checkTransferInvariant requires that each covered key has its value at the checkpoint, or a later one.
+// checkTransferInvariant requires that each covered key has its value at the checkpoint or a later one, unless a
+// batch can have omitted it: it was written again after the checkpoint, and before the newest snapshot received.
 func (s *store) checkTransferInvariant(applied *clusterpb.Transfer, exporter *referenceStore, checkpoint *clusterpb.Checkpoint) {
 	if s.isCorrupted {
 		return
@@ -123,7 +124,14 @@ func (s *store) checkTransferInvariant(applied *clusterpb.Transfer, exporter *re
 	}
 	for _, checked := range ranges {
 		for key, end := s.getKeyBounds(checked); key < end; key++ {
-			if s.isIngested[key] && !exporter.histories[key].hasValueSince(checkpoint.ChangesThrough, s.values[key]) || !s.isIngested[key] && s.values[key] != 0 {
+			history := exporter.histories[key]
+			isValid := s.values[key] == 0
+			if s.isIngested[key] {
+				isValid = history.hasValueSince(checkpoint.ChangesThrough, s.values[key]) ||
+					history.countThrough(checkpoint.MaxExportIndex) > history.countThrough(checkpoint.ChangesThrough) &&
+						history.hasValueSince(0, s.values[key])
+			}
+			if !isValid {
 				s.failf("transfer invariant: key %d of %s is %d (ingested: %t) at checkpoint {%v}; its history is %v",
 					key, s.model.name, s.values[key], s.isIngested[key], checkpoint, exporter.histories[key])
 			}

@@ -1,22 +1,32 @@
-package partition
+package move
 
 import (
 	"fmt"
 	"io"
 	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-const bufferBlockBytes = 256 << 10
+const (
+	bufferBlockBytes = 256 << 10
+	// MaxInlineBytes is the largest change batch that travels in its log entry, and so needs no download.
+	MaxInlineBytes = 256 << 10
+)
 
 type bufferBlock [bufferBlockBytes]byte
 
 var bufferBlockPool = sync.Pool{New: func() any { return new(bufferBlock) }}
 
-// Buffer is an immutable in-memory file. ReadAt is safe for concurrent use, but not with Release.
+// Buffer is an exported file in pooled memory. The zero value is empty. ReadAt is safe for concurrent use, but not
+// with Write or Release.
 type Buffer struct {
 	// Every block but the last is full.
 	blocks []*bufferBlock
 	size   int64
+	hasher xxh3.Hasher
 }
 
 // Size returns the length of the file in bytes.
@@ -64,7 +74,9 @@ func (b *Buffer) TakeBytes() []byte {
 	return content
 }
 
-func (b *Buffer) appendBytes(data []byte) {
+// Write appends data. It never fails.
+func (b *Buffer) Write(data []byte) (int, error) {
+	writtenBytes, err := b.hasher.Write(data)
 	for len(data) > 0 {
 		if b.size%bufferBlockBytes == 0 {
 			b.blocks = append(b.blocks, bufferBlockPool.Get().(*bufferBlock))
@@ -73,4 +85,11 @@ func (b *Buffer) appendBytes(data []byte) {
 		data = data[copied:]
 		b.size += int64(copied)
 	}
+	return writtenBytes, err
+}
+
+// DescribeFile returns the checksum and the size by which a transfer names the content.
+func (b *Buffer) DescribeFile() *clusterpb.File {
+	checksum := b.hasher.Sum128()
+	return &clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(b.size)}
 }
