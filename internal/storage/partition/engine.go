@@ -79,6 +79,8 @@ type Engine struct {
 	mutex    sync.Mutex
 	stores   map[*Store]struct{}
 	isClosed bool
+	// filterBytes is the size of the key filters of all stores, and at most filterLimitBytes.
+	filterBytes, filterLimitBytes int64
 	// releaseUnusedCache ends the reservation of reserveUnusedCacheLocked.
 	releaseUnusedCache func()
 }
@@ -107,6 +109,7 @@ func NewEngine(config EngineConfig) *Engine {
 		exiting:            make(chan struct{}),
 	}
 	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
+	e.filterLimitBytes = cacheBytes / 2
 	var recordCacheBytes int64
 	e.recordCache, recordCacheBytes = newRecordCache(cacheBytes)
 	// Pebble subtracts every memtable from the capacity of the block cache.
@@ -177,8 +180,14 @@ func (e *Engine) Close() {
 	e.recordCache.close()
 }
 
-// GetCacheMetrics describes the block cache.
-func (e *Engine) GetCacheMetrics() pebble.CacheMetrics { return e.blockCache.Metrics() }
+// GetCacheMetrics describes the block cache. Its size includes the key filters, which take their memory from it.
+func (e *Engine) GetCacheMetrics() pebble.CacheMetrics {
+	metrics := e.blockCache.Metrics()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	metrics.Size += e.filterBytes
+	return metrics
+}
 
 func (e *Engine) listStores() []*Store {
 	e.mutex.Lock()

@@ -42,13 +42,13 @@ func TestGatedScanEndsBeforeTheFirstRefusedKey(t *testing.T) {
 func TestPrefetchScanStopsInTombstones(t *testing.T) {
 	store := newStoreWithTombstones(t)
 	const stride = tombstoneCount / minScanKeys
-	var records []trackedRecord
+	var records []*trackedRecord
 	var mutations []*bulkmoverpb.Mutation
 	for position := range minScanKeys {
 		key := formatKey(tombstoneCount + 1 - (minScanKeys-1-position)*stride)
-		records, mutations = append(records, trackedRecord{key: []byte(key)}), append(mutations, newPut(key, nil))
+		records, mutations = append(records, &trackedRecord{key: []byte(key)}), append(mutations, newPut(key, nil))
 	}
-	remaining, err := store.scanDenseRecords(records)
+	remaining, _, err := store.scanDenseRecords(records)
 	if err != nil || len(remaining) != minScanKeys-1 {
 		t.Fatalf("the scan left %d of %d keys for point reads, with error %v; expected all but the first",
 			len(remaining), len(records), err)

@@ -26,38 +26,53 @@ const (
 
 // trackedRecord is the latest content of a key that a batch reads or writes.
 type trackedRecord struct {
-	key []byte
-	// position is the index of one of the key's uses among the batch's conditions and mutations.
-	position int
-	digest   recordDigest
+	key    []byte
+	digest recordDigest
 	// value is maintained only if hasCondition or isChanged is set.
 	value                   []byte
 	hasCondition, isChanged bool
 }
 
-// mergeEqualKeys overwrites uses with one record per key, in key order, and maps each use to it.
-func mergeEqualKeys(uses []trackedRecord) (distinct []trackedRecord, byPosition []*trackedRecord) {
-	slices.SortFunc(uses, func(a, b trackedRecord) int { return bytes.Compare(a.key, b.key) })
-	distinct, byPosition = uses[:0], make([]*trackedRecord, len(uses))
-	for _, use := range uses {
-		if len(distinct) == 0 || !bytes.Equal(distinct[len(distinct)-1].key, use.key) {
-			distinct = append(distinct, use)
+// mergeEqualKeys returns one record per distinct key, in key order, and the record of each element of keys.
+func mergeEqualKeys(keys [][]byte) (distinct []trackedRecord, byPosition []*trackedRecord) {
+	distinct, byPosition = make([]trackedRecord, 0, len(keys)), make([]*trackedRecord, len(keys))
+	for _, position := range sortPositionsByKey(keys) {
+		if len(distinct) == 0 || !bytes.Equal(distinct[len(distinct)-1].key, keys[position]) {
+			distinct = append(distinct, trackedRecord{key: keys[position]})
 		}
-		record := &distinct[len(distinct)-1]
-		record.hasCondition = record.hasCondition || use.hasCondition
-		byPosition[use.position] = record
+		byPosition[position] = &distinct[len(distinct)-1]
 	}
 	return distinct, byPosition
 }
 
-// prefetchRecords reads sorted records in parallel, one contiguous key range per worker.
+// prefetchRecords reads sorted records. isComplete tells whether the store covers every key.
 func (s *Store) prefetchRecords(records []trackedRecord, isComplete bool) error {
-	if len(records) >= minScanKeys {
+	candidates := s.loadFilter.listCandidates(records)
+	sparseRecords, skippedBytes := candidates, 0
+	if len(candidates) >= minScanKeys {
 		var err error
-		if records, err = s.scanDenseRecords(records); err != nil {
+		if sparseRecords, skippedBytes, err = s.scanDenseRecords(candidates); err != nil {
 			return err
 		}
 	}
+	if err := s.readRecordsInParallel(sparseRecords, isComplete); err != nil {
+		return err
+	}
+	if len(records) >= minLoadKeys && isComplete {
+		absentCount := 0
+		for _, record := range candidates {
+			if record.digest.keyCount == 0 {
+				absentCount++
+			}
+		}
+		costBytes := skippedBytes + len(sparseRecords)*scanBytesPerKey
+		s.advanceLoadFilter(len(records), uint64(costBytes*absentCount/max(len(candidates), 1)))
+	}
+	return nil
+}
+
+// readRecordsInParallel gives each worker one contiguous key range of sorted records.
+func (s *Store) readRecordsInParallel(records []*trackedRecord, isComplete bool) error {
 	keysPerWorker := max((len(records)+maxPrefetchWorkers-1)/maxPrefetchWorkers, minKeysPerPrefetchWorker)
 	if !isComplete {
 		keysPerWorker = max(keysPerWorker, minKeysPerCopyWorker)
@@ -73,11 +88,12 @@ func (s *Store) prefetchRecords(records []trackedRecord, isComplete bool) error 
 }
 
 // scanDenseRecords reads sorted records with one iterator while few records or tombstones lie between them,
-// as in a load in key order, even if its batches are reordered. It returns the records that are left.
-func (s *Store) scanDenseRecords(records []trackedRecord) ([]trackedRecord, error) {
+// as in a load in key order, even if its batches are reordered. It returns the records that are left, and the
+// cost of those that it skipped.
+func (s *Store) scanDenseRecords(records []*trackedRecord) (_ []*trackedRecord, skippedBytes int, _ error) {
 	view, err := s.NewView()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer view.Close()
 	hasher := hasherPool.Get().(*recordHasher)
@@ -88,9 +104,9 @@ func (s *Store) scanDenseRecords(records []trackedRecord) ([]trackedRecord, erro
 			records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
 		}
 		if !bytes.Equal(records[0].key, key) {
-			budgetBytes -= len(key) + skippedRecordOverheadBytes
+			skippedBytes += len(key) + skippedRecordOverheadBytes
 		}
-		return budgetBytes > 0
+		return skippedBytes < budgetBytes
 	}
 	// The scan ends at the last record's key, so admitKey never removes that record.
 	err = view.ScanGated(records[0].key, append(bytes.Clone(records[len(records)-1].key), 0), admitKey,
@@ -99,14 +115,14 @@ func (s *Store) scanDenseRecords(records []trackedRecord) ([]trackedRecord, erro
 				records[0].setStoredValue(hasher, value)
 				records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
 			} else {
-				budgetBytes -= len(value)
+				skippedBytes += len(value)
 			}
-			return budgetBytes > 0 && len(records) > 0
+			return skippedBytes < budgetBytes && len(records) > 0
 		})
-	if budgetBytes > 0 {
-		return nil, err // The scan reached the last key, so the records that are left are absent.
+	if skippedBytes < budgetBytes {
+		return nil, skippedBytes, err // The scan reached the last key, so the records that are left are absent.
 	}
-	return records, err
+	return records, skippedBytes, err
 }
 
 func (r *trackedRecord) setStoredValue(hasher *recordHasher, value []byte) {
@@ -121,14 +137,13 @@ func (r *trackedRecord) setStoredValue(hasher *recordHasher, value []byte) {
 // A point read is best for a key that exists, because it stops at the first level that has it. For an absent key it
 // opens a table in every level, and reads a block of the bottom one. An iterator keeps its tables open, and also uses
 // the bottom level's filters, so it takes over after a run of absent keys, as in a load.
-func (s *Store) readRecords(records []trackedRecord) error {
+func (s *Store) readRecords(records []*trackedRecord) error {
 	hasher := hasherPool.Get().(*recordHasher)
 	defer hasherPool.Put(hasher)
 	var dataKey []byte
 	var iterator *pebble.Iterator
 	absentCount := 0
-	for index := range records {
-		record := &records[index]
+	for _, record := range records {
 		dataKey = appendDataKey(dataKey[:0], record.key)
 		var err error
 		if absentCount == minAbsentRunKeys && iterator == nil {

@@ -31,6 +31,7 @@ type Store struct {
 	isDamaged      atomic.Bool
 	isClosed       atomic.Bool
 	records        cachedRecords
+	loadFilter     loadFilter
 	memtables      memtableUsage
 	deferral       compactionDeferral
 	writeRate      writeRate
@@ -154,6 +155,7 @@ func (s *Store) release() {
 // Close waits for open views and running calls, and closes the store without flushing it.
 func (s *Store) Close() error {
 	defer s.engine.unregisterStore(s)
+	defer s.loadFilter.discard()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed.Store(true)
@@ -215,14 +217,15 @@ func visitValue(reader pebble.Reader, storedKey []byte, visit func(value []byte)
 }
 
 // publishState runs update, which must write state to the database atomically with its data. It discards the
-// store's cached records, because update can change any key.
+// store's cached records and key filters, because update can change any key.
 func (s *Store) publishState(state *clusterpb.StoreState, update func() error) error {
 	s.records.suspend()
 	defer s.records.resume()
+	defer s.loadFilter.discard()
 	return s.runUpdate(state, update)
 }
 
-// runUpdate is publishState for an update that maintains the cached records.
+// runUpdate is publishState for an update that maintains the cached records and the key filters.
 func (s *Store) runUpdate(state *clusterpb.StoreState, update func() error) error {
 	s.sequence.Add(1)
 	defer s.sequence.Add(1)
@@ -245,6 +248,8 @@ func (s *Store) commitBatch(batch *pebble.Batch, state *clusterpb.StoreState) er
 	if err := batch.Set(stateKey, encoded, nil); err != nil {
 		return err
 	}
+	// The reader refers to the batch's memory, which a commit keeps or hands to the garbage collector.
+	defer s.loadFilter.addKeys(batch.Reader())
 	return s.runUpdate(state, func() error { return s.records.commitBatch(batch) })
 }
 

@@ -74,16 +74,20 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 			batchBytes += 2*len(mutation.GetKey()) + len(mutation.GetValue()) + 16
 		}
 	}
-	uses := make([]trackedRecord, 0, useCount)
+	keys := make([][]byte, 0, useCount)
+	var conditionPositions []int
 	for _, write := range writes {
 		if condition := write.Write.GetCondition(); condition != nil {
-			uses = append(uses, trackedRecord{key: condition.Key, position: len(uses), hasCondition: true})
+			keys, conditionPositions = append(keys, condition.Key), append(conditionPositions, len(keys))
 		}
 		for _, mutation := range write.Write.GetMutations() {
-			uses = append(uses, trackedRecord{key: mutation.GetKey(), position: len(uses)})
+			keys = append(keys, mutation.GetKey())
 		}
 	}
-	distinct, byPosition := mergeEqualKeys(uses)
+	distinct, byPosition := mergeEqualKeys(keys)
+	for _, position := range conditionPositions {
+		byPosition[position].hasCondition = true
+	}
 	// Only the summary needs the previous records of a repair's changes, and they may be in another damaged table.
 	if !state.IsSummaryUnknown {
 		if err := s.prefetchRecords(distinct, keyrange.IsFull(state.Coverage)); err != nil {
