@@ -238,8 +238,6 @@ func TestCommandsNameTheCauseOfARefusal(t *testing.T) {
 
 func TestMonitorReadsStatusAndChangesNothing(t *testing.T) {
 	c := startCluster(t, localcluster.Config{TLS: true})
-	_, err := c.client.Admin().CreatePartition(newStepContext(t), &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 1})
-	requireNoError(t, err)
 	asMonitor := func(command string) []string {
 		return c.addClientFlags(append(strings.Fields(command), "--certs="+c.GetCertificateDirectory(security.RoleMonitor))...)
 	}
