@@ -36,7 +36,7 @@ const (
 
 	// refreshInterval spaces the lookups of a partition whose calls keep failing.
 	refreshInterval = time.Second
-	// movedLookupInterval spaces the lookups of a partition whose cached owner disowns it.
+	// movedLookupInterval spaces the lookups of a partition whose cached owner refuses it as moved.
 	movedLookupInterval = 20 * time.Millisecond
 	// movedLookupTimeout is how long a call waits for such a lookup before it retries that owner.
 	movedLookupTimeout = 25 * time.Millisecond
@@ -50,8 +50,8 @@ type callKind int
 const (
 	kindRead            callKind = iota // repeat it; it has no effect
 	kindIdempotentWrite                 // repeat it, and remember that it may have taken effect
-	kindIdentifiedWrite                 // likewise, with its write ID; no later refusal is definite
-	kindWrite                           // fail
+	kindIdentifiedWrite                 // repeat it with the same write ID, so that it applies at most once
+	kindWrite                           // return ErrOutcomeUnknown
 )
 
 // call is one request and its attempts. The attempts come in rounds: a round follows redirects
@@ -162,7 +162,7 @@ func (c *call) record(ctx context.Context, result outcome) {
 	if result.isAnswered && result.refusal.GetReason() != bulkmoverpb.Refusal_REASON_NOT_LEADER {
 		c.lastRefusal = result.err
 	}
-	// An attempt that only met the end of ctx says less than the refusal before it.
+	// If the attempt failed only because ctx ended, the previous refusal is the more useful error.
 	if c.last.err == nil || result.isAnswered || ctx.Err() == nil || c.mayHaveApplied {
 		c.last = result
 	}

@@ -117,9 +117,8 @@ func (g *group) getRelay() *relay {
 	return latest
 }
 
-// probeRelay follows a probe in which follower has named leader. If that is unreachable, it asks follower in the
-// background to forward a probe. With a dead leader the probe waits for the election, so no call goes that way
-// meanwhile.
+// probeRelay checks in the background whether follower can forward calls to leader, if this client cannot reach
+// leader itself. Only a forwarded probe that succeeds makes follower the relay, so no call is relayed to a dead leader.
 func (c *Client) probeRelay(g *group, partition string, follower, leader *node) {
 	if c.settings.disableRelays || leader == follower {
 		return

@@ -60,8 +60,8 @@ func (c *Client) getPartitionEntry(name string) *partitionEntry {
 	return entry.(*partitionEntry)
 }
 
-// offerRoute stores candidate if its epoch is higher than the cached one, or if the cached route is
-// still obsolete, which may be nil.
+// offerRoute stores candidate if its epoch is higher than that of the cached route, or if the cached route is the
+// one passed as obsolete. obsolete may be nil.
 func (e *partitionEntry) offerRoute(candidate, obsolete *partitionRoute) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

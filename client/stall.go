@@ -26,7 +26,7 @@ const (
 	// A large request on a slow link delays its connection's health check. It keeps that connection for as long as it
 	// would take at minPathBytesPerSecond.
 	minPathBytesPerSecond = 1 << 20
-	// maxPathChangeDoublings bounds the doubling of the time for which a call keeps each further path.
+	// A call waits twice as long on each further connection or relay, up to maxPathChangeDoublings times.
 	maxPathChangeDoublings = 10
 	minProbeInterval       = 10 * time.Millisecond
 	maxProbeInterval       = time.Second
@@ -50,7 +50,7 @@ type stallWatcher struct {
 	node       *node
 	connection *connection
 	mode       forwarding
-	// requestBytes replaces the request itself, which the call may change or return to its caller at any time.
+	// requestBytes is the request's size. The watcher cannot read the request, which the caller may be reusing.
 	requestBytes int
 	// pathChangeCount is that of the call.
 	pathChangeCount int

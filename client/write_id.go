@@ -19,7 +19,8 @@ const maxWritePositionAge = 500 * time.Millisecond
 
 var processStartedAt = time.Now()
 
-// writePosition is the latest write position that a partition has returned. Any value is safe to use.
+// writePosition is the latest write position that a partition has returned. A stale value can cause a refusal,
+// but never a write that applies twice.
 type writePosition struct {
 	value atomic.Uint64
 	// expiresAfter is a time since processStartedAt.

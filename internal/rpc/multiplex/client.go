@@ -209,6 +209,7 @@ func (s *clientStream) sendCalls(ctx context.Context) {
 	}
 }
 
+// getSendIntervalLocked returns how long to wait after a message, so that the next one carries more calls.
 func (s *clientStream) getSendIntervalLocked() time.Duration {
 	// A message with more than one group of calls saves little more.
 	interval := s.latency / time.Duration(max(messagesPerLatency, s.sentCount/maxGroupCalls))

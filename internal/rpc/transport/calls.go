@@ -31,7 +31,7 @@ const (
 // refused with REASON_OVERLOADED and has no effect. See journal/request-memory.md.
 type CallLimiter struct {
 	*grpc.Server
-	// The budgets are separate, so that stalled writes refuse no large read, nor large unreceived responses a write.
+	// The budgets are separate, so stalled writes cannot block reads, and unreceived responses cannot block writes.
 	requests, responses byteBudget
 	// streamCount counts the calls in which the client can send more than one message.
 	streamCount    atomic.Int64
@@ -206,8 +206,8 @@ func receiveOnlyRequest(ctx context.Context, request any, reserved *reservation)
 		return err
 	}
 	defer body.Free()
-	// A batch of short records is many times larger once it is decoded. The larger size counts, because the sum
-	// of both would not admit the largest batch on the smallest node.
+	// A batch of short records is many times larger once it is decoded. Only the larger of the two sizes is
+	// reserved: with their sum, a node with the minimum memory would refuse the largest valid batch.
 	elementBytes := bulkmoverpb.CountElements(body.ReadOnlyData(), request) * bulkmoverpb.DecodedElementBytes
 	if elementBytes > length {
 		if err := reserved.tryGrow(int64(elementBytes) + requestOverheadBytes); err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // codec is gRPC's protobuf codec with two changes that do not affect the wire format: its buffers
-// come from bufferPool, and file frames and encoded responses bypass the generated types.
+// come from bufferPool, and it passes on a response that CallLimiter has already encoded.
 type codec struct{}
 
 func (codec) Name() string { return "proto" }
@@ -48,13 +48,13 @@ func encodeMessage(message proto.Message, pool mem.BufferPool) (mem.BufferSlice,
 
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	receivedMessageBytes.Add(uint64(data.Len()))
-	switch value := value.(type) {
-	case proto.Message:
-		buffer := data.MaterializeToBuffer(buffers)
-		defer buffer.Free()
-		return proto.Unmarshal(bulkmoverpb.TruncateExcessElements(buffer.ReadOnlyData(), value), value)
+	message, isMessage := value.(proto.Message)
+	if !isMessage {
+		return fmt.Errorf("cannot decode into %T: it is not a protobuf message", value)
 	}
-	return fmt.Errorf("cannot decode into %T: it is not a protobuf message", value)
+	buffer := data.MaterializeToBuffer(buffers)
+	defer buffer.Free()
+	return proto.Unmarshal(bulkmoverpb.TruncateExcessElements(buffer.ReadOnlyData(), message), message)
 }
 
 // Pooled capacities are the powers of two from 2^minPoolExponent to 2^maxPoolExponent. gRPC never

@@ -102,7 +102,7 @@ func (l *ConnectionLimiter) addConnection(connection *limitedConnection) *limite
 	if l.pending.Len()+l.clients.Len() <= l.budget.PendingConnectionCount+l.budget.ClientConnectionCount {
 		return nil
 	}
-	// A peer's handshake can take several round trips, so it outlasts the connections of clients.
+	// A peer's handshake can take several round trips, so a client's pending connection is closed first.
 	oldest := l.pending.Front().Value.(*limitedConnection)
 	for element := l.pending.Front(); element != connection.element; element = element.Next() {
 		if other := element.Value.(*limitedConnection); !other.hasPeerMarker.Load() {
@@ -115,7 +115,8 @@ func (l *ConnectionLimiter) addConnection(connection *limitedConnection) *limite
 }
 
 // closeStalledConnections frees the memory of clients that do not finish sending a request or receiving a
-// response. It is called whenever a call is refused for lack of that memory, so a stall that harms nobody can last.
+// response. It is called whenever a call is refused for lack of that memory, so a stall is tolerated while memory is
+// free.
 func (l *ConnectionLimiter) closeStalledConnections(now time.Time) {
 	for _, connection := range l.listStalledConnections(now) {
 		l.logger.Warn("closing a stalled client connection, because other calls need its memory",
@@ -238,7 +239,7 @@ func (c *limitedConnection) admitCall(method string) error {
 		c.moveToLocked(nil)
 		c.isAdmitted.Store(true)
 	case c.hasPeerMarker.Load():
-		// A peer's health check proves no role.
+		// The connection stays pending: any caller can send the marker, and only a peer call shows the node role.
 	case l.clients.Len() < l.budget.ClientConnectionCount:
 		c.moveToLocked(&l.clients)
 		c.isAdmitted.Store(true)

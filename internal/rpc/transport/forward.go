@@ -46,7 +46,7 @@ func (p *Pool) NewForwarder(waitForOtherLeader LeaderWaiter) grpc.UnaryServerInt
 		if refusal.GetReason() != bulkmoverpb.Refusal_REASON_NOT_LEADER || leader.IsZero() || !isUnreachable {
 			return nil, err
 		}
-		// A paused leader never answers. Its caller needs this node to name the next one.
+		// The forwarded call is cancelled when the leader changes, because a paused leader never answers.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go func() {
@@ -68,7 +68,7 @@ func (p *Pool) forwardCall(
 	if err == nil {
 		err = connection.Invoke(ctx, method, request, response)
 	}
-	// Only the leader's own answer is passed on. The caller would take any other failure for this node's.
+	// Only the leader's own answer is passed on. The caller would attribute any other failure to this node.
 	if isUnreached(err) {
 		return nil, status.Errorf(codes.Unavailable, "forward the call to %v: %s",
 			leader, status.Convert(err).Message())

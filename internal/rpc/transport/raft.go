@@ -42,7 +42,7 @@ type RaftSender struct {
 	mutex sync.Mutex
 	// lanes holds the lanes whose goroutine is running; it is nil after Close.
 	lanes map[connectionKey]*raftLane
-	// responseQueues holds queues of open streams of peers. A response without an entry takes a lane.
+	// responseQueues routes responses back over the streams that peers have opened. Any other response uses a lane.
 	responseQueues map[responseKey]*messageQueue
 }
 

@@ -6,7 +6,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-// minMeasuredBytes is several windows of chunks. The first window arrives in a burst, so less would overstate the rate.
+// minMeasuredBytes is several windows of chunks. The first window arrives in a burst, so a shorter measurement would
+// overstate the rate.
 const minMeasuredBytes = 1 << 30
 
 // copyRateMeter measures a move only while it copies without a rate limit, so that a pause or a

@@ -225,7 +225,7 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 		switch {
 		case s.entries[entry.Name].GetOperationId() != entry.OperationId:
 			// A drop superseded the creation.
-		case isCreation == (rejection == nil):
+		case isCreation == (rejection == nil): // A creation has succeeded, or a drop was rejected.
 			changes.editEntry(entry).State = clusterpb.DirectoryEntry_STATE_ACTIVE
 		default:
 			changes.entries[entry.Name] = nil

@@ -21,7 +21,7 @@ func newOutcomeUnknown(format string, arguments ...any) error {
 }
 
 // newDeferredByOutage is newOutcomeUnknown for a recorded request that waits for an unavailable group. Its code
-// keeps a client from repeating the request, which would not hasten it.
+// keeps a client from repeating the request, which cannot complete before the group returns.
 func newDeferredByOutage(format string, arguments ...any) error {
 	return status.Errorf(codes.FailedPrecondition, format, arguments...)
 }

@@ -7,13 +7,12 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// maxGroupChanges is how many later requests a repeated ReplaceNode, RemoveNode or TransferLeader can outlast.
+// maxGroupChanges is the number of ReplaceNode, RemoveNode and TransferLeader requests whose IDs are remembered.
 const maxGroupChanges = 256
 
-// resolveGroupChange returns the group and the node that a request refers to. resolve checks the request
-// against the group's state, which the request then changes. Its result is therefore stored under
-// requestID, unless that is empty, and a repeated request gets the stored result. expectedNodeID is the
-// node that the request names, or 0.
+// resolveGroupChange calls resolve for the group and the node that a request refers to, and returns the same pair
+// for every repetition of requestID, unless that is empty. Calling resolve again could give another answer, because
+// the first attempt may have changed the group. expectedNodeID is the node that the request names, or 0.
 func (s *session) resolveGroupChange(
 	requestID string, expectedNodeID uint64, resolve func() (*group, uint64, error),
 ) (*group, uint64, error) {
@@ -23,7 +22,7 @@ func (s *session) resolveGroupChange(
 	if requestID == "" {
 		return resolve()
 	}
-	// An attempt is stored before it takes effect, so one that makes resolve fail is found afterwards.
+	// resolve can fail because an earlier attempt has taken effect. That attempt was stored first, and is found below.
 	target, nodeID, resolveError := resolve()
 	err := s.runTransaction(func(changes *changeSet) error {
 		for _, stored := range s.groupChanges {

@@ -8,7 +8,6 @@ import (
 )
 
 // selectAdmissibleMoves returns the queued moves that may start now. moves is in order of ID.
-//
 // A move takes its outgoing, incoming and cluster slots together and holds none while it waits, so
 // moves cannot deadlock, and a move that must wait delays no other. A move with an unavailable group
 // does no work, so it takes no slot. If it was running, it exceeds the limits once the group is back.

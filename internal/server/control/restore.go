@@ -16,7 +16,7 @@ import (
 // restoreTimeout bounds AcceptRestore's wait for the group to restart, elect a leader and fence its stale epochs.
 const restoreTimeout = 20 * time.Second
 
-// AcceptRestore voids what the cluster knows of a group's logs, so that its nodes start from their old disks.
+// AcceptRestore discards what the cluster knows of a group's logs, so that its nodes start from their old disks.
 // It returns once the group serves. A repeated call waits for the restore that is in progress.
 func (s *Service) AcceptRestore(
 	ctx context.Context, request *bulkmoverpb.AcceptRestoreRequest,

@@ -23,8 +23,8 @@ func (n *node) warnOfChangedAddress(ctx context.Context) {
 				time.Since(warnedAt) >= addressWarningInterval {
 				warnedAt = time.Now()
 				n.logger.Warn("other nodes and clients dial this node's recorded address, not the one in --peers; "+
-					"restore the recorded "+
-					"address, or start a node with a new ID at the new address and run `bulkmover node replace`",
+					"restore the recorded address, or start a node with a new ID at the new address "+
+					"and run `bulkmover node replace`",
 					"recorded_address", member.Address, "configured_address", n.config.getAddress())
 			}
 		}

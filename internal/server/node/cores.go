@@ -33,7 +33,8 @@ func tuneCores(ctx context.Context) {
 	})
 }
 
-// selectProcessorCount has thresholds more than a factor of two apart, because a change stops the world.
+// selectProcessorCount returns the next GOMAXPROCS. Its thresholds are more than a factor of two apart so that the
+// value does not oscillate, because each change pauses all goroutines.
 func selectProcessorCount(currentCount, availableCount int, usedCount float64) int {
 	switch {
 	case usedCount > 0.8*float64(currentCount):

@@ -20,8 +20,8 @@ const (
 )
 
 // tuneHeap sizes the garbage collector's headroom by the allocation rate, unless $GOGC is set.
-// The default, a multiple of the live heap, fits no state of a node: a busy one with a small heap would
-// collect many times a second, and a move's buffers, or the block cache of a build without cgo, would count twice.
+// Go's default headroom equals the live heap. A busy node with a small heap would then collect many times a second,
+// and a move's buffers, or the block cache of a build without cgo, would take twice their size.
 func tuneHeap(ctx context.Context, budget *resources.Budget) {
 	if os.Getenv("GOGC") != "" {
 		return
@@ -38,7 +38,7 @@ func tuneHeap(ctx context.Context, budget *resources.Budget) {
 	})
 }
 
-// selectGCPercent takes the bytes that were allocated in the last heapTuningInterval.
+// selectGCPercent returns the next GOGC, given the allocatedBytes of the last heapTuningInterval.
 func selectGCPercent(liveBytes, allocatedBytes, maxHeadroomBytes uint64) int {
 	// A quarter of the heap keeps a burst after a quiet second from causing many collections.
 	headroomBytes := max(allocatedBytes*uint64(gcPeriod/heapTuningInterval), liveBytes/4, minHeadroomBytes)

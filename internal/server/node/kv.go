@@ -191,5 +191,6 @@ func (s kvServer) CompareAndSwap(
 	}, err
 }
 
-// countReadSlots leaves a quarter of the cores to Raft, the mover and the network.
+// countReadSlots returns how many reads may run at once. It leaves a quarter of the cores to Raft, the mover and the
+// network.
 func countReadSlots() int { return max(min(runtime.NumCPU(), runtime.GOMAXPROCS(0))*3/4, 2) }

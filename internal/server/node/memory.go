@@ -18,7 +18,7 @@ const (
 	idleCheckInterval, busyCheckInterval = 100 * time.Millisecond, 10 * time.Millisecond
 	// minPauseGrowthBytes is the least that the node may allocate between two pauses.
 	minPauseGrowthBytes = 16 << 20
-	// A node with less memory than this cannot spare what malloc keeps after large allocations.
+	// A node with less memory than minMallocRetentionBytes makes malloc return large freed blocks to the kernel.
 	minMallocRetentionBytes = 3 << 30
 )
 

@@ -75,8 +75,7 @@ func (r *router) intercept(
 	return r.forward(ctx, info.FullMethod, request)
 }
 
-// checkGroup returns a redirect if this node's group does not serve the KV service, or else the control group's
-// services.
+// checkGroup returns a redirect if a KV call has reached the control group, or another call a data group.
 func (r *router) checkGroup(isKV bool) error {
 	switch {
 	case isKV && r.group == controlGroupID:

@@ -30,7 +30,7 @@ type cacheWarming struct {
 	loader *warming.Loader
 }
 
-// newCacheWarming counts on half of the node's memory for caching: the block cache, and some of the page cache.
+// newCacheWarming assumes that the block cache and the page cache together hold half of the node's memory.
 func newCacheWarming(budget *resources.Budget, pool *transport.Pool) *cacheWarming {
 	send := func(ctx context.Context, address clusterpb.PeerAddress, request *clusterpb.WarmCacheRequest) error {
 		connection, err := pool.Get(address, transport.ClassControl)

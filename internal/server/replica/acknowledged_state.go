@@ -15,7 +15,8 @@ import (
 
 const metadataSaveInterval = time.Second
 
-// errLostState means that the replica ID has promised more than this log holds, or has been retired.
+// errLostState means that this log lacks a term, vote or entry that its replica ID has acknowledged, or that the
+// group has removed that ID.
 var errLostState = errors.New("the disk is old or damaged")
 
 func (r *Replica) getLogState() (*clusterpb.LogState, error) {
@@ -42,8 +43,8 @@ func checkLogState(state *clusterpb.LogState, acknowledged *clusterpb.Acknowledg
 	return nil
 }
 
-// checkLostState returns errLostState if a peer or the control group has seen this replica ID make more durable
-// than its log holds, or knows that the ID is retired. It returns errRestoreAccepted if that evidence is void.
+// checkLostState returns errLostState if a peer or the control group has seen this replica acknowledge more than
+// its log holds, or knows that its ID was removed. It returns errRestoreAccepted if an operator has accepted that.
 func (r *Replica) checkLostState() error {
 	if err := r.peers.checkRestoreCount(); err != nil {
 		return err
@@ -65,8 +66,8 @@ func (r *Replica) checkLostState() error {
 	return r.checkControlRecord()
 }
 
-// runLostStateChecks keeps checking, since a witness can be down at admission, and stores the
-// acknowledged states of the other replicas.
+// runLostStateChecks repeats checkLostState, because the node that can expose an old disk may have been down at
+// admission. It also stores what the other replicas have acknowledged, for their own checks.
 func (r *Replica) runLostStateChecks(ctx context.Context) error {
 	var saved *clusterpb.ReplicaMetadata
 	var savedAt time.Time

@@ -28,8 +28,9 @@ const (
 // newReplicaID returns a Raft ID that the node has not had before.
 func newReplicaID(nodeID uint64) uint64 { return nodeID<<32 | uint64(rand.Uint32()) }
 
-// waitForAdmission returns once the replica may take part in Raft: its witnesses have no evidence of an
-// old disk, and it has a log, has formed a new group, or has been added as a learner.
+// waitForAdmission returns once the replica may take part in Raft. That needs two things. Neither a peer nor the
+// control group has seen the replica acknowledge more than its log now holds, as after a restore from a backup.
+// And the replica has a log, has formed a new group, or has been added as a learner.
 func (r *Replica) waitForAdmission(ctx context.Context) error {
 	loggedAt := time.Now()
 	for {
@@ -39,7 +40,7 @@ func (r *Replica) waitForAdmission(ctx context.Context) error {
 		}
 		if waitReason == "" {
 			r.control.fenceReason.Store(nil)
-			// An unchecked start and a raised term must be durable before the replica sends a Raft message.
+			// The metadata's UncheckedStart, and a term from skipToUnusedTerm, must be durable before any Raft message.
 			return r.saveMetadata()
 		}
 		if time.Since(loggedAt) > waitLogInterval {
@@ -91,9 +92,10 @@ func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAns
 	return answers
 }
 
+// tryAdmission makes one attempt of waitForAdmission. waitReason is empty if the replica is admitted.
 func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err error) {
 	members := r.peers.getMembers()
-	// The answers are read before the check, so that it includes their evidence.
+	// The answers are read first, so that checkLostState sees the acknowledged states that came with them.
 	answers, hasControlCallEnded := r.peers.summarizeAnswers(members), r.control.hasCallEnded.Load()
 	if answers.pendingNodeID != 0 {
 		return fmt.Sprintf("node %d has not answered", answers.pendingNodeID), r.peers.checkRestoreCount()
@@ -136,7 +138,7 @@ func (r *Replica) resumeLog(answers peerAnswers) (waitReason string, err error) 
 	if err != nil {
 		return "", err
 	}
-	// Every majority holds each committed entry, unless some of its disks are old.
+	// Some log of a majority has every committed entry. If none reaches the committed index, a disk is old.
 	lastIndex = max(lastIndex, answers.lastIndex)
 	if committedIndex := r.getWitnessedCommitIndex(); lastIndex < committedIndex {
 		waitReason = fmt.Sprintf(
@@ -208,7 +210,8 @@ func (r *Replica) requestJoin(ctx context.Context) error {
 	return err
 }
 
-// runFenced handles the error that ended the replica's part in Raft, and returns the result of Run.
+// runFenced follows the end of the Raft loop, and returns the result of Run. If cause shows that the log cannot be
+// trusted, the replica neither votes nor answers until it has rejoined, or an operator has accepted a restore.
 func (r *Replica) runFenced(ctx context.Context, cause error) error {
 	switch {
 	case errors.Is(cause, errLostState):

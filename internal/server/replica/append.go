@@ -14,7 +14,7 @@ import (
 
 const (
 	// A follower drops the leader's entries and snapshots while maxQueuedAppendBytes wait for its disk.
-	// maxInflightBytes is no bound: the leader starts a new window after each snapshot.
+	// maxInflightBytes does not bound that queue, because the leader resets its window after each snapshot.
 	maxQueuedAppendBytes = 4 * maxInflightBytes
 	// queuedItemOverheadBytes approximates the memory of an entry or a response without its data.
 	queuedItemOverheadBytes = 256

@@ -37,10 +37,12 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 		l.catalogMutex.Lock()
 		var last decodedEntry
 		var isAccepted bool
-		for isWrite := true; isWrite && len(decoded) > 0 &&
-			decoded[0].GetTerm() == term; isWrite = last.command.GetWrite() != nil {
+		for len(decoded) > 0 && decoded[0].GetTerm() == term {
 			last, decoded = decoded[0], decoded[1:]
 			isAccepted = l.applyEntryLocked(last, now)
+			if last.command.GetWrite() == nil {
+				break
+			}
 		}
 		l.catalogMutex.Unlock()
 		if isAccepted && last.command.GetWrite() == nil {
@@ -61,7 +63,7 @@ func (l *loop) applyEntryLocked(entry decodedEntry, now time.Time) (isAccepted b
 	return l.applyCommandLocked(entry.command, sizeBytes, l.pending[entry.header.proposalID], now)
 }
 
-// announceCommand follows an accepted command other than a write.
+// announceCommand tells the followers, raft and local waiters of an accepted command other than a write.
 func (l *loop) announceCommand(command *clusterpb.Command, configurationChange *raftpb.ConfChangeV2) {
 	defer l.changed.Broadcast()
 	l.sendEmptyAppends()

@@ -25,8 +25,8 @@ type controlWitness struct {
 	progress atomic.Pointer[clusterpb.GroupProgress]
 	// hasCallEnded is set once any call has been answered or has failed.
 	hasCallEnded atomic.Bool
-	// isChecked is set once the record is known not to be ahead of the log that this replica started with. Only
-	// then does the replica report its progress, so that the record still describes the time before the start.
+	// isChecked is set once the log that this replica started with is known to include all that progress records.
+	// The replica reports no progress until then: a report would overwrite the record that it is compared with.
 	isChecked atomic.Bool
 	// fenceReason says why the replica may not vote or answer; nil if nothing fences it.
 	fenceReason atomic.Pointer[string]
@@ -127,9 +127,9 @@ func checkStart(metadata *clusterpb.ReplicaMetadata, progress *clusterpb.GroupPr
 	return nil
 }
 
-// canTrustLeader reports whether a replica with lost state may ask to join again. One that the control group's record
-// has exposed waits for a leader that has passed the same check. Otherwise a group that was restored as a whole could
-// replace its replica IDs one by one, and escape the record.
+// canTrustLeader reports whether a replica with lost state may ask to join again. If the control group's record
+// has shown its disk to be old, the leader must have passed that check. Otherwise a group whose disks are all
+// old could give each replica a new ID, which the record does not cover.
 func (r *Replica) canTrustLeader() bool {
 	if r.control.isChecked.Load() || r.control.progress.Load() == nil {
 		return true

@@ -33,7 +33,7 @@ func (r *Replica) runDigestSampling(ctx context.Context) error {
 	return nil
 }
 
-// runDigestComparison compares this replica's samples with its peers'. Each replica judges only its own copies,
+// runDigestComparison compares this replica's samples with its peers'. Each replica repairs only its own copies,
 // so a divergent leader is treated like a divergent follower.
 func (r *Replica) runDigestComparison(ctx context.Context) error {
 	for notify.Sleep(ctx, DigestComparisonInterval) == nil {

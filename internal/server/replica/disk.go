@@ -96,8 +96,9 @@ func (r *Replica) CheckSpaceForStaging(priority clusterpb.Priority) error {
 
 func (r *Replica) checkSpaceForWrites() error { return r.disk.Load().writeRefusal }
 
-// findWriteRefusal returns the value of diskSpace.writeRefusal. Without the voters' part, a leader would fill its
-// log with writes that cannot commit, and a drop or a cancellation that frees space would wait behind them.
+// findWriteRefusal returns a refusal if this node lacks the disk space for writes, or if no majority has it.
+// A leader would otherwise fill its log with writes that cannot commit, and a drop or a cancellation that frees
+// space would wait behind them.
 func (r *Replica) findWriteRefusal(ownFreeBytes uint64, members []*clusterpb.Member) (refusal error) {
 	hasSpace := func(nodeID, freeBytes uint64) bool {
 		if freeBytes < minFreeBytesForWrites {

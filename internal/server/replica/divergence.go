@@ -8,10 +8,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// An old disk whose witnesses are all unavailable can form a majority with a lagging replica, and commit other entries
-// than the group did before. Raft assumes that this never happens: it identifies an entry by its index and term, and
-// does not compare committed entries at all. So a replica that might have such a disk starts in a term that the
-// lost entries cannot have, and each replica compares a leader's entries with those that it has applied.
+// A replica with an old disk goes unnoticed if every node that saw its later state is down. Together with a lagging
+// replica it can then commit different entries at indexes that the group had already committed. Raft does not
+// detect that, because it takes entries with the same index and term to be equal. Two rules make it detectable.
+// A replica that might have an old disk starts in a term that the lost entries cannot have (skipToUnusedTerm), and
+// each replica compares the terms of a leader's entries with those that it has applied (checkDivergence).
 
 // errDiverged means that this log and the leader's have committed different entries. Each can hold acknowledged
 // writes that the other lacks, so only an operator may discard one.
@@ -30,7 +31,8 @@ func (r *Replica) skipToUnusedTerm() error {
 }
 
 // checkDivergence returns errDiverged if a leader's message contradicts an applied entry. isChecked is false if the
-// message must be dropped, because raft would accept it on the strength of committed entries that are not applied yet.
+// message overlaps committed entries that are not applied yet. The caller must then drop it, because raft would
+// acknowledge it without a comparison.
 func (l *loop) checkDivergence(message *raftpb.Message) (isChecked bool, err error) {
 	index, term := message.GetIndex(), message.GetLogTerm()
 	if snapshot := message.GetSnapshot().GetMetadata(); message.GetType() == raftpb.MsgSnap {

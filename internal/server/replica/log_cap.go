@@ -11,7 +11,7 @@ import (
 
 const (
 	// Writes are refused while the log is over its cap, which is LogCapFactor times the log retention unless it
-	// is raised. One retention earlier, the incoming moves that prevent truncation are aborted.
+	// is raised. At AbandonFactor times the retention, the incoming moves that prevent truncation are aborted.
 	LogCapFactor  = 4
 	AbandonFactor = LogCapFactor - 1
 	// maxRaisedLogCapBytes limits the log that a restart must replay.
@@ -24,9 +24,10 @@ func (r *Replica) getLogCapBytes() uint64 {
 	return max(LogCapFactor*r.config.LogRetentionBytes, r.raisedLogCapBytes.Load())
 }
 
-// enforceLogCap handles the stores that no majority holds, as when one replica is under repair and another is
-// down. The log cannot be truncated then, because a second copy of those stores' commands exists only in it.
-// Both a repair and an outage end, so the log may meanwhile use the free disk space. See journal/log-cap.md.
+// enforceLogCap raises the log's cap while the log cannot be truncated, and aborts the incoming moves that cause
+// this once the cap is near. Truncation stops when no majority holds a store, as when one replica is under repair
+// and another is down: the log then has the only second copy of that store's commands. Repairs and outages end,
+// so the log may use the free disk space meanwhile. See journal/log-cap.md.
 func (t *truncator) enforceLogCap(ctx context.Context, now time.Time) {
 	r := t.replica
 	own := r.GetStatus()
@@ -36,8 +37,7 @@ func (t *truncator) enforceLogCap(ctx context.Context, now time.Time) {
 	logBytes, retentionBytes := r.log.GetSizeBytes(), r.config.LogRetentionBytes
 	chargedBytes := logBytes + r.peerLogBytes.Load()
 	isOverNormalCap := chargedBytes > LogCapFactor*retentionBytes
-	// A replica that has returned needs time to apply the log, so a raised cap lasts until the log is below the normal
-	// one.
+	// A replica that returns needs time to apply the log, so the cap stays raised until the log has shrunk.
 	if len(blockingIDs) > 0 || isOverNormalCap && r.raisedLogCapBytes.Load() > 0 {
 		r.raisedLogCapBytes.Store(min(chargedBytes+getLeastAvailableDiskBytes(own.Members, getStatus),
 			maxRaisedLogCapBytes))
@@ -65,7 +65,7 @@ func getLeastAvailableDiskBytes(members []*clusterpb.Member, getStatus StatusGet
 	return availableBytes
 }
 
-// abandonStore gives store id up if another group owns its data. Only the leader's proposal succeeds.
+// abandonStore proposes to discard store id, if another group owns its data. Only the leader's proposal succeeds.
 func (r *Replica) abandonStore(ctx context.Context, id uint64) {
 	failure := fmt.Sprintf("the log of group %d is near its limit and no majority has applied the move", r.config.Group)
 	var command *clusterpb.Command

@@ -22,7 +22,8 @@ const (
 	// proposal budget.
 	inboxLength     = 1024
 	maxMessageBytes = 1 << 20
-	// One acknowledgement can make the loop read maxInflightBytes from the disk, without a heartbeat.
+	// maxInflightBytes is low because one acknowledgement can make the loop read that much from the disk, and it
+	// sends no heartbeat meanwhile.
 	maxInflightBytes  = 16 << 20
 	maxInflightCount  = 4096
 	maxCommittedBytes = 8 << 20
@@ -213,7 +214,7 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 			return nil
 		}
 	case raftpb.MsgHeartbeat:
-		// A heartbeat's commit index is one that this replica acknowledged; raft would panic.
+		// A leader sends only a commit index that this replica has acknowledged. raft panics if the log lacks it.
 		if lastIndex, _ := l.log.LastIndex(); message.GetCommit() > lastIndex {
 			return fmt.Errorf("%w: it acknowledged index %d and its log ends at %d",
 				errLostState, message.GetCommit(), lastIndex)
@@ -233,9 +234,9 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 	return nil
 }
 
-// isVoteSafe reports whether message, in either direction, may proceed. A disk can be slightly
-// older than any witness knows. So a replica that has just started supports no candidate, itself
-// included, whose log is behind that of a live voter: that voter can win instead.
+// isVoteSafe reports whether message may be sent or received. It is false only for a vote request, just after a
+// start, from a candidate whose log is behind that of a live voter. This replica's disk can be slightly older than
+// any other node can prove, so its vote could elect a leader that lacks committed entries.
 func (l *loop) isVoteSafe(message *raftpb.Message) bool {
 	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 	return l.hasFollowedLeader || !isVoteRequest || !l.peers.hasVoterAhead(message.GetLogTerm(), message.GetIndex())

@@ -177,7 +177,7 @@ func (p *peerSet) isLagging(nodeID, storeID uint64) bool {
 	return known.isLive && slices.Contains(known.status.LaggingStoreIds, storeID)
 }
 
-// hasCaughtUpWith reports whether nodeID is live and had applied at most index one exchange ago.
+// hasCaughtUpWith reports whether nodeID is live, and index reaches what it had applied one exchange ago.
 func (p *peerSet) hasCaughtUpWith(nodeID, index uint64) bool {
 	known := p.getPeer(nodeID)
 	return known.isLive && index >= known.earlierIndex
@@ -271,7 +271,7 @@ func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 		return bulkmoverpb.NewInvalid("the disk of node %d or %d is from before a rebuild of group %d",
 			other.NodeId, p.nodeID, p.group)
 	}
-	// What a replica knew before an accepted restore is void after it.
+	// An accepted restore invalidates all earlier knowledge, so only replicas with equal restore counts share any.
 	p.observeRestoreCount(other.RestoreCount)
 	if other.RestoreCount != p.restoreCount {
 		return nil

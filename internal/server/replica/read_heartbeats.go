@@ -79,7 +79,7 @@ func (h *readHeartbeats) selectMessages(oldestRound uint64, listVoters func() []
 	}
 }
 
-// sendReadHeartbeats follows each raft.Ready.
+// sendReadHeartbeats sends the heartbeats that unconfirmed reads need. Call it after each raft.Ready.
 func (l *loop) sendReadHeartbeats() {
 	var oldestRound uint64
 	if index := slices.IndexFunc(l.readBatches, func(batch *readBatch) bool { return batch.index == 0 }); index >= 0 {

@@ -88,7 +88,7 @@ type Leadership struct {
 	IsLeader bool
 }
 
-// Replica is safe for concurrent use. Until Run has been admitted by the group it refuses requests.
+// Replica is safe for concurrent use. It refuses requests until Run has joined it to the group.
 type Replica struct {
 	config Config
 	logger *slog.Logger
@@ -107,7 +107,8 @@ type Replica struct {
 	leadership atomic.Pointer[Leadership]
 	// truncatedIndex is this process's latest truncation; a restored snapshot does not count.
 	truncatedIndex atomic.Uint64
-	// peerLogBytes is the least getPeerLogBytes at truncatedIndex so far. It counts towards the log's cap.
+	// peerLogBytes estimates how much of the log through truncatedIndex a peer still holds; see getPeerLogBytes.
+	// It counts towards the log's cap.
 	peerLogBytes atomic.Uint64
 	// raisedLogCapBytes is 0 unless enforceLogCap has raised the log's cap.
 	raisedLogCapBytes atomic.Uint64

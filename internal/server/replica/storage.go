@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// raftStorage is the log, except that its snapshot is the current catalog. The stored one can
-// lack a new learner, which would then ignore it.
+// raftStorage is the log, except that its snapshot is the current catalog. The stored snapshot can be older than a
+// new learner's membership, and raft ignores a snapshot that does not list its receiver.
 type raftStorage struct {
 	raft.Storage
 	replica *Replica

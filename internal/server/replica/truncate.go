@@ -58,7 +58,7 @@ func (t *truncator) run(ctx context.Context) error {
 	t.latest.capturedAt = time.Now()
 	return notify.RunPeriodically(ctx, truncationInterval, func() error {
 		if err := t.step(ctx); err != nil && ctx.Err() == nil {
-			// Sync repeats the error if it has failed the log for good.
+			// Sync returns an error only if the log has failed permanently.
 			if err := t.replica.log.Sync(); err != nil {
 				return fmt.Errorf("write the Raft log: %w", err)
 			}
@@ -85,18 +85,15 @@ func (t *truncator) step(ctx context.Context) error {
 	if err != nil || len(t.checkpoints) == 0 {
 		return err
 	}
-	// A flush can be slow, and the log grows meanwhile, so what is durable already goes first.
+	// A flush can be slow, so the part of the log that needs none is truncated before it.
 	if err := t.truncateLog(); err != nil {
 		return err
 	}
-	own = r.GetStatus()
-	if own.DurableIndex < t.latest.index {
-		t.flushStores(ctx)
-		if err := t.truncateLog(); err != nil {
-			return err
-		}
+	if r.GetStatus().DurableIndex >= t.latest.index {
+		return nil
 	}
-	return nil
+	t.flushStores(ctx)
+	return t.truncateLog()
 }
 
 // truncateLog truncates to each checkpoint in turn, as far as the group's state allows.

@@ -25,14 +25,14 @@ func IsTruncationSafe(
 ) bool {
 	isOverRetention := logBytes > retentionBytes
 	if isOverRetention && canFollowPeerTruncation(own, getStatus, index) {
-		// Past the cap, a peer's truncation replaces the local flush. As after a snapshot, a store that
-		// then loses its memtables is repaired.
+		// Over the cap, the replica truncates without waiting for its own flush. If it then crashes, the stores
+		// that lose unflushed commands are repaired from a peer.
 		return own.DurableIndex >= index || logBytes > LogCapFactor*retentionBytes
 	}
 	return own.DurableIndex >= index && canTruncate(own.Members, getStatus, index, isOverRetention)
 }
 
-// canTruncate reports whether the log through index may go. Normally every replica must have made
+// canTruncate reports whether the log through index may be deleted. Normally every replica must have made
 // it durable, so that none needs repair. Past the retention a majority suffices, counted for each
 // store: a replica that acknowledges entries while its copy is lagging holds no copy.
 func canTruncate(members []*clusterpb.Member, getStatus StatusGetter, index uint64, isOverRetention bool) bool {
@@ -47,16 +47,17 @@ func canTruncate(members []*clusterpb.Member, getStatus StatusGetter, index uint
 		len(ListUnderReplicatedStores(members, getStatus, index)) == 0
 }
 
-// canFollowPeerTruncation reports whether a peer has truncated through index. That peer has seen a
-// durable majority, which this replica may be cut off from, most of all while its own store lags.
+// canFollowPeerTruncation reports whether a peer has truncated through index. That proves that a majority is
+// durable through index, even if this replica cannot reach that majority or is not part of it.
 func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index uint64) bool {
 	return slices.ContainsFunc(own.Members,
 		func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index })
 }
 
-// getPeerLogBytes returns an upper bound on what a peer still holds of the log through index: the least
-// among the other voters that are durable through index, or 0 if there is none. A peer truncates later
-// than this replica, and its log would otherwise reach twice the cap. A slow minority does not count.
+// getPeerLogBytes returns an upper bound on how much of the log through index a peer still holds. A peer truncates
+// later than this replica, so unless the leader counts these bytes, the peer's log can reach twice the cap. The
+// result is the least among the other voters that are durable through index, so that a slow minority does not
+// stop writes. It is 0 if there is no such voter.
 func getPeerLogBytes(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index uint64) uint64 {
 	var sizes []uint64
 	for _, member := range own.Members {

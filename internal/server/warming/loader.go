@@ -107,7 +107,7 @@ type loadWorker struct {
 	store        *partition.Store
 	remaining    []keyReads
 	bytesPerRead float64
-	// creditBytes is the shares of the reads so far, less what they have loaded.
+	// creditBytes rises by bytesPerRead for each read taken from remaining, and falls by the bytes loaded.
 	creditBytes float64
 	// loadCount is the number of consecutive keys that have each loaded a block.
 	loadCount int
@@ -131,7 +131,7 @@ func (w *loadWorker) run(ctx context.Context, pacer pacing.Pacer) error {
 
 // isNextKeySelected reports whether the first remaining key is to be read.
 func (w *loadWorker) isNextKeySelected() bool {
-	// A worker may owe half a step, because its first read can also load the table's index and filter.
+	// The credit may be negative by half a step, because the first read can also load a table's index and filter.
 	hasCredit := w.creditBytes >= -maxStepBytes/2
 	return len(w.remaining) > 0 && (w.skipCount == 0 || w.remaining[0].count >= hotReadCount) && hasCredit
 }

@@ -7,7 +7,7 @@ func (e *Engine) WithholdCache(byteCount int64) (release func()) {
 	return e.blockCache.Reserve(int(byteCount))
 }
 
-// reservedBlockReadUnits are held for good. A semaphore's capacity cannot be 0, so a pause lowers it to these.
+// reservedBlockReadUnits are never released. A semaphore's capacity cannot be 0, so PauseBlockReads sets it to this.
 const reservedBlockReadUnits = 1
 
 func newBlockReadSemaphore(readCount int) *fifo.Semaphore {

@@ -84,8 +84,9 @@ func (l *compactionLimiter) newScheduler(deferral *compactionDeferral) *compacti
 	return &compactionScheduler{limiter: l, deferral: deferral, ctx: ctx, cancel: cancel}
 }
 
-// paceWrite waits for the pacer. Each level of urgency, of this database or of one that waits for a slot,
-// doubles the rate, so compactions settle at the slowest rate that keeps up. maxUrgency is not paced.
+// paceWrite waits until a compaction may write byteCount bytes. Urgency measures the compaction backlog of this
+// database, or of one that waits for a slot. Each level halves what the pacer is charged, so compactions settle at
+// the slowest rate that keeps up. At maxUrgency they do not wait.
 func (s *compactionScheduler) paceWrite(byteCount int) {
 	s.limiter.mutex.Lock()
 	urgency := s.updateUrgencyLocked()
@@ -101,7 +102,7 @@ func (s *compactionScheduler) paceWrite(byteCount int) {
 	_ = s.limiter.pacer.Wait(ctx, byteCount>>urgency) // The write proceeds after a timeout too.
 }
 
-// updateUrgencyLocked returns the highest urgency of the database and of its running compactions.
+// updateUrgencyLocked records the database's backlog in its running compactions, and returns their highest urgency.
 func (s *compactionScheduler) updateUrgencyLocked() int {
 	current := s.database.GetAllowedWithoutPermission() - 1
 	highest := current
@@ -112,7 +113,7 @@ func (s *compactionScheduler) updateUrgencyLocked() int {
 	return min(int(float64(highest)/s.deferral.getStepsPerUrgency(time.Now())), maxUrgency)
 }
 
-// reserveSlotLocked returns nil if no slot is free, or if the database's deferral covers its backlog.
+// reserveSlotLocked returns nil if no slot is free, or if the backlog is small enough to stay deferred.
 func (s *compactionScheduler) reserveSlotLocked() *compactionSlot {
 	if s.ctx.Err() != nil || s.limiter.runningCount >= s.limiter.limit {
 		return nil

@@ -30,9 +30,9 @@ func (e *Engine) SetAvailableDiskBytes(byteCount uint64) {
 	e.deferralPolicy.isDiskLow.Store(byteCount < minDeferralAvailableBytes)
 }
 
-// compactionDeferral lets a store have a larger backlog while it exports or applies transfers, which leaves the
-// disk to them. A move's source is deleted afterwards, and at its destination a compaction into the bottom level
-// would force later chunks into higher levels.
+// compactionDeferral postpones a store's compactions while it exports or applies transfers, which leaves the disk
+// bandwidth to the transfer. Compacting a move's source is wasted work, since it is deleted afterwards. At the
+// destination, a compaction into the bottom level would force later chunks into higher levels.
 type compactionDeferral struct {
 	*deferralPolicy
 	// renewedAt is when the store last exported or applied a transfer, or nil.

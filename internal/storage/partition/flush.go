@@ -45,7 +45,7 @@ func (s *Store) flushLocked(prepare func() error) error {
 	if err != nil {
 		return fmt.Errorf("flush store %s: %w", s.directory, err)
 	}
-	s.flushedSequence = sequence &^ 1
+	s.flushedSequence = sequence &^ 1 // An odd sequence means an update in progress, which the flush may lack.
 	s.durableIndex.Store(state.AppliedIndex)
 	return nil
 }

@@ -4,11 +4,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// keyGate lets a scan count, pace or end its work on deleted keys. Each one remains as a tombstone until a compaction
-// removes it, and one step of an iterator passes any number of them.
+// keyGate lets a scan stop in the middle of a run of deleted keys. Each remains as a tombstone until a compaction
+// removes it, and one call of Next skips any number of them without returning to the caller.
 //
-// Pebble calls SkipPoint for every key, tombstones included, and compares every key with the limit of SeekGEWithLimit
-// or NextWithLimit. The gate is such a limit: it starts above all stored keys, and closes by falling below them.
+// The gate combines two Pebble features. SkipPoint is called for every key, tombstones included. SeekGEWithLimit
+// and NextWithLimit stop at the first key above a limit. A keyGate is such a limit: it starts above all stored
+// keys, and SkipPoint closes it by overwriting it with a value below them.
 type keyGate []byte
 
 // newKeyGate makes an iterator with bounds call admit for each key, and closes the gate once that returns false.

@@ -58,7 +58,8 @@ func (e *Engine) sumExcessMemtableBytes() (totalBytes int64) {
 	return totalBytes
 }
 
-// limitMemtables follows each mutation. Only the mutator may call it.
+// limitMemtables applies the engine's limit if this store's memtables have grown. The mutator calls it after each
+// mutation.
 func (s *Store) limitMemtables() {
 	usage, engine := &s.memtables, s.engine
 	usage.lastWriteUnixNano.Store(time.Now().UnixNano())

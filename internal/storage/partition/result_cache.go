@@ -12,7 +12,7 @@ const resultCacheEpochSize = 110_000
 // resultCache holds the latest write results of all of a node's stores. A write's ID is nearly always recent, so the
 // cache can tell that the write is new without a read of its store. What it holds never changes an answer.
 type resultCache struct {
-	// epochSize is the number of results after which the epoch rises.
+	// After epochSize results a new epoch begins: current becomes previous, and the older results are evicted.
 	epochSize int
 
 	mutex sync.Mutex

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -84,8 +83,7 @@ func (s *Store) loadScrubProgress() {
 	}
 	defer file.Close()
 	var stored ScrubProgress
-	if content, err := io.ReadAll(file); err == nil && json.Unmarshal(content, &stored) == nil &&
-		stored.FormatVersion == scrubFormatVersion {
+	if json.NewDecoder(file).Decode(&stored) == nil && stored.FormatVersion == scrubFormatVersion {
 		s.scrub.progress.Store(&stored)
 	}
 }
