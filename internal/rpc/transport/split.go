@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -79,7 +80,8 @@ func routeConnection(
 		}
 		marked[firstByte[0]].deliverResult(acceptResult{connection: connection})
 	default:
-		clients.deliverResult(acceptResult{connection: &prefixedConnection{Conn: connection, prefix: firstByte}})
+		replayed := io.MultiReader(bytes.NewReader(firstByte), connection)
+		clients.deliverResult(acceptResult{connection: &readerConnection{connection, replayed}})
 	}
 }
 
@@ -118,19 +120,4 @@ func (l *branchListener) Accept() (net.Conn, error) {
 func (l *branchListener) Close() error {
 	l.cancel()
 	return l.Listener.Close()
-}
-
-// prefixedConnection returns the bytes that were already read before it reads more.
-type prefixedConnection struct {
-	net.Conn
-	prefix []byte
-}
-
-func (c *prefixedConnection) Read(data []byte) (int, error) {
-	if len(c.prefix) == 0 {
-		return c.Conn.Read(data)
-	}
-	byteCount := copy(data, c.prefix)
-	c.prefix = c.prefix[byteCount:]
-	return byteCount, nil
 }

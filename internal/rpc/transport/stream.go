@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"io"
 	"net"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -21,7 +22,7 @@ func (c Config) DialStream(ctx context.Context, address clusterpb.PeerAddress) (
 	if err != nil || c.Credentials == nil {
 		return socket, err
 	}
-	buffered := &bufferedConnection{socket, bufio.NewReaderSize(socket, streamReadBytes)}
+	buffered := &readerConnection{socket, bufio.NewReaderSize(socket, streamReadBytes)}
 	secured, _, err := c.Credentials.NewTransportCredentials().ClientHandshake(ctx, address.GetHostPort(), buffered)
 	if err != nil {
 		_ = socket.Close()
@@ -42,9 +43,10 @@ func (c Config) AcceptStream(socket net.Conn) (net.Conn, error) {
 	return secured, limited.admitCall(peerServicePrefix)
 }
 
-type bufferedConnection struct {
+// readerConnection is a connection whose reads go through reader.
+type readerConnection struct {
 	net.Conn
-	reader *bufio.Reader
+	reader io.Reader
 }
 
-func (c *bufferedConnection) Read(data []byte) (int, error) { return c.reader.Read(data) }
+func (c *readerConnection) Read(data []byte) (int, error) { return c.reader.Read(data) }
