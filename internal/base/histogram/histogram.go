@@ -70,14 +70,3 @@ func (h *Histogram) GetQuantile(quantile float64) float64 {
 	}
 	return math.Inf(1)
 }
-
-// CountAbove returns the number of requests that failed or took longer than milliseconds.
-func (h *Histogram) CountAbove(milliseconds float64) uint64 {
-	total := h.FailureCount
-	for bucket, count := range h.Counts {
-		if float64(bucket) > milliseconds*1000 {
-			total += count
-		}
-	}
-	return total
-}
