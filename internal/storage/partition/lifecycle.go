@@ -29,12 +29,6 @@ func (s *Store) Create(index uint64) error {
 	return s.ApplyCommand(index, &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{}}, nil)
 }
 
-// BeginMove applies a BeginIncoming command whose changes begin after startIndex of the exporting group.
-func (s *Store) BeginMove(index, startIndex uint64) error {
-	begin := &clusterpb.BeginIncoming{StartIndex: startIndex}
-	return s.ApplyCommand(index, &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}, nil)
-}
-
 // Advance applies a VerifyPartition command, which changes only the applied index.
 func (s *Store) Advance(index uint64) error {
 	return s.ApplyCommand(index, &clusterpb.Command{Kind: &clusterpb.Command_VerifyPartition{}}, nil)
