@@ -39,12 +39,12 @@ func (s kvServer) recordRequest(name string, signal pacing.Signal, startedAt tim
 
 // readStore is a linearizable read; read returns the number of bytes that it found.
 func (s kvServer) readStore(ctx context.Context, name string, read func(*partition.Store) (int, error)) error {
-	startedAt, byteCount := getStartTime(ctx), 0
-	err := s.replica.Read(ctx, name, func(store *partition.Store) (err error) {
+	start, byteCount := getReadStart(ctx), 0
+	err := s.replica.Read(ctx, name, start.hasReadIndex, func(store *partition.Store) (err error) {
 		byteCount, err = read(store)
 		return err
 	})
-	s.recordRequest(name, pacing.ReadLatency, startedAt, byteCount, err)
+	s.recordRequest(name, pacing.ReadLatency, start.startedAt, byteCount, err)
 	return err
 }
 
@@ -162,7 +162,7 @@ func (s kvServer) GetWritePosition(
 	ctx context.Context, request *bulkmoverpb.GetWritePositionRequest,
 ) (*bulkmoverpb.GetWritePositionResponse, error) {
 	response := &bulkmoverpb.GetWritePositionResponse{}
-	return response, s.replica.Read(ctx, request.Partition, func(store *partition.Store) error {
+	return response, s.replica.Read(ctx, request.Partition, false, func(store *partition.Store) error {
 		response.WritePosition = store.GetState().Summary.Results.GetEnd()
 		return nil
 	})

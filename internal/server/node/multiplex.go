@@ -21,19 +21,28 @@ func (s kvServer) newMultiplexer() *multiplex.Server {
 		s.resources)
 }
 
-type startTimeKey struct{}
-
-// prepareReads keeps the time of the shared wait in the latency of each read.
-func (s kvServer) prepareReads(ctx context.Context) context.Context {
-	return s.replica.ShareReadIndex(context.WithValue(ctx, startTimeKey{}, time.Now()))
+// readStart describes how a read began. The reads of one multiplexed message share it through their context.
+type readStart struct {
+	startedAt time.Time
+	// hasReadIndex is true if the leadership was confirmed after startedAt.
+	hasReadIndex bool
 }
 
-// getStartTime returns when the node began to serve the read that has ctx, which is now unless it was prepared.
-func getStartTime(ctx context.Context) time.Time {
-	if startedAt, isPrepared := ctx.Value(startTimeKey{}).(time.Time); isPrepared {
-		return startedAt
+type readStartKey struct{}
+
+// prepareReads confirms the leadership once for several reads. That wait counts in the latency of each.
+func (s kvServer) prepareReads(ctx context.Context) context.Context {
+	start := readStart{startedAt: time.Now()}
+	start.hasReadIndex = s.replica.ConfirmLeader(ctx) == nil
+	return context.WithValue(ctx, readStartKey{}, start)
+}
+
+// getReadStart returns what prepareReads has stored in ctx, or else a start at the current time.
+func getReadStart(ctx context.Context) readStart {
+	if start, isPrepared := ctx.Value(readStartKey{}).(readStart); isPrepared {
+		return start
 	}
-	return time.Now()
+	return readStart{startedAt: time.Now()}
 }
 
 func (s kvServer) serveMultiplexedCall(
@@ -87,7 +96,7 @@ func serveEncodedRequest[Request, Response proto.Message](
 	if err := n.router.checkGroup(true); err != nil {
 		return nil, err
 	}
-	startedAt := getStartTime(ctx)
+	startedAt := getReadStart(ctx).startedAt
 	response, err := handler(ctx, request)
 	if !errors.Is(err, multiplex.ErrRequiresUnary) {
 		n.requests.recordCall(method, startedAt, err)

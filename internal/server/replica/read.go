@@ -89,24 +89,14 @@ func (r *Replica) WaitForReadIndex(ctx context.Context) error {
 	}
 }
 
-type sharedReadIndexKey struct{}
-
-// ShareReadIndex returns a context for reads that all began before the call. If this replica leads, it
-// waits for one ReadIndex round, and Read with that context does not wait for another.
-func (r *Replica) ShareReadIndex(ctx context.Context) context.Context {
-	if !r.GetLeadership().IsLeader || r.WaitForReadIndex(ctx) != nil {
-		return ctx
-	}
-	return context.WithValue(ctx, sharedReadIndexKey{}, r)
-}
-
 // Read is a linearizable read of partition name. read must take all that it returns from one call
-// to the store or one view, and the caller must discard that unless Read returns nil.
-func (r *Replica) Read(ctx context.Context, name string, read func(*partition.Store) error) error {
+// to the store or one view, and the caller must discard that unless Read returns nil. hasReadIndex is true if
+// the caller has completed a WaitForReadIndex that began after this read did, so that reads can share one.
+func (r *Replica) Read(ctx context.Context, name string, hasReadIndex bool, read func(*partition.Store) error) error {
 	if _, err := r.admitRequest(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead); err != nil {
 		return err
 	}
-	if ctx.Value(sharedReadIndexKey{}) != r {
+	if !hasReadIndex {
 		if err := r.WaitForReadIndex(ctx); err != nil {
 			return err
 		}
