@@ -30,3 +30,10 @@ var defaultLimits = limits{
 	cacheBytes:      8 << 20,
 	spanBytes:       32 << 10,
 }
+
+// SetCacheLimit replaces the default bound on the cached entries. It must be called before the first Append.
+func (l *Log) SetCacheLimit(byteCount uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.segments.limits.cacheBytes = byteCount
+}
