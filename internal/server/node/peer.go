@@ -91,3 +91,9 @@ func (s peerServer) GetOutgoingMove(
 	}
 	return response, nil
 }
+
+func (s peerServer) GetDigestSamples(
+	context.Context, *clusterpb.GetDigestSamplesRequest,
+) (*clusterpb.DigestSamples, error) {
+	return s.replica.GetCopies().GetSamples(), nil
+}
