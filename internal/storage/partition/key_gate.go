@@ -30,9 +30,11 @@ func (g keyGate) isOpen() bool { return g == nil || g[0] != 0 }
 // ScanGated is Scan, but first calls admit with each key, also with a deleted key that still takes time to pass.
 // The scan ends before the first key for which admit returns false.
 func (v *View) ScanGated(start, end []byte, admit func(key []byte) bool, visit func(key, value []byte) bool) error {
-	bounds := newDataBounds(start, end)
-	gate := newKeyGate(bounds, func(dataKey []byte) bool { return admit(decodeDataKey(dataKey)) })
-	return v.scanBounds(bounds, gate, func(dataKey, value []byte) (bool, error) {
-		return visit(decodeDataKey(dataKey), value), nil
-	})
+	for {
+		nextStart, err := v.scanUntilOverwrittenKey(start, end, admit, visit)
+		if err != nil || nextStart == nil {
+			return err
+		}
+		start = nextStart
+	}
 }

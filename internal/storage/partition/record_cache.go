@@ -38,6 +38,8 @@ type recordCache struct {
 	entries       *fastcache.Cache
 	lastNamespace atomic.Uint64
 	stripes       [recordStripeCount]recordStripe
+	// writtenKeyCount schedules the decay of each stripe's recentWriteCount.
+	writtenKeyCount atomic.Uint64
 }
 
 // recordStripe orders the additions and removals of the keys that hash to it.
@@ -46,6 +48,8 @@ type recordStripe struct {
 	// version is incremented at the end of each write. writeCount is the number of writes in progress.
 	version    atomic.Uint64
 	writeCount int
+	// recentWriteCount estimates the versions that the stripe's keys have in the memtables.
+	recentWriteCount atomic.Uint32
 }
 
 // newRecordCache also returns the part of cacheBytes that the cache takes.
@@ -173,6 +177,7 @@ func (r *cachedRecords) commitBatch(batch *pebble.Batch) error {
 	visitOperations(func(stripe *recordStripe, kind pebble.InternalKeyKind, value []byte) {
 		stripe.writeCount--
 		stripe.version.Add(1)
+		r.cache.countWrite(stripe)
 		// Of several operations on one key, only the last may be cached, and no write is in progress after that one.
 		if err != nil || stripe.writeCount > 0 {
 			return

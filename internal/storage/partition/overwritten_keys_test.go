@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"slices"
+	"testing"
+)
+
+// newStoreWithHotKeys has the keys "a" to "e", of which "b" and "d" have many versions. "d" is deleted.
+func newStoreWithHotKeys(t *testing.T) *testStore {
+	store := newCachingSource(t)
+	store.write(newPut("a", nil), newPut("b\x00", nil), newPut("c", nil), newPut("e", nil))
+	for range minSkippedVersions {
+		store.write(newPut("b", nil), newPut("d", nil))
+	}
+	store.write(newDelete("d"))
+	return store
+}
+
+func requireGatedScan(t *testing.T, view *View, expectedKeys ...string) {
+	t.Helper()
+	var keys []string
+	requireNoError(t, view.ScanGated(nil, nil, func([]byte) bool { return true }, func(key, _ []byte) bool {
+		keys = append(keys, string(key))
+		return true
+	}))
+	if !slices.Equal(keys, expectedKeys) {
+		t.Errorf("the scan returned %q; expected %q", keys, expectedKeys)
+	}
+}
+
+func TestScanSeeksPastKeysWithManyVersions(t *testing.T) {
+	view := newStoreWithHotKeys(t).openView()
+	defer view.Close()
+	for start, expectedNextStart := range map[string]string{"a": "b\x00", "b\x00": "d\x00", "d\x00": ""} {
+		nextStart, err := view.scanUntilOverwrittenKey([]byte(start), nil,
+			func([]byte) bool { return true }, func(_, _ []byte) bool { return true })
+		if err != nil || string(nextStart) != expectedNextStart {
+			t.Errorf("a scan from %q continues at %q, with error %v; expected %q", start, nextStart, err, expectedNextStart)
+		}
+	}
+	requireGatedScan(t, view, "a", "b", "b\x00", "c", "e")
+}
+
+func TestScanOfAnEarlierViewIgnoresTheRecordCache(t *testing.T) {
+	store := newStoreWithHotKeys(t)
+	earlier := store.openView()
+	defer earlier.Close()
+	store.write(newDelete("b"), newPut("d", nil))
+	later := store.openView()
+	defer later.Close()
+	requireGatedScan(t, earlier, "a", "b", "b\x00", "c", "e")
+	requireGatedScan(t, later, "a", "b\x00", "c", "d", "e")
+}
+
+func TestScanEndsAtAKeyWithManyVersionsThatItsVisitorRefuses(t *testing.T) {
+	view := newStoreWithHotKeys(t).openView()
+	defer view.Close()
+	lastKey := ""
+	requireNoError(t, view.ScanGated(nil, nil, func([]byte) bool { return true }, func(key, _ []byte) bool {
+		lastKey = string(key)
+		return lastKey != "b"
+	}))
+	if lastKey != "b" {
+		t.Errorf("the scan ended at %q; expected %q", lastKey, "b")
+	}
+}
