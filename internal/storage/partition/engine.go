@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
@@ -58,11 +59,13 @@ type Engine struct {
 	recordCache        *recordCache
 	fileCache          *pebble.FileCache
 	blockReads         *fifo.Semaphore
-	storeSlots         *storeSlots
-	compactions        *compactionLimiter
-	baseOptions        *pebble.Options
-	writerOptions      sstable.WriterOptions
-	readerOptions      sstable.ReaderOptions
+	// storeSlots has a unit for each store that is open or opening. Pebble panics if it runs out of descriptors.
+	storeSlots    *semaphore.Weighted
+	storeLimit    int
+	compactions   *compactionLimiter
+	baseOptions   *pebble.Options
+	writerOptions sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
 
 	retainedChangeIndexBytes uint64
 	results                  resultCache
@@ -100,7 +103,8 @@ func NewEngine(config EngineConfig) *Engine {
 		fileCache: pebble.NewFileCache(min(coreCount, 8),
 			cmp.Or(config.OpenTableCount, defaultOpenTableCount)),
 		blockReads: newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
-		storeSlots: &storeSlots{limit: int64(cmp.Or(config.StoreCount, math.MaxInt))},
+		storeSlots: semaphore.NewWeighted(int64(cmp.Or(config.StoreCount, math.MaxInt))),
+		storeLimit: config.StoreCount,
 		compactions: newCompactionLimiter(min(max(coreCount/2, 2), 8,
 			cmp.Or(config.CompactionCount, math.MaxInt)), compactionPacer),
 		stores:             make(map[*Store]struct{}),
@@ -143,12 +147,13 @@ func (e *Engine) Open(directory string) (*Store, error) {
 	e.mutex.Unlock()
 	defer e.opening.Done()
 
-	if err := e.storeSlots.acquireSlot(); err != nil {
-		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	if !e.storeSlots.TryAcquire(1) {
+		return nil, fmt.Errorf("open store %s: the node has %d open stores, "+
+			"the most that its memory limit and open file limit permit", directory, e.storeLimit)
 	}
 	store, err := openStore(e, directory)
 	if err != nil {
-		e.storeSlots.releaseSlot()
+		e.storeSlots.Release(1)
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
 	e.mutex.Lock()
@@ -199,7 +204,7 @@ func (e *Engine) unregisterStore(store *Store) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if _, isOpen := e.stores[store]; isOpen {
-		e.storeSlots.releaseSlot()
+		e.storeSlots.Release(1)
 	}
 	delete(e.stores, store)
 	e.reserveUnusedCacheLocked()
