@@ -14,14 +14,14 @@ const (
 	stalledFlushTimeout = 20 * time.Second
 )
 
-// flushRequest is a checkpoint that the stores are not durable through. requestedAt can be much later
-// than the checkpoint, because a store that is being created lowers the durable index.
+// flushRequest is a truncation point that the stores are not durable through. requestedAt can be much later
+// than the truncation point, because a store that is being created lowers the durable index.
 type flushRequest struct {
 	index       uint64
 	requestedAt time.Time
 }
 
-// flushStores starts to flush the stores through the latest checkpoint, unless a flush is running. It
+// flushStores starts to flush the stores through the latest truncation point, unless a flush is running. It
 // waits for truncationInterval at most, because Pebble can neither cancel a flush nor time it out.
 func (t *truncator) flushStores(ctx context.Context) {
 	r, latest := t.replica, t.latest

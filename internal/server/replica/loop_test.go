@@ -102,7 +102,7 @@ func newLeaderOfLaggingFollower(t *testing.T) *steppedLoop {
 
 func TestDelayedAcknowledgementsCauseOneSnapshot(t *testing.T) {
 	s := newLeaderOfLaggingFollower(t)
-	captured, err := s.captureCheckpoint()
+	captured, err := s.captureTruncationPoint()
 	requireNoError(t, err)
 	requireNoError(t, s.log.Truncate(captured.snapshot))
 	for index := uint64(2); index < 12; index++ {

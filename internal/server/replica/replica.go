@@ -138,7 +138,7 @@ type Replica struct {
 	disk          atomic.Pointer[diskSpace]
 	// syncTimer times the append worker's synced writes of entries.
 	syncTimer leadership.Stopwatch
-	// unflushed is a checkpoint that the stores are not durable through, or nil. It stays until they are.
+	// unflushed is a truncation point that the stores are not durable through, or nil. It stays until they are.
 	unflushed  atomic.Pointer[flushRequest]
 	succession succession
 }

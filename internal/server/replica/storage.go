@@ -16,8 +16,8 @@ type raftStorage struct {
 }
 
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	checkpoint, err := s.replica.captureCheckpoint()
-	return checkpoint.snapshot, err
+	point, err := s.replica.captureTruncationPoint()
+	return point.snapshot, err
 }
 
 // logReadFailure is the panic with which Entries ends the Raft loop. raft itself panics on such an error.

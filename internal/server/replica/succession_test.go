@@ -98,9 +98,9 @@ func TestLeaderThatCannotFlushFindsSuccessor(t *testing.T) {
 	f.requireSuccessor(1, 3, "late_flush")
 }
 
-func TestNewFlushOfOldCheckpointIsNotStalled(t *testing.T) {
+func TestNewFlushOfOldTruncationPointIsNotStalled(t *testing.T) {
 	f := newRuleFixture(t)
-	truncator := &truncator{replica: f.Replica, latest: checkpoint{index: 9,
+	truncator := &truncator{replica: f.Replica, latest: truncationPoint{index: 9,
 		capturedAt: time.Now().Add(-2 * stalledFlushTimeout)}}
 	truncator.flushStores(t.Context())
 	f.requireSuccessor(1, 0, "")
@@ -139,7 +139,8 @@ func TestFollowerWaitsLongerForAnOverloadedLeader(t *testing.T) {
 		raftLoop, err := newLoop(r)
 		requireNoError(t, err)
 		requireNoError(t, raftLoop.receiveMessage(newMessageFromLeader(raftpb.MsgHeartbeat, 1)))
-		setPeerStatus(r, 2, &clusterpb.ReplicaStatus{Leadership: &clusterpb.LeadershipReport{QueueingNs: int64(queueing)}})
+		setPeerStatus(r, 2,
+			&clusterpb.ReplicaStatus{Leadership: &clusterpb.LeadershipReport{QueueingNs: int64(queueing)}})
 		latest := &decision{leader: Leadership{NodeID: 2, Term: 2}}
 		latest.timeoutFactor = r.computeTimeoutFactor(latest)
 		r.succession.decision.Store(latest)

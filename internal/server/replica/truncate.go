@@ -14,17 +14,17 @@ import (
 
 const (
 	truncationInterval = 100 * time.Millisecond
-	// A checkpoint is taken after half of the log retention, or after this long if there was a write.
-	// Each flushes every written store, and two flushes start a compaction of a store's whole base level.
-	checkpointInterval = 2 * time.Minute
-	// Past the retention the interval is shorter: a peer whose checkpoint is slightly later than this
+	// A truncation point is captured after half of the log retention, or after captureInterval if there was a write.
+	// The interval is long because each point flushes every written store, and flushes cause compactions.
+	captureInterval = 2 * time.Minute
+	// Past the retention the interval is shorter: a peer whose truncation point is slightly later than this
 	// replica's cannot truncate until this one has flushed through it.
-	overRetentionCheckpointInterval = time.Second
-	maxCheckpoints                  = 8
+	overRetentionCaptureInterval = time.Second
+	maxTruncationPoints          = 8
 )
 
-// checkpoint is an index at which the log can be truncated, once the stores are durable through it.
-type checkpoint struct {
+// truncationPoint is an index at which the log can be truncated, once the stores are durable through it.
+type truncationPoint struct {
 	index        uint64
 	snapshot     *raftpb.Snapshot
 	lastIndexes  map[uint64]uint64
@@ -32,11 +32,11 @@ type checkpoint struct {
 	capturedAt   time.Time
 }
 
-func (r *Replica) captureCheckpoint() (checkpoint, error) {
+func (r *Replica) captureTruncationPoint() (truncationPoint, error) {
 	r.catalogMutex.RLock()
 	defer r.catalogMutex.RUnlock()
 	snapshot, err := newSnapshot(r.catalog, r.appliedIndex, r.appliedTerm)
-	return checkpoint{
+	return truncationPoint{
 		index: r.appliedIndex, snapshot: snapshot, lastIndexes: r.catalog.GetLastIndexes(),
 		appliedBytes: r.appliedBytes, capturedAt: time.Now(),
 	}, err
@@ -45,9 +45,9 @@ func (r *Replica) captureCheckpoint() (checkpoint, error) {
 // truncator flushes the stores at intervals, and truncates the log behind them.
 type truncator struct {
 	replica *Replica
-	// checkpoints holds those not truncated to yet, oldest first; latest is the last one captured.
-	checkpoints []checkpoint
-	latest      checkpoint
+	// points holds those not truncated to yet, oldest first; latest is the last one captured.
+	points []truncationPoint
+	latest truncationPoint
 	// flushDone is closed when the latest flush has ended, and nil once flushStores has seen that.
 	flushDone chan struct{}
 	// blockingSince holds the stores that no majority holds, and since when.
@@ -81,8 +81,8 @@ func (t *truncator) step(ctx context.Context) error {
 	}
 	t.enforceLogCap(ctx, time.Now())
 	firstIndex, err := r.log.FirstIndex()
-	t.checkpoints = slices.DeleteFunc(t.checkpoints, func(old checkpoint) bool { return old.index < firstIndex })
-	if err != nil || len(t.checkpoints) == 0 {
+	t.points = slices.DeleteFunc(t.points, func(old truncationPoint) bool { return old.index < firstIndex })
+	if err != nil || len(t.points) == 0 {
 		return err
 	}
 	// A flush can be slow, so the part of the log that needs none is truncated before it.
@@ -96,11 +96,11 @@ func (t *truncator) step(ctx context.Context) error {
 	return t.truncateLog()
 }
 
-// truncateLog truncates to each checkpoint in turn, as far as the group's state allows.
+// truncateLog truncates to each truncation point in turn, as far as the group's state allows.
 func (t *truncator) truncateLog() error {
 	r := t.replica
-	for ; len(t.checkpoints) > 0; t.checkpoints = slices.Delete(t.checkpoints, 0, 1) {
-		own, oldest := r.GetStatus(), t.checkpoints[0]
+	for ; len(t.points) > 0; t.points = slices.Delete(t.points, 0, 1) {
+		own, oldest := r.GetStatus(), t.points[0]
 		getStatus := r.newStatusGetter(own)
 		if !IsTruncationSafe(own, getStatus, oldest.index, r.log.GetSizeBytes(), r.config.LogRetentionBytes) {
 			break
@@ -133,19 +133,19 @@ func (t *truncator) captureIfDue() error {
 	r.catalogMutex.RLock()
 	newBytes := r.appliedBytes - t.latest.appliedBytes
 	r.catalogMutex.RUnlock()
-	interval := checkpointInterval
+	interval := captureInterval
 	// The leader refuses writes at its own cap, and may need this replica's flush to truncate.
 	peerLogBytes := max(r.peerLogBytes.Load(), r.peers.getLogBytes(r.GetLeadership().NodeID))
 	if r.log.GetSizeBytes() > r.config.LogRetentionBytes || peerLogBytes > LogCapFactor/2*r.config.LogRetentionBytes {
-		interval = overRetentionCheckpointInterval
+		interval = overRetentionCaptureInterval
 	}
 	if newBytes == 0 || newBytes < r.config.LogRetentionBytes/2 && time.Since(t.latest.capturedAt) < interval {
 		return nil
 	}
-	captured, err := r.captureCheckpoint()
+	captured, err := r.captureTruncationPoint()
 	if err == nil {
 		t.latest = captured
-		t.checkpoints = append(t.checkpoints[:min(len(t.checkpoints), maxCheckpoints-1)], captured)
+		t.points = append(t.points[:min(len(t.points), maxTruncationPoints-1)], captured)
 	}
 	return err
 }

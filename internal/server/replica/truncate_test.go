@@ -20,27 +20,45 @@ func TestTruncationRule(t *testing.T) {
 	}
 	durable := newStatus(index)
 	// The fourth member is a learner. The fifth has not joined.
-	members := append(newVoters(3), &clusterpb.Member{NodeId: 4, ReplicaId: getTestReplicaID(4)}, &clusterpb.Member{NodeId: 5})
+	members := append(newVoters(3), &clusterpb.Member{NodeId: 4, ReplicaId: getTestReplicaID(4)},
+		&clusterpb.Member{NodeId: 5})
 	for name, test := range map[string]struct {
 		statuses                          statuses
 		canWithinRetention, canPastItOnly bool
 		underReplicated                   []uint64
 	}{
-		"every replica is durable":        {statuses: statuses{durable, durable, durable, durable}, canWithinRetention: true},
-		"a voter is down":                 {statuses: statuses{durable, durable, nil, durable}, canPastItOnly: true},
-		"the learner is behind":           {statuses: statuses{durable, durable, durable, newStatus(index - 1)}, canPastItOnly: true},
-		"a voter lags in one store":       {statuses: statuses{durable, durable, newStatus(index, 7), durable}, canPastItOnly: true},
-		"two voters lag in other stores":  {statuses: statuses{durable, newStatus(index, 7), newStatus(index, 8), durable}, canPastItOnly: true},
-		"the learner makes no majority":   {statuses: statuses{durable, newStatus(index - 1), nil, durable}},
-		"two voters lag in the same one":  {statuses: statuses{durable, newStatus(index, 7), newStatus(index, 7, 8), durable}, underReplicated: []uint64{7}},
-		"one voter lags and one is down":  {statuses: statuses{durable, newStatus(index, 7), nil, durable}, underReplicated: []uint64{7}},
-		"one lags and one is not durable": {statuses: statuses{durable, newStatus(index, 7), newStatus(index - 1), durable}, underReplicated: []uint64{7}},
+		"every replica is durable": {
+			statuses: statuses{durable, durable, durable, durable}, canWithinRetention: true,
+		},
+		"a voter is down": {statuses: statuses{durable, durable, nil, durable}, canPastItOnly: true},
+		"the learner is behind": {
+			statuses: statuses{durable, durable, durable, newStatus(index - 1)}, canPastItOnly: true,
+		},
+		"a voter lags in one store": {
+			statuses: statuses{durable, durable, newStatus(index, 7), durable}, canPastItOnly: true,
+		},
+		"two voters lag in other stores": {
+			statuses: statuses{durable, newStatus(index, 7), newStatus(index, 8), durable}, canPastItOnly: true,
+		},
+		"the learner makes no majority": {statuses: statuses{durable, newStatus(index - 1), nil, durable}},
+		"two voters lag in the same one": {
+			statuses:        statuses{durable, newStatus(index, 7), newStatus(index, 7, 8), durable},
+			underReplicated: []uint64{7},
+		},
+		"one voter lags and one is down": {
+			statuses: statuses{durable, newStatus(index, 7), nil, durable}, underReplicated: []uint64{7},
+		},
+		"one lags and one is not durable": {
+			statuses:        statuses{durable, newStatus(index, 7), newStatus(index - 1), durable},
+			underReplicated: []uint64{7},
+		},
 	} {
 		getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
 			return append(test.statuses[:], nil)[member.NodeId-1]
 		}
 		actual := [2]bool{canTruncate(members, getStatus, index, false), canTruncate(members, getStatus, index, true)}
-		if expected := [2]bool{test.canWithinRetention, test.canWithinRetention || test.canPastItOnly}; actual != expected {
+		if expected := [2]bool{test.canWithinRetention, test.canWithinRetention ||
+			test.canPastItOnly}; actual != expected {
 			t.Errorf("%s: truncation within and past the retention is %v; expected %v", name, actual, expected)
 		}
 		if ids := ListUnderReplicatedStores(members, getStatus, index); !slices.Equal(ids, test.underReplicated) {
@@ -62,17 +80,22 @@ func TestOnlyPersistentLackOfCopiesAbandonsMove(t *testing.T) {
 	truncator, start := &truncator{}, time.Now()
 	truncator.selectPersistent([]uint64{7, 8}, start)
 	truncator.selectPersistent([]uint64{7}, start.Add(abandonDelay/2))
-	if actual := truncator.selectPersistent([]uint64{7, 8}, start.Add(abandonDelay)); !slices.Equal(actual, []uint64{7}) {
+	if actual := truncator.selectPersistent([]uint64{7, 8},
+		start.Add(abandonDelay)); !slices.Equal(actual, []uint64{7}) {
 		t.Errorf("the persistent stores are %v; expected [7]", actual)
 	}
 }
 
 func TestReplicaFollowsPeerTruncation(t *testing.T) {
-	getStatus := func(*clusterpb.Member) *clusterpb.ReplicaStatus { return &clusterpb.ReplicaStatus{TruncatedIndex: 100} }
-	canFollow := func(index uint64, laggingIDs ...uint64) bool {
-		return canFollowPeerTruncation(&clusterpb.ReplicaStatus{Members: newVoters(3), LaggingStoreIds: laggingIDs}, getStatus, index)
+	getStatus := func(*clusterpb.Member) *clusterpb.ReplicaStatus {
+		return &clusterpb.ReplicaStatus{TruncatedIndex: 100}
 	}
-	if actual, expected := [3]bool{canFollow(100), canFollow(101), canFollow(100, 7)}, [3]bool{true, false, true}; actual != expected {
+	canFollow := func(index uint64, laggingIDs ...uint64) bool {
+		return canFollowPeerTruncation(&clusterpb.ReplicaStatus{Members: newVoters(3), LaggingStoreIds: laggingIDs},
+			getStatus, index)
+	}
+	if actual, expected :=
+		[3]bool{canFollow(100), canFollow(101), canFollow(100, 7)}, [3]bool{true, false, true}; actual != expected {
 		t.Errorf("truncation is allowed: %v; expected %v", actual, expected)
 	}
 }
@@ -85,7 +108,8 @@ func TestRestoredSnapshotIsNotReportedAsTruncation(t *testing.T) {
 	requireNoError(t, r.log.Reset(snapshot, &raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(100))}))
 	requireNoError(t, r.restoreSnapshot(snapshot))
 	if status := r.GetStatus(); status.AppliedIndex != 100 || status.TruncatedIndex != 0 {
-		t.Errorf("the applied index is %d and the truncated index %d; expected 100 and 0", status.AppliedIndex, status.TruncatedIndex)
+		t.Errorf("the applied index is %d and the truncated index %d; expected 100 and 0",
+			status.AppliedIndex, status.TruncatedIndex)
 	}
 }
 
@@ -112,7 +136,8 @@ func TestWritesInProgressCountTowardsTheLogCap(t *testing.T) {
 	r.config.LogRetentionBytes = 1 << 20
 	release, err := r.reserveWrite(t.Context(), "users", LogCapFactor<<20+1)
 	requireNoError(t, err)
-	if _, err := r.reserveWrite(t.Context(), "users", 1); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
+	if _, err := r.reserveWrite(t.Context(),
+		"users", 1); bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
 		t.Errorf("a write past the cap returns %v; expected REASON_OVERLOADED", err)
 	}
 	release(true)
@@ -123,12 +148,16 @@ func TestWritesInProgressCountTowardsTheLogCap(t *testing.T) {
 func TestLogOfTheFastestDurablePeerCountsTowardsTheCap(t *testing.T) {
 	const index = 100
 	newStatus := func(durableIndex, truncatedIndex, logBytes uint64) *clusterpb.ReplicaStatus {
-		return &clusterpb.ReplicaStatus{DurableIndex: durableIndex, TruncatedIndex: truncatedIndex, Node: &bulkmoverpb.NodeStatus{LogBytes: logBytes}}
+		return &clusterpb.ReplicaStatus{
+			DurableIndex: durableIndex, TruncatedIndex: truncatedIndex,
+			Node: &bulkmoverpb.NodeStatus{LogBytes: logBytes},
+		}
 	}
 	own, late, caughtUp := newStatus(index, index, 400), newStatus(index, index-1, 900), newStatus(index, index-1, 700)
 	own.Members, own.LastLogIndex, caughtUp.LastLogIndex = newVoters(3), 2*index, 2*index
 	for third, expected := range map[*clusterpb.ReplicaStatus]uint64{
-		nil: 900, newStatus(index-1, 0, 5): 900, newStatus(index, 0, 500): 500, newStatus(index, index, 500): 0, caughtUp: 300,
+		nil: 900, newStatus(index-1, 0, 5): 900, newStatus(index, 0, 500): 500,
+		newStatus(index, index, 500): 0, caughtUp: 300,
 	} {
 		getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
 			return []*clusterpb.ReplicaStatus{own, late, third}[member.NodeId-1]
@@ -146,10 +175,13 @@ func TestFollowerFlushesForALeaderNearItsLogCap(t *testing.T) {
 		r.config.LogRetentionBytes, r.appliedBytes = retentionBytes, 1
 		r.leadership.Store(&Leadership{NodeID: 2})
 		setPeerStatus(r, 2, &clusterpb.ReplicaStatus{Node: &bulkmoverpb.NodeStatus{LogBytes: leaderLogBytes}})
-		truncator := &truncator{replica: r, latest: checkpoint{capturedAt: time.Now().Add(-overRetentionCheckpointInterval)}}
+		truncator := &truncator{
+			replica: r, latest: truncationPoint{capturedAt: time.Now().Add(-overRetentionCaptureInterval)},
+		}
 		requireNoError(t, truncator.captureIfDue())
-		if count := len(truncator.checkpoints); count != expectedCount {
-			t.Errorf("with %d bytes in the leader's log, the follower took %d checkpoints; expected %d", leaderLogBytes, count, expectedCount)
+		if count := len(truncator.points); count != expectedCount {
+			t.Errorf("with %d bytes in the leader's log, the follower took %d truncation points; expected %d",
+				leaderLogBytes, count, expectedCount)
 		}
 	}
 }
