@@ -72,8 +72,8 @@ type Member struct {
 	NodeID uint64
 	Delay  *clusterpb.DelayReport
 	// CanLead is true if the replica has applied the recent log and holds every partition that its group owns.
-	// IsCurrent is true if it also holds every incoming one.
-	CanLead, IsCurrent bool
+	// IsCaughtUp is true if it also holds every incoming one.
+	CanLead, IsCaughtUp bool
 }
 
 // View is what one replica knows of its group at one sample.
@@ -172,7 +172,7 @@ func (j *Judge) Decide(view *View) (successorID uint64, verdict Verdict) {
 	successorID = view.FindSuccessor(func(m Member) bool {
 		stalledAt, hasStalled := j.stalledAt[m.NodeID]
 		isExcluded := hasStalled && j.sampleCount-stalledAt < stalledExclusion
-		return m.IsCurrent && !isExcluded && Compare(leader, m.Delay) != Comparable
+		return m.IsCaughtUp && !isExcluded && Compare(leader, m.Delay) != Comparable
 	})
 	if successorID == 0 {
 		return 0, Comparable

@@ -35,7 +35,7 @@ func (g *modelGroup) run(duration time.Duration, getSample sampleFunc) {
 			nodeID := uint64(index + 1)
 			g.histories[index].Add(getSample(nodeID, nodeID == g.leaderID, elapsed))
 			members = append(members, Member{NodeID: nodeID, Delay: g.histories[index].NewReport(), CanLead: true,
-				IsCurrent: true})
+				IsCaughtUp: true})
 		}
 		leaderID := g.leaderID
 		for index, member := range members {

@@ -30,7 +30,7 @@ func (r *Replica) checkOffer(nodeID uint64) error {
 		return r.NewNotLeaderError()
 	}
 	isSuitable := slices.ContainsFunc(latest.view.Members, func(member leadership.Member) bool {
-		return member.NodeID == nodeID && member.IsCurrent &&
+		return member.NodeID == nodeID && member.IsCaughtUp &&
 			leadership.Compare(member.Delay, latest.delay) == leadership.Comparable
 	})
 	switch {

@@ -22,7 +22,7 @@ func (r *Replica) runLeaderTasks(ctx context.Context) error {
 		// Every step below is tried again at the next interval if it is refused.
 		for _, member := range r.GetMembers() {
 			switch {
-			case !member.Voter && member.ReplicaId != 0 && r.isCurrent(member):
+			case !member.Voter && member.ReplicaId != 0 && r.isCaughtUp(member):
 				_ = r.changeMember(ctx, clusterpb.ChangeMember_ACTION_PROMOTE, member)
 			case member.Voter && member.ReplacesNodeId != 0:
 				_ = r.RemoveMember(ctx, member.ReplacesNodeId)
@@ -88,7 +88,7 @@ func (r *Replica) handOver(ctx context.Context, nodeID uint64) error {
 	if len(candidates) == 0 {
 		return bulkmoverpb.NewInvalid("node %d is not a voter", nodeID)
 	}
-	index := slices.IndexFunc(candidates, r.isCurrent)
+	index := slices.IndexFunc(candidates, r.isCaughtUp)
 	if index < 0 {
 		index = slices.IndexFunc(candidates, r.canLead)
 	}

@@ -89,7 +89,7 @@ func (r *Replica) changeMember(
 		changeType = raftpb.ConfChangeAddNode
 	}
 	if (member.Voter || changeType == raftpb.ConfChangeAddNode) &&
-		!catalog.HasMajority(preview.GetMembers(), r.isCurrent) {
+		!catalog.HasMajority(preview.GetMembers(), r.isCaughtUp) {
 		return bulkmoverpb.NewUnavailable("after this change to node %d, no majority of group %d would be current",
 			member.NodeId, r.config.Group)
 	}

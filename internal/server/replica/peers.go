@@ -33,10 +33,10 @@ type peer struct {
 	// isLive is true if the latest exchange was answered, and hasEnded once any exchange has ended.
 	isLive, hasEnded bool
 	isExchanging     bool
-	// isCurrent is true if the latest answer had applied, in every store, what this replica had
+	// isCaughtUp is true if the latest answer had applied, in every store, what this replica had
 	// applied one exchange earlier.
-	isCurrent bool
-	// isCatalogCurrent is isCurrent without regard to the stores.
+	isCaughtUp bool
+	// isCatalogCurrent is isCaughtUp without regard to the stores.
 	isCatalogCurrent bool
 	// previousIndex is this replica's applied index when the previous exchange began.
 	previousIndex uint64
@@ -245,7 +245,7 @@ func (p *peerSet) exchange(
 	known.isLive, known.hasEnded, known.isExchanging = err == nil, true, false
 	known.isCatalogCurrent = err == nil && answer.LeaderNodeId != 0 &&
 		answer.AppliedIndex >= max(known.previousIndex, 1)
-	known.isCurrent = known.isCatalogCurrent && len(answer.LaggingStoreIds) == 0 &&
+	known.isCaughtUp = known.isCatalogCurrent && len(answer.LaggingStoreIds) == 0 &&
 		answer.Node.GetAppliedIndex() >= known.previousIndex
 	known.previousIndex, known.roundTrip = own.AppliedIndex, time.Since(known.startedAt)
 	if err == nil {

@@ -63,7 +63,7 @@ func newTestReplica(t *testing.T, members []*clusterpb.Member) (*Replica, *vfs.M
 // setPeerStatus records status as the answer of a live and current node.
 func setPeerStatus(r *Replica, nodeID uint64, status *clusterpb.ReplicaStatus) {
 	status.ReplicaId = getTestReplicaID(nodeID)
-	r.peers.peers[nodeID] = &peer{status: status, isLive: true, isCurrent: true}
+	r.peers.peers[nodeID] = &peer{status: status, isLive: true, isCaughtUp: true}
 }
 
 func TestAcknowledgedStateExposesOldLog(t *testing.T) {

@@ -54,12 +54,12 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	return status
 }
 
-// isCurrent reports whether member's replica is live, near the end of the log and lacks no store.
-func (r *Replica) isCurrent(member *clusterpb.Member) bool {
+// isCaughtUp reports whether member's replica is live, near the end of the log and lacks no store.
+func (r *Replica) isCaughtUp(member *clusterpb.Member) bool {
 	if member.NodeId == r.config.NodeID {
 		return len(r.copies.GetStatus(0).LaggingIDs) == 0
 	}
-	return r.peers.getStatus(member) != nil && r.peers.getPeer(member.NodeId).isCurrent
+	return r.peers.getStatus(member) != nil && r.peers.getPeer(member.NodeId).isCaughtUp
 }
 
 // DescribeGroup returns the part of the group's status that concerns its log and its members.
@@ -83,7 +83,7 @@ func (r *Replica) describeMembers(own *clusterpb.ReplicaStatus) []*bulkmoverpb.N
 		status := r.newStatusGetter(own)(member)
 		node := &bulkmoverpb.NodeStatus{
 			Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: status != nil,
-			Current: r.isCurrent(member),
+			Current: r.isCaughtUp(member),
 		}
 		proto.Merge(node, status.GetNode())
 		node.ReplicaId = member.ReplicaId
@@ -102,4 +102,3 @@ func (r *Replica) IsCatalogCurrent() bool {
 	}
 	return r.appliedTerm == leader.Term && r.peers.hasCaughtUpWith(leader.NodeID, r.appliedIndex)
 }
-

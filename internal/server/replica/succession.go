@@ -107,7 +107,7 @@ func (r *Replica) newView(leader Leadership, ownDelay *clusterpb.DelayReport) le
 		if member.NodeId == r.config.NodeID {
 			seen.Delay, seen.CanLead = ownDelay, !r.hasLaggingPartition()
 		}
-		seen.IsCurrent = r.isCurrent(member)
+		seen.IsCaughtUp = r.isCaughtUp(member)
 		if member.Voter && seen.Delay != nil {
 			view.Members = append(view.Members, seen)
 		}
