@@ -52,7 +52,8 @@ func (c *cluster) formatAddress(portOffset int) string {
 // connect returns a client whose writes are acknowledged once a majority has synced them, as bulkmover's are.
 func (c *cluster) connect(portOffset int) (*mongo.Client, error) {
 	return mongo.Connect(options.Client().ApplyURI(
-		"mongodb://" + c.formatAddress(portOffset) + "/?directConnection=true&w=majority&journal=true&retryWrites=false"))
+		"mongodb://" + c.formatAddress(portOffset) +
+			"/?directConnection=true&w=majority&journal=true&retryWrites=false"))
 }
 
 func (c *cluster) startProcess(program string, portOffset int, arguments ...string) error {
@@ -63,7 +64,8 @@ func (c *cluster) startProcess(program string, portOffset int, arguments ...stri
 	defer release()
 	port := strconv.Itoa(c.basePort + portOffset)
 	command := exec.Command(filepath.Join(c.binaryDirectory, program), append(arguments,
-		"--bind_ip=127.0.0.1", "--nounixsocket", "--port", port, "--logappend", "--logpath", filepath.Join(c.dataDirectory, port+".log"), "--slowms=10000")...)
+		"--bind_ip=127.0.0.1", "--nounixsocket", "--port", port,
+		"--logappend", "--logpath", filepath.Join(c.dataDirectory, port+".log"), "--slowms=10000")...)
 	if err := command.Start(); err != nil {
 		return err
 	}
@@ -78,7 +80,8 @@ func (c *cluster) startProcesses() error {
 			if err := os.MkdirAll(directory, 0o777); err != nil {
 				return err
 			}
-			err := c.startProcess("mongod", set.portOffset+member, set.roleFlag, "--replSet", set.name, "--dbpath", directory,
+			err := c.startProcess("mongod", set.portOffset+member, set.roleFlag, "--replSet", set.name,
+				"--dbpath", directory,
 				"--wiredTigerCacheSizeGB=4", "--setParameter=shutdownTimeoutMillisForSignaledShutdown=100")
 			if err != nil {
 				return err
@@ -105,13 +108,16 @@ func (c *cluster) initializeShards(ctx context.Context, router *mongo.Client) er
 	for index, set := range replicaSets {
 		var members []bson.M
 		for member := range set.memberCount {
-			members = append(members, bson.M{"_id": member, "host": c.formatAddress(set.portOffset + member), "priority": 1 - min(member, 1)})
+			members = append(members, bson.M{
+				"_id": member, "host": c.formatAddress(set.portOffset + member), "priority": 1 - min(member, 1),
+			})
 		}
 		primary, err := c.connect(set.portOffset)
 		if err != nil {
 			return err
 		}
-		err = retryCommands(ctx, primary, newCommand("replSetInitiate", bson.M{"_id": set.name, "members": members}, nil))
+		err = retryCommands(ctx, primary,
+			newCommand("replSetInitiate", bson.M{"_id": set.name, "members": members}, nil))
 		if _ = primary.Disconnect(ctx); err != nil {
 			return err
 		}
@@ -149,7 +155,8 @@ func retryCommands(ctx context.Context, client *mongo.Client, commands ...bson.D
 
 func retryUntilStarted(ctx context.Context, attempt func() error) error {
 	for deadline := time.Now().Add(startTimeout); ; {
-		if err := attempt(); err == nil || time.Now().After(deadline) || notify.Sleep(ctx, 200*time.Millisecond) != nil {
+		if err := attempt(); err == nil || time.Now().After(deadline) ||
+			notify.Sleep(ctx, 200*time.Millisecond) != nil {
 			return err
 		}
 	}

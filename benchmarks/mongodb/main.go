@@ -51,7 +51,8 @@ type comparison struct {
 
 func main() {
 	var c comparison
-	flag.StringVar(&c.binaryDirectory, "binary-directory", "", "the directory of mongod and mongos (default: search $PATH)")
+	flag.StringVar(&c.binaryDirectory, "binary-directory", "",
+		"the directory of mongod and mongos (default: search $PATH)")
 	flag.IntVar(&c.basePort, "base-port", 9300, "the first of eight consecutive ports")
 	flag.Uint64Var(&c.seed, "seed", rand.Uint64N(1e9), "the seed of the data, as for bulkmover bench")
 	flag.Uint64Var(&c.sizeMegabytes, "size-mb", 5000, "the logical size of the moving collection")
@@ -86,7 +87,9 @@ func (c *comparison) performRun(ctx context.Context) (err error) {
 	if err := c.initializeShards(ctx, c.router.client); err != nil {
 		return err
 	}
-	for _, step := range []func(context.Context) error{c.loadPartitions, c.emptyCaches, c.measureMove, c.verifyPartitions} {
+	for _, step := range []func(context.Context) error{
+		c.loadPartitions, c.emptyCaches, c.measureMove, c.verifyPartitions,
+	} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -155,7 +158,8 @@ func (c *comparison) loadPartitions(ctx context.Context) error {
 func (c *comparison) waitUntilReplicated(ctx context.Context, p partition) error {
 	concern := writeconcern.Journaled()
 	concern.W = replicaCount
-	_, err := c.router.client.Database(p.Partition).Collection("barriers", options.Collection().SetWriteConcern(concern)).InsertOne(ctx, bson.M{})
+	_, err := c.router.client.Database(p.Partition).Collection("barriers",
+		options.Collection().SetWriteConcern(concern)).InsertOne(ctx, bson.M{})
 	return err
 }
 

@@ -28,7 +28,8 @@ func (c *comparison) listStreams() map[string][]workload.Stream {
 				rate /= 2
 			}
 			name, seed := p.shard+" "+operation, workload.DeriveSeed(^c.seed, uint64(index<<8+int(operation[0])))
-			streams[name] = append(streams[name], workload.Stream{Model: p.Model, Seed: seed, IsWrite: operation == "writes", Rate: rate})
+			streams[name] = append(streams[name],
+				workload.Stream{Model: p.Model, Seed: seed, IsWrite: operation == "writes", Rate: rate})
 		}
 	}
 	return streams
@@ -68,7 +69,8 @@ func (c *comparison) runTraffic(ctx context.Context) (map[string]*workload.Strea
 func (c *comparison) moveRanges(ctx context.Context) error {
 	bounds := c.listRangeBounds()
 	for index, end := range bounds[1:] {
-		command := newCommand("moveRange", movingNamespace, bson.M{"min": bounds[index], "max": end, "toShard": destinationShard})
+		command := newCommand("moveRange", movingNamespace,
+			bson.M{"min": bounds[index], "max": end, "toShard": destinationShard})
 		if err := runCommand(ctx, c.router.client, command); err != nil {
 			return err
 		}
@@ -104,6 +106,7 @@ func (c *comparison) measureMove(ctx context.Context) error {
 	}
 	_, logicalBytes := c.partitions[0].GetLiveTotals()
 	megabytes, seconds := float64(logicalBytes)/1e6, end.Sub(start).Seconds()
-	fmt.Printf("%.0f MB in %.2f s: %.1f MB/s, write gap %d ms\n", megabytes, seconds, megabytes/seconds, results[probeName].GetLongestGap(start, end).Milliseconds())
+	fmt.Printf("%.0f MB in %.2f s: %.1f MB/s, write gap %d ms\n",
+		megabytes, seconds, megabytes/seconds, results[probeName].GetLongestGap(start, end).Milliseconds())
 	return nil
 }

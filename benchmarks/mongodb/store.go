@@ -40,7 +40,8 @@ func (s store) Get(ctx context.Context, partition string, key []byte) ([]byte, b
 }
 
 func (s store) Put(ctx context.Context, partition string, key, value []byte) error {
-	_, err := s.getCollection(partition).ReplaceOne(ctx, bson.M{"_id": key}, document{key, value}, options.Replace().SetUpsert(true))
+	_, err := s.getCollection(partition).ReplaceOne(ctx, bson.M{"_id": key}, document{key, value},
+		options.Replace().SetUpsert(true))
 	return err
 }
 
@@ -54,7 +55,8 @@ func (s store) Batch(ctx context.Context, partition string, mutations []*bulkmov
 			writes = append(writes, mongo.NewDeleteOneModel().SetFilter(filter))
 		} else {
 			documents = append(documents, replacement)
-			writes = append(writes, mongo.NewReplaceOneModel().SetFilter(filter).SetReplacement(replacement).SetUpsert(true))
+			writes = append(writes,
+				mongo.NewReplaceOneModel().SetFilter(filter).SetReplacement(replacement).SetUpsert(true))
 		}
 	}
 	if !slices.ContainsFunc(mutations, (*bulkmoverpb.Mutation).GetDelete) {
@@ -69,7 +71,8 @@ func (s store) Batch(ctx context.Context, partition string, mutations []*bulkmov
 // Scan relies on keys of equal length, because MongoDB orders binary values by length first.
 func (s store) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
 	limit := int(cmp.Or(request.Limit, pageRecordCount))
-	cursor, err := s.getCollection(request.Partition).Find(ctx, bson.M{"_id": bson.M{"$gte": request.StartKey, "$lt": request.EndKey}},
+	cursor, err := s.getCollection(request.Partition).Find(ctx,
+		bson.M{"_id": bson.M{"$gte": request.StartKey, "$lt": request.EndKey}},
 		options.Find().SetSort(bson.M{"_id": 1}).SetLimit(int64(limit+1)))
 	if err != nil {
 		return nil, err

@@ -32,7 +32,8 @@ const (
 
 func main() {
 	endpoints := strings.Split(cmp.Or(os.Getenv("BULKMOVER_ENDPOINTS"), "127.0.0.1:7001"), ",")
-	cluster, err := client.New(endpoints, client.WithCertificates(os.Getenv("BULKMOVER_CERTS")), client.WithUnreachableTimeout(3*time.Second))
+	cluster, err := client.New(endpoints, client.WithCertificates(os.Getenv("BULKMOVER_CERTS")),
+		client.WithUnreachableTimeout(3*time.Second))
 	if err == nil {
 		err = runExample(context.Background(), cluster, os.Stdout)
 		cluster.Close()
@@ -46,7 +47,8 @@ func runExample(ctx context.Context, cluster *client.Client, output io.Writer) (
 	g := graph{cluster: cluster, namespace: "https://example.org/" + rand.Text()[:6] + "/"}
 	for _, predicate := range []string{follows, livesIn} {
 		name := g.getPartition(predicate)
-		if _, err := cluster.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: name, Group: 1}); err != nil {
+		if _, err := cluster.Admin().CreatePartition(ctx,
+			&bulkmoverpb.CreatePartitionRequest{Name: name, Group: 1}); err != nil {
 			return err
 		}
 		defer func() {
@@ -59,7 +61,8 @@ func runExample(ctx context.Context, cluster *client.Client, output io.Writer) (
 	}
 	fmt.Fprintf(output, "Loaded %d people. Moving %s from group 1 to group 2.\n", personCount, g.getPartition(follows))
 	move, err := cluster.Admin().StartMove(ctx, &bulkmoverpb.StartMoveRequest{
-		Partition: g.getPartition(follows), DestinationGroup: 2, Options: &bulkmoverpb.MoveOptions{MaxRate: moveBytesPerSecond},
+		Partition: g.getPartition(follows), DestinationGroup: 2,
+		Options: &bulkmoverpb.MoveOptions{MaxRate: moveBytesPerSecond},
 	})
 	if err != nil {
 		return err
@@ -84,7 +87,8 @@ func runExample(ctx context.Context, cluster *client.Client, output io.Writer) (
 			return err
 		}
 	}
-	fmt.Fprintf(output, "%d edges were added and traversed during the move, and again after it. Every answer was correct.\nThe cutover took %.0f ms.\n",
+	fmt.Fprintf(output, "%d edges were added and traversed during the move, and again after it. Every answer was "+
+		"correct.\nThe cutover took %.0f ms.\n",
 		visitorCount, move.Progress.CutoverMs)
 	return nil
 }

@@ -18,7 +18,8 @@ func requireNoError(t *testing.T, err error) {
 func TestTraversalsAreCorrectDuringMove(t *testing.T) {
 	binary, err := localcluster.BuildBinary(t.Context(), t.TempDir())
 	requireNoError(t, err)
-	processes, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Directory: t.TempDir(), GroupCount: 2})
+	processes, err := localcluster.Start(t.Context(),
+		localcluster.Config{Binary: binary, Directory: t.TempDir(), GroupCount: 2})
 	requireNoError(t, err)
 	defer func() { requireNoError(t, processes.Stop()) }()
 	cluster, err := processes.NewClient()

@@ -22,24 +22,30 @@ func writeTextFile(t *testing.T, content string) string {
 
 func expectExit(t *testing.T, exitCode int, cause string, arguments ...string) {
 	t.Helper()
-	if result := executeCommand(t.Context(), "", arguments...); result.exitCode != exitCode || !strings.Contains(result.stderr, cause) {
-		t.Errorf("%q: exit code %d and %q; expected %d and %q", arguments, result.exitCode, result.stderr, exitCode, cause)
+	if result := executeCommand(t.Context(), "", arguments...); result.exitCode != exitCode ||
+		!strings.Contains(result.stderr, cause) {
+		t.Errorf("%q: exit code %d and %q; expected %d and %q",
+			arguments, result.exitCode, result.stderr, exitCode, cause)
 	}
 }
 
 func TestConfigFileIsReadAsSaved(t *testing.T) {
 	const content = "# comment\n\n  name = \"a # b\" # comment\nid=4\t# comment\npeers = 1=a:1,2=b:1\ndirectory = data"
 	utf16Content, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(content)
-	for _, saved := range []string{content, content + "\n\n", "\ufeff" + strings.ReplaceAll(content, "\n", "\r\n"), strings.ReplaceAll(content, "\n", "\r"), utf16Content} {
+	for _, saved := range []string{content, content + "\n\n", "\ufeff" +
+		strings.ReplaceAll(content, "\n", "\r\n"), strings.ReplaceAll(content, "\n", "\r"), utf16Content} {
 		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
-		name, id, directory, peers := flags.String("name", "", ""), flags.Int("id", 0, ""), flags.String("directory", "", ""), flags.StringSlice("peers", nil, "")
+		name, id, directory, peers := flags.String("name", "", ""), flags.Int("id", 0, ""), flags.String("directory",
+			"", ""), flags.StringSlice("peers", nil, "")
 		path := writeTextFile(t, saved)
 		if err := flags.Parse([]string{"--peers", "3=c:1"}); err != nil {
 			t.Fatal(err)
 		}
 		err := applyConfigFile(flags, path, "directory")
-		if err != nil || *name != "a # b" || *id != 4 || *directory != filepath.Join(filepath.Dir(path), "data") || !slices.Equal(*peers, []string{"3=c:1"}) {
-			t.Errorf("%q gave name %q, id %d, directory %q, peers %q and error %v", saved, *name, *id, *directory, *peers, err)
+		if err != nil || *name != "a # b" || *id != 4 || *directory != filepath.Join(filepath.Dir(path), "data") ||
+			!slices.Equal(*peers, []string{"3=c:1"}) {
+			t.Errorf("%q gave name %q, id %d, directory %q, peers %q and error %v",
+				saved, *name, *id, *directory, *peers, err)
 		}
 	}
 }
@@ -73,7 +79,8 @@ func TestInvalidTopologyWritesNothing(t *testing.T) {
 		"0 a:7001\n1 A:8001":   ":2: port 8001 or HTTP port 9001 of host a belongs to an earlier node",
 		"0 a\n1 a:65000 a:foo": `:2: "a:65000" needs a port of 1 to 64535`,
 	} {
-		expectExit(t, exitUsage, cause, "cluster", "init", directory, "--cluster-id", "c", "--topology", writeTextFile(t, content))
+		expectExit(t, exitUsage, cause, "cluster", "init", directory,
+			"--cluster-id", "c", "--topology", writeTextFile(t, content))
 	}
 	expectExit(t, exitUsage, "all distinct", "cluster", "init", directory, "--cluster-id", "c", "--hosts", "a,b,a")
 	if _, err := os.Stat(directory); err == nil {
@@ -126,7 +133,8 @@ func TestRepeatedInitKeepsExistingFiles(t *testing.T) {
 	before := readFiles()
 	authority := filepath.Join(directory, "ca")
 	expectExit(t, exitFailure, "a CA is never overwritten", "certs", "create-ca", authority, "--cluster-id", "c")
-	expectExit(t, exitFailure, "holds a CA", "certs", "issue", authority, "--ca", authority, "--role", "admin", "--name", "a")
+	expectExit(t, exitFailure, "holds a CA", "certs", "issue", authority, "--ca", authority,
+		"--role", "admin", "--name", "a")
 	expectExit(t, exitFailure, "but these arguments give", append(initialize, "--hosts", "a,b,d")...)
 	expectExit(t, exitFailure, "but these arguments give", append(initialize, "--hosts", "a,b,c", "--insecure")...)
 	expectExit(t, exitSuccess, "", append(initialize, "--hosts", "a,b,c", "--groups", "3")...)
@@ -144,7 +152,8 @@ func TestRepeatedInitKeepsExistingFiles(t *testing.T) {
 func TestReissueWithAnotherRoleDropsTheHosts(t *testing.T) {
 	authority, directory := t.TempDir(), t.TempDir()
 	expectExit(t, exitSuccess, "", "certs", "create-ca", authority, "--cluster-id", "c")
-	expectExit(t, exitSuccess, "", "certs", "issue", directory, "--ca", authority, "--role", "node", "--name", "n", "--hosts", "localhost")
+	expectExit(t, exitSuccess, "", "certs", "issue", directory, "--ca", authority,
+		"--role", "node", "--name", "n", "--hosts", "localhost")
 	expectExit(t, exitSuccess, "", "certs", "issue", directory, "--ca", authority, "--role", "client")
 }
 

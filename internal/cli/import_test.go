@@ -85,12 +85,14 @@ func TestImportKeepsLastDuplicate(t *testing.T) {
 		input = appendRecordLine(input, []byte(key), []byte(value))
 	}
 	if records, err := importIntoMap(t, bytes.NewReader(input)); err != nil || !maps.Equal(records, expected) {
-		t.Fatalf("import gave %d records and error %v; expected the last value of each of %d keys", len(records), err, len(expected))
+		t.Fatalf("import gave %d records and error %v; expected the last value of each of %d keys",
+			len(records), err, len(expected))
 	}
 }
 
 func TestImportStopsAtInvalidLine(t *testing.T) {
-	input := "\n" + generateRecordLines(3000, 1000) + "invalid\n" + strings.ReplaceAll(generateRecordLines(3000, 1000), "key0", "key1")
+	input := "\n" + generateRecordLines(3000, 1000) + "invalid\n" +
+		strings.ReplaceAll(generateRecordLines(3000, 1000), "key0", "key1")
 	records, err := importIntoMap(t, strings.NewReader(input))
 	requireErrorText(t, err, "line 3002: expected a JSON object", "3000 records imported before it")
 	if len(records) != 3000 {
@@ -109,7 +111,8 @@ func TestImportRejectsOversizedInput(t *testing.T) {
 	for cause, rest := range map[string]io.Reader{
 		"line is longer than":     endlessLine{},
 		"value is 16777217 bytes": bytes.NewReader(oversizedValue),
-		"mock read failure":       io.MultiReader(strings.NewReader(`{"key"`), iotest.ErrReader(errors.New("mock read failure"))),
+		"mock read failure": io.MultiReader(strings.NewReader(`{"key"`),
+			iotest.ErrReader(errors.New("mock read failure"))),
 	} {
 		_, err := importIntoMap(t, io.MultiReader(strings.NewReader(prefix), rest))
 		requireErrorText(t, err, "line 3: ", cause, "2 records imported")
@@ -118,9 +121,11 @@ func TestImportRejectsOversizedInput(t *testing.T) {
 
 func TestImportAcceptsExportOfLargestRecord(t *testing.T) {
 	key, value := make([]byte, bulkmoverpb.MaxKeyBytes), make([]byte, bulkmoverpb.MaxValueBytes)
-	records, err := importIntoMap(t, bytes.NewReader(appendRecordLine([]byte(generateRecordLines(100, 1000)), key, value)))
+	records, err := importIntoMap(t,
+		bytes.NewReader(appendRecordLine([]byte(generateRecordLines(100, 1000)), key, value)))
 	if err != nil || records[string(key)] != string(value) {
-		t.Fatalf("import gave a value of %d bytes and error %v, expected %d bytes", len(records[string(key)]), err, len(value))
+		t.Fatalf("import gave a value of %d bytes and error %v, expected %d bytes",
+			len(records[string(key)]), err, len(value))
 	}
 }
 
@@ -147,14 +152,18 @@ func TestExportKeepsOrderAndReportsFailure(t *testing.T) {
 		var output bytes.Buffer
 		err := exportRecords(t.Context(), func(yield func(*bulkmoverpb.Record, error) bool) {
 			for index := range 5000 {
-				yield(&bulkmoverpb.Record{Key: fmt.Appendf(nil, "key%08d", index), Value: fmt.Appendf(nil, "%01000d", index)}, nil)
+				yield(&bulkmoverpb.Record{
+					Key: fmt.Appendf(nil, "key%08d", index), Value: fmt.Appendf(nil, "%01000d", index),
+				}, nil)
 			}
 			if scanError != nil {
 				yield(nil, scanError)
 			}
 		}, &output)
-		if !errors.Is(err, scanError) || !strings.HasPrefix(expected, output.String()) || scanError == nil && output.Len() != len(expected) {
-			t.Errorf("export gave %d of %d bytes and error %v, expected ordered output and error %v", output.Len(), len(expected), err, scanError)
+		if !errors.Is(err, scanError) || !strings.HasPrefix(expected, output.String()) ||
+			scanError == nil && output.Len() != len(expected) {
+			t.Errorf("export gave %d of %d bytes and error %v, expected ordered output and error %v",
+				output.Len(), len(expected), err, scanError)
 		}
 	}
 }

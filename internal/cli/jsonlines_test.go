@@ -77,7 +77,8 @@ func FuzzDecodeLine(f *testing.F) {
 			return
 		}
 		var fields map[string]string
-		if err := json.Unmarshal(bytes.TrimPrefix(line, byteOrderMark), &fields); err != nil || len(fields) != 2 || !utf8.Valid(line) {
+		if err := json.Unmarshal(bytes.TrimPrefix(line, byteOrderMark), &fields); err != nil ||
+			len(fields) != 2 || !utf8.Valid(line) {
 			t.Fatalf("accepted line %q, for which encoding/json gives %v, %v", line, fields, err)
 		}
 		for name, actual := range map[string][]byte{"key": record.Key, "value": record.Value} {
@@ -99,7 +100,8 @@ func FuzzRecordRoundTrip(f *testing.F) {
 		}
 		line := appendRecordLine(nil, key, value)
 		record, err := new(lineDecoder).decodeLine(line)
-		if err != nil || !bytes.Equal(record.Key, key) || !bytes.Equal(record.Value, value) || bytes.Count(line, []byte("\n")) != 1 {
+		if err != nil || !bytes.Equal(record.Key, key) || !bytes.Equal(record.Value, value) ||
+			bytes.Count(line, []byte("\n")) != 1 {
 			t.Fatalf("record %q, %q was encoded as %q and decoded as %v, %v", key, value, line, record, err)
 		}
 	})

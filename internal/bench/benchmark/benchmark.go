@@ -25,8 +25,8 @@ type benchmark struct {
 	others []partition
 }
 
-// Run loads the data and performs config.RunCount runs; each moves the partitions back. With an error it also returns the report of
-// the runs so far, if there is one. A wrong answer or a failed move is an error; a low score is not.
+// Run loads the data and performs config.RunCount runs; each moves the partitions back. With an error it also returns
+// the report of the runs so far, if there is one. A wrong answer or a failed move is an error; a low score is not.
 func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
@@ -85,7 +85,8 @@ func (b *benchmark) definePartitions() error {
 	for _, group := range b.GroupIDs {
 		for i := 0; i < otherPartitionCount && b.OtherSize > 0; i++ {
 			name := fmt.Sprintf("group-%d-other-%d", group, i+1)
-			b.others = append(b.others, define(name, group, cmp.Or(b.OtherShape, workload.ShapeSmall), b.OtherSize/otherPartitionCount))
+			b.others = append(b.others,
+				define(name, group, cmp.Or(b.OtherShape, workload.ShapeSmall), b.OtherSize/otherPartitionCount))
 		}
 	}
 	return errors.Join(errs...)

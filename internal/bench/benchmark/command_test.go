@@ -29,7 +29,9 @@ const tinyBenchArguments = "bench --seed 1 --size 4MB --other-size 200kB --warmu
 
 var (
 	binaryDirectory string
-	buildBinary     = sync.OnceValues(func() (string, error) { return localcluster.BuildBinary(context.Background(), binaryDirectory) })
+	buildBinary     = sync.OnceValues(func() (string, error) {
+		return localcluster.BuildBinary(context.Background(), binaryDirectory)
+	})
 )
 
 func TestMain(m *testing.M) {
@@ -93,11 +95,13 @@ func expectEntries(t *testing.T, directory string, expected ...string) {
 func expectCheckedMove(t *testing.T, run *RunResult, expectedSource, expectedDestination uint64) {
 	t.Helper()
 	move := run.Moves[0]
-	if move.SourceGroup != expectedSource || move.DestinationGroup != expectedDestination || move.LogicalBytes < 3.9e6 || move.LogicalBytes > 4.1e6 {
+	if move.SourceGroup != expectedSource || move.DestinationGroup != expectedDestination ||
+		move.LogicalBytes < 3.9e6 || move.LogicalBytes > 4.1e6 {
 		t.Errorf("run %d moved %d bytes from group %d to %d; expected 4 MB from %d to %d",
 			run.Number, move.LogicalBytes, move.SourceGroup, move.DestinationGroup, expectedSource, expectedDestination)
 	}
-	if run.CheckFailure != "" || run.HistoryOutcomes[history.OutcomeOK] == 0 || len(run.Latencies) != 4 || move.WriteGapMs == 0 {
+	if run.CheckFailure != "" || run.HistoryOutcomes[history.OutcomeOK] == 0 || len(run.Latencies) != 4 ||
+		move.WriteGapMs == 0 {
 		t.Errorf("run %d has check failure %q, history outcomes %v, %d latencies and write gap %v",
 			run.Number, run.CheckFailure, run.HistoryOutcomes, len(run.Latencies), move.WriteGapMs)
 	}
@@ -106,7 +110,8 @@ func expectCheckedMove(t *testing.T, run *RunResult, expectedSource, expectedDes
 func TestDemoVerifiesAMoveAndRemovesItsFiles(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	if stdout, _ := executeCommand(t, directory, "demo"); !strings.Contains(stdout, "from group 1 to group 2") || !strings.Contains(stdout, "Verified") {
+	if stdout, _ := executeCommand(t, directory, "demo"); !strings.Contains(stdout, "from group 1 to group 2") ||
+		!strings.Contains(stdout, "Verified") {
 		t.Errorf("the demo printed:\n%s", stdout)
 	}
 	expectEntries(t, directory)
@@ -131,7 +136,8 @@ func TestInterruptedDemoRemovesItsFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	remainder, _ := io.ReadAll(reader)
-	if err := command.Wait(); command.ProcessState.ExitCode() != 1 || !strings.Contains(string(remainder), "interrupted") {
+	if err := command.Wait(); command.ProcessState.ExitCode() != 1 ||
+		!strings.Contains(string(remainder), "interrupted") {
 		t.Errorf("the demo ended with %v and %q; expected exit code 1 and an interruption", err, remainder)
 	}
 	expectEntries(t, directory)
@@ -141,7 +147,8 @@ func TestLocalBenchMovesBackAndForthAndRestartsAFollower(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	stdout, _ := executeCommand(t, directory, tinyBenchArguments+
-		" --runs 2 --settle-timeout 0s --cleanup-timeout 2s --hot-reads 50 --kill destination-follower --kill-at 0 --restart-after 1s --output results -- --chunk-size 1MiB")
+		" --runs 2 --settle-timeout 0s --cleanup-timeout 2s --hot-reads 50 --kill destination-follower --kill-at 0 "+
+		"--restart-after 1s --output results -- --chunk-size 1MiB")
 	if !regexp.MustCompile(`\nscore [0-9.]+ MB/s\n$`).MatchString(stdout) {
 		t.Errorf("the last line is not the score:\n%s", stdout)
 	}
@@ -162,7 +169,8 @@ func TestLocalBenchMovesBackAndForthAndRestartsAFollower(t *testing.T) {
 func TestBenchFailsAfterTheMoveTimeout(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	output, err := newCommand(t, directory, tinyBenchArguments+" --quick --max-rate 1kB/s --move-timeout 1s -- --chunk-size 1MiB").CombinedOutput()
+	output, err := newCommand(t, directory,
+		tinyBenchArguments+" --quick --max-rate 1kB/s --move-timeout 1s -- --chunk-size 1MiB").CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "move timeout of 1s") {
 		t.Errorf("the benchmark ended with %v; expected a move timeout:\n%s", err, output)
 	}
@@ -171,7 +179,8 @@ func TestBenchFailsAfterTheMoveTimeout(t *testing.T) {
 
 // startCluster returns the --endpoints flag of a new cluster of two data groups, and a client of it.
 func startCluster(t *testing.T) (string, *client.Client) {
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: getBinary(t), Directory: t.TempDir(), GroupCount: 2})
+	cluster, err := localcluster.Start(t.Context(),
+		localcluster.Config{Binary: getBinary(t), Directory: t.TempDir(), GroupCount: 2})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -200,10 +209,13 @@ func TestBenchReusesKeptDataAndReportsAForeignKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	output, err := newCommand(t, directory, arguments).Output()
-	if report := decodeReport[Report](t, string(output)); err == nil || report.MedianScore != 0 || !strings.Contains(report.Runs[0].CheckFailure, "never written") {
-		t.Errorf("the benchmark ended with %v, score %v and check failure %q; expected a failure", err, report.MedianScore, report.Runs[0].CheckFailure)
+	if report := decodeReport[Report](t, string(output)); err == nil || report.MedianScore != 0 ||
+		!strings.Contains(report.Runs[0].CheckFailure, "never written") {
+		t.Errorf("the benchmark ended with %v, score %v and check failure %q; expected a failure",
+			err, report.MedianScore, report.Runs[0].CheckFailure)
 	}
-	if list, err := store.Admin().ListPartitions(t.Context(), &bulkmoverpb.ListPartitionsRequest{}); err != nil || len(list.Partitions) > 0 {
+	if list, err := store.Admin().ListPartitions(t.Context(), &bulkmoverpb.ListPartitionsRequest{}); err != nil ||
+		len(list.Partitions) > 0 {
 		t.Errorf("the cluster still has partitions %v (error %v)", list, err)
 	}
 }
@@ -229,8 +241,10 @@ func TestTrafficShardsMerge(t *testing.T) {
 	}
 	stdout, _ := executeCommand(t, directory, "bench merge 0.json 1.json --interval 0-1 --interval 1-2 --json")
 	merged := decodeReport[TrafficReport](t, stdout)
-	if len(merged.Summaries) != 6 || len(merged.Comparisons) != 1 || merged.History.CountOutcomes()[history.OutcomeOK] == 0 {
-		t.Fatalf("the merged report has summaries %v, comparisons %v and history outcomes %v", merged.Summaries, merged.Comparisons, merged.History.CountOutcomes())
+	if len(merged.Summaries) != 6 || len(merged.Comparisons) != 1 ||
+		merged.History.CountOutcomes()[history.OutcomeOK] == 0 {
+		t.Fatalf("the merged report has summaries %v, comparisons %v and history outcomes %v",
+			merged.Summaries, merged.Comparisons, merged.History.CountOutcomes())
 	}
 	// The schedule is open-loop, so the number of requests does not depend on the machine's speed.
 	if reads := merged.Summaries[0]; reads.SuccessRate+float64(reads.FailureCount)/2 < 300 || reads.SuccessRate > 500 {
@@ -240,14 +254,16 @@ func TestTrafficShardsMerge(t *testing.T) {
 
 func TestBenchChecksGraphTrafficBesideHugeValues(t *testing.T) {
 	t.Parallel()
-	stdout, _ := executeCommand(t, t.TempDir(), tinyBenchArguments+" --quick --json --shape graph --other-shape huge --reads 20 --writes 5")
+	stdout, _ := executeCommand(t, t.TempDir(),
+		tinyBenchArguments+" --quick --json --shape graph --other-shape huge --reads 20 --writes 5")
 	run := decodeReport[Report](t, stdout).Runs[0]
 	if requestCount, _ := run.CountRequests(); run.CheckFailure != "" || requestCount == 0 {
 		t.Errorf("the run has %d requests and the check failure %q", requestCount, run.CheckFailure)
 	}
 	for _, node := range run.Nodes {
 		if node.Group == run.Moves[0].DestinationGroup && !(node.PeakDiskRatio > 0.1) {
-			t.Errorf("node %d has a peak disk ratio of %v; expected the size of a compressed copy", node.ID, node.PeakDiskRatio)
+			t.Errorf("node %d has a peak disk ratio of %v; expected the size of a compressed copy",
+				node.ID, node.PeakDiskRatio)
 		}
 	}
 }

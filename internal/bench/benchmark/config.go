@@ -198,23 +198,30 @@ func (c *Config) Validate() error {
 		errs = append(errs, fmt.Errorf("size %d and move count %d must be positive", c.Size, c.MoveCount))
 	}
 	if !(c.SourceLoad >= 0 && c.SourceLoad <= 10) || c.SourceLoad > 0 && (c.IsIdle || c.MovingRates == Rates{}) {
-		errs = append(errs, fmt.Errorf("source load is %v; it must be 0 to 10, and needs traffic on the moving partitions", c.SourceLoad))
+		errs = append(errs,
+			fmt.Errorf("source load is %v; it must be 0 to 10, and needs traffic on the moving partitions",
+				c.SourceLoad))
 	}
 	if c.OtherShape != "" {
 		errs = append(errs, c.OtherShape.Validate())
 	}
 	if !(c.HotReads >= 0 && c.HotReads <= 1e7) || c.HotReads > 0 && c.HotSetSize == 0 {
-		errs = append(errs, fmt.Errorf("hot reads are %v/s on %d bytes; the rate must be 0 to 10,000,000 and the size positive",
-			c.HotReads, c.HotSetSize))
+		errs = append(errs,
+			fmt.Errorf("hot reads are %v/s on %d bytes; the rate must be 0 to 10,000,000 and the size positive",
+				c.HotReads, c.HotSetSize))
 	}
 	if c.RunCount < 0 || c.RunCount == 0 && !c.KeepData {
-		errs = append(errs, fmt.Errorf("run count is %d; it must be positive, or 0 to load data that is kept", c.RunCount))
+		errs = append(errs,
+			fmt.Errorf("run count is %d; it must be positive, or 0 to load data that is kept", c.RunCount))
 	}
 	if c.hasJump() {
-		errs = append(errs, validateSeconds("jump start", c.JumpStart, 0), validateSeconds("jump duration", c.JumpDuration, time.Second))
+		errs = append(errs, validateSeconds("jump start", c.JumpStart, 0),
+			validateSeconds("jump duration", c.JumpDuration, time.Second))
 		if !(c.JumpFactor > 0 && c.JumpFactor <= 1000) || c.JumpStart+c.JumpDuration > c.Baseline {
-			errs = append(errs, fmt.Errorf("jump factor %v must be in (0, 1000], and the jump must end (at %v) within the baseline of %v",
-				c.JumpFactor, c.JumpStart+c.JumpDuration, c.Baseline))
+			errs = append(errs,
+				fmt.Errorf(
+					"jump factor %v must be in (0, 1000], and the jump must end (at %v) within the baseline of %v",
+					c.JumpFactor, c.JumpStart+c.JumpDuration, c.Baseline))
 		}
 	}
 	switch {
@@ -223,9 +230,12 @@ func (c *Config) Validate() error {
 	case c.Kill == "" && (c.Fault != "" || c.FaultCommand != ""):
 		errs = append(errs, errors.New("a fault needs a node; set --fault-node"))
 	case c.Kill == "":
-	case !slices.Contains([]KillTarget{KillSourceLeader, KillSourceFollower, KillDestinationLeader, KillDestinationFollower}, c.Kill):
+	case !slices.Contains([]KillTarget{
+		KillSourceLeader, KillSourceFollower, KillDestinationLeader, KillDestinationFollower,
+	}, c.Kill):
 		errs = append(errs, fmt.Errorf(
-			"kill target %q is not one of source-leader, source-follower, destination-leader or destination-follower", c.Kill))
+			"kill target %q is not one of source-leader, source-follower, destination-leader or destination-follower",
+			c.Kill))
 	case !c.isLocal() && c.FaultCommand == "":
 		errs = append(errs, errors.New("a fault needs a local cluster or --fault-command, but only endpoints are set"))
 	case !(c.KillFraction >= 0 && c.KillFraction <= 1):

@@ -18,15 +18,17 @@ func TestFaultFiguresUseTheFaultsPeriodAndGroup(t *testing.T) {
 		run.Streams["group-2/write"].Latencies[70].FailureCount = 1
 		for seconds, copiedBytes := range []uint64{6: 6e8, 10: 10e8, 16: 11e8, 26: 16e8} {
 			if copiedBytes > 0 {
-				run.Moves[0].Samples = append(run.Moves[0].Samples, MoveSample{Seconds: float64(seconds), State: "copying",
-					CopiedBytes: copiedBytes})
+				run.Moves[0].Samples = append(run.Moves[0].Samples,
+					MoveSample{Seconds: float64(seconds), State: "copying",
+						CopiedBytes: copiedBytes})
 			}
 		}
 		run.computeScore(&config, nil)
 		fault := run.Kill
 		if [2]Number{fault.RecoverySeconds, fault.EndRatio} != expected || fault.FailureCount != 7 ||
 			fault.RateBefore != 100 || fault.RateDuring != 50 {
-			t.Errorf("the figures are %+v; expected recovery and end ratio %v, 7 failures, and rates of 100 and 50", fault,
+			t.Errorf("the figures are %+v; expected recovery and end ratio %v, 7 failures, and rates of 100 and 50",
+				fault,
 				expected)
 		}
 	}

@@ -46,7 +46,8 @@ func newGenerator(ctx context.Context, e *environment, seed uint64, ballastBytes
 }
 
 // newWarmupRamp returns a rate factor that rises to 1 through the first half of warmup. The full rate would overload
-// cold processes, and the goroutines of that backlog would slow every later garbage collection (journal/store-speed.md).
+// cold processes, and the goroutines of that backlog would slow every later garbage collection
+// (journal/store-speed.md).
 func newWarmupRamp(warmup time.Duration) func(now time.Time) float64 {
 	rampStart := time.Now()
 	return func(now time.Time) float64 {
@@ -120,7 +121,9 @@ func (g *generator) addStreamPair(name string, template workload.Stream, rates R
 // addHistory records a history on keys that recorders with the same start share. A store without
 // retries makes it include refusals.
 func (g *generator) addHistory(store history.Store, partitionName string, start time.Time) {
-	config := history.Config{Partition: partitionName, KeyPrefix: fmt.Sprintf("%s%d/", historyKeyPrefix, start.Unix()), Seed: g.drawSeed()}
+	config := history.Config{
+		Partition: partitionName, KeyPrefix: fmt.Sprintf("%s%d/", historyKeyPrefix, start.Unix()), Seed: g.drawSeed(),
+	}
 	g.group.Go(func() error {
 		recorded := history.Record(g.ctx, store, config)
 		g.mutex.Lock()

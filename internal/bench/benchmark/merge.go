@@ -68,7 +68,8 @@ func MergeTraffic(reports []*TrafficReport, options MergeOptions) (*TrafficRepor
 	merged := &TrafficReport{Version: reportVersion, Config: config, Streams: map[string]*workload.StreamResult{}}
 	var histories []*history.History
 	for i, report := range reports {
-		if report.Version != reportVersion || report.History == nil || slices.Contains(slices.Collect(maps.Values(report.Streams)), nil) {
+		if report.Version != reportVersion || report.History == nil ||
+			slices.Contains(slices.Collect(maps.Values(report.Streams)), nil) {
 			return nil, fmt.Errorf("input %d is not a traffic report of version %d", i+1, reportVersion)
 		}
 		if actual, expected := report.Config.describeRun(), config.describeRun(); actual != expected {
@@ -85,8 +86,10 @@ func MergeTraffic(reports []*TrafficReport, options MergeOptions) (*TrafficRepor
 		}
 	}
 	slices.Sort(merged.ShardIndexes)
-	if len(merged.ShardIndexes) != config.ShardCount || len(slices.Compact(slices.Clone(merged.ShardIndexes))) != config.ShardCount {
-		return nil, fmt.Errorf("the inputs hold shards %v; expected each of %d shards once", merged.ShardIndexes, config.ShardCount)
+	if len(merged.ShardIndexes) != config.ShardCount ||
+		len(slices.Compact(slices.Clone(merged.ShardIndexes))) != config.ShardCount {
+		return nil, fmt.Errorf("the inputs hold shards %v; expected each of %d shards once",
+			merged.ShardIndexes, config.ShardCount)
 	}
 	var err error
 	if merged.History, err = history.Merge(histories...); err != nil {
@@ -100,7 +103,8 @@ func MergeTraffic(reports []*TrafficReport, options MergeOptions) (*TrafficRepor
 
 // describeRun returns the settings that all shards of a run share.
 func (c *TrafficConfig) describeRun() string {
-	return fmt.Sprintf("seed %d, start %d, duration %v, %d groups and %d shards", c.Seed, c.StartSecond, c.Duration, len(c.GroupIDs), c.ShardCount)
+	return fmt.Sprintf("seed %d, start %d, duration %v, %d groups and %d shards",
+		c.Seed, c.StartSecond, c.Duration, len(c.GroupIDs), c.ShardCount)
 }
 
 // resolveInterval returns interval in Unix seconds.
@@ -110,7 +114,8 @@ func (c *TrafficConfig) resolveInterval(interval Interval) (Interval, error) {
 		resolved = Interval{c.StartSecond + interval.Start, c.StartSecond + interval.End}
 	}
 	if resolved.Start < c.StartSecond || resolved.End > c.getEndSecond() {
-		return resolved, fmt.Errorf("interval %v is not within the measurement of %v from Unix second %d", interval, c.Duration, c.StartSecond)
+		return resolved, fmt.Errorf("interval %v is not within the measurement of %v from Unix second %d",
+			interval, c.Duration, c.StartSecond)
 	}
 	return resolved, nil
 }

@@ -33,7 +33,9 @@ func readProcessUsage(pid int) (processUsage, error) {
 		return processUsage{}, err
 	}
 	io, err := process.IO()
-	return processUsage{stat.CPUTime(), float64(io.ReadBytes), float64(io.WriteBytes), float64(stat.ResidentMemory())}, err
+	return processUsage{
+		stat.CPUTime(), float64(io.ReadBytes), float64(io.WriteBytes), float64(stat.ResidentMemory()),
+	}, err
 }
 
 // counter accumulates a value that rises and returns to zero when its process restarts.
@@ -198,7 +200,8 @@ type usagePeriods struct {
 // exceeds its growth at the baseline's rate.
 func (u *usagePeriods) measureGrowth(id uint64, end snapshot, get func(nodeSample) counter) (total, added float64) {
 	atStart := get(u.beforeMove.nodes[id]).total
-	baselineRate := (atStart - get(u.beforeBaseline.nodes[id]).total) / u.beforeMove.time.Sub(u.beforeBaseline.time).Seconds()
+	baselineRate := (atStart - get(u.beforeBaseline.nodes[id]).total) /
+		u.beforeMove.time.Sub(u.beforeBaseline.time).Seconds()
 	total = get(end.nodes[id]).total - atStart
 	return total, total - baselineRate*end.time.Sub(u.beforeMove.time).Seconds()
 }
@@ -211,7 +214,8 @@ func (u *usagePeriods) summarizeNodes(result *RunResult) []NodeResult {
 		if len(outgoing)+len(incoming) == 0 {
 			continue
 		}
-		hitCount, missCount := last.cacheHitCount.total-first.cacheHitCount.total, last.cacheMissCount.total-first.cacheMissCount.total
+		hitCount, missCount :=
+			last.cacheHitCount.total-first.cacheHitCount.total, last.cacheMissCount.total-first.cacheMissCount.total
 		node := NodeResult{
 			ID: id, Group: last.group, LogGrowthBytes: last.logGrowthBytes - first.logGrowthBytes,
 			ReceivedMoveBytes:    uint64(last.receivedMoveBytes.total - first.receivedMoveBytes.total),
@@ -250,8 +254,10 @@ func (u *usagePeriods) summarizeProcess(id uint64, storedBytes, logicalBytes flo
 	peak := max(u.afterMove.nodes[id].peakResidentBytes, u.atEnd.nodes[id].peakResidentBytes)
 	return &ProcessResult{
 		DiskReadBytes: uint64(read), DiskWrittenBytes: uint64(written),
-		WrittenPerStoredByte: Number(written / storedBytes), AddedWrittenPerStoredByte: Number(addedWritten / storedBytes),
-		CPUSecondsPerGB: Number(cpu / logicalBytes * 1e9), AddedCPUSecondsPerGB: Number(addedCPU / logicalBytes * 1e9),
-		PeakRSSBytes: uint64(peak), AddedRSSBytes: int64(peak - u.beforeMove.nodes[id].peakResidentBytes),
+		WrittenPerStoredByte:      Number(written / storedBytes),
+		AddedWrittenPerStoredByte: Number(addedWritten / storedBytes),
+		CPUSecondsPerGB:           Number(cpu / logicalBytes * 1e9),
+		AddedCPUSecondsPerGB:      Number(addedCPU / logicalBytes * 1e9),
+		PeakRSSBytes:              uint64(peak), AddedRSSBytes: int64(peak - u.beforeMove.nodes[id].peakResidentBytes),
 	}
 }

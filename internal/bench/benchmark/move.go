@@ -31,7 +31,8 @@ func (r *run) performMoves(ctx context.Context, onKillFraction func()) error {
 		isKillPending := moveIndex == 0 && r.Kill != ""
 		group.Go(func() error {
 			return r.performMove(groupContext, moveIndex, func(progress *bulkmoverpb.MoveProgress) {
-				hasReached := progress.GetTotalBytes() > 0 && float64(progress.CopiedBytes) >= r.KillFraction*float64(progress.TotalBytes)
+				hasReached := progress.GetTotalBytes() > 0 &&
+					float64(progress.CopiedBytes) >= r.KillFraction*float64(progress.TotalBytes)
 				if isKillPending && (hasReached || progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED) {
 					isKillPending = false
 					onKillFraction()
@@ -56,10 +57,12 @@ func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*b
 		Options: &bulkmoverpb.MoveOptions{MaxRate: r.MaxRate},
 	})
 	if err != nil {
-		return fmt.Errorf("start the move of partition %q to group %d: %w", result.Partition, result.DestinationGroup, err)
+		return fmt.Errorf("start the move of partition %q to group %d: %w",
+			result.Partition, result.DestinationGroup, err)
 	}
 	result.ID = move.Id
-	r.printf("Move %d: %s from group %d to group %d", move.Id, result.Partition, result.SourceGroup, result.DestinationGroup)
+	r.printf("Move %d: %s from group %d to group %d",
+		move.Id, result.Partition, result.SourceGroup, result.DestinationGroup)
 	if err := r.waitUntilAcknowledged(ctx, result, start, onProgress); err != nil {
 		r.cancelMove(move.Id)
 		return fmt.Errorf("move %d: %w", move.Id, err)
@@ -72,7 +75,8 @@ func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*b
 	result.KeyCount, result.LogicalBytes = r.moving[moveIndex].GetLiveTotals()
 	result.Rate = float64(result.LogicalBytes) / 1e6 / result.Seconds
 	result.KeysPerSecond = float64(result.KeyCount) / result.Seconds
-	r.printf("Move %d: complete after %.2f s at %.1f MB/s, cutover %.1f ms", move.Id, result.Seconds, result.Rate, result.CutoverMs)
+	r.printf("Move %d: complete after %.2f s at %.1f MB/s, cutover %.1f ms",
+		move.Id, result.Seconds, result.Rate, result.CutoverMs)
 	return nil
 }
 
@@ -89,7 +93,9 @@ func (r *run) getMove(ctx context.Context, id uint64) (*bulkmoverpb.Move, error)
 	return r.client.Admin().GetMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
 }
 
-func (r *run) waitUntilAcknowledged(ctx context.Context, result *MoveResult, start time.Time, onProgress func(*bulkmoverpb.MoveProgress)) error {
+func (r *run) waitUntilAcknowledged(
+	ctx context.Context, result *MoveResult, start time.Time, onProgress func(*bulkmoverpb.MoveProgress),
+) error {
 	var lastSample time.Time
 	for {
 		move, err := r.getMove(ctx, result.ID)
@@ -103,7 +109,8 @@ func (r *run) waitUntilAcknowledged(ctx context.Context, result *MoveResult, sta
 		onProgress(progress)
 		isCompleted := progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED
 		sample := MoveSample{
-			Seconds: time.Since(start).Seconds(), State: strings.ToLower(strings.TrimPrefix(progress.GetState().String(), "MOVE_STATE_")),
+			Seconds:     time.Since(start).Seconds(),
+			State:       strings.ToLower(strings.TrimPrefix(progress.GetState().String(), "MOVE_STATE_")),
 			CopiedBytes: progress.GetCopiedBytes(), LimitedBy: progress.GetLimitedBy(),
 		}
 		if isCompleted || time.Since(lastSample) >= moveSampleInterval {

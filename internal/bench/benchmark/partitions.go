@@ -42,7 +42,8 @@ func (e *environment) createPartition(ctx context.Context, p partition) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 		defer cancel()
-		if _, err := e.client.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: p.Partition, Group: p.initialGroup}); err != nil {
+		if _, err := e.client.Admin().CreatePartition(ctx,
+			&bulkmoverpb.CreatePartitionRequest{Name: p.Partition, Group: p.initialGroup}); err != nil {
 			return fmt.Errorf("create partition %q in group %d: %w", p.Partition, p.initialGroup, err)
 		}
 		return nil
@@ -82,7 +83,8 @@ func (e *environment) loadPartitions(ctx context.Context, partitions []partition
 		megabytes := float64(writtenBytes.Load()) / 1e6
 		return fmt.Sprintf("%.0f MB at %.0f MB/s", megabytes, megabytes/time.Since(start).Seconds())
 	}
-	stopReports := runPeriodically(ctx, 5*time.Second, func(context.Context) { e.printf("Loading: %s", describeLoad()) })
+	stopReports := runPeriodically(ctx, 5*time.Second,
+		func(context.Context) { e.printf("Loading: %s", describeLoad()) })
 	err := visitPartitions(ctx, partitions, func(ctx context.Context, p partition) error {
 		if err := e.createPartition(ctx, p); err != nil {
 			return err
@@ -148,9 +150,12 @@ func (e *environment) verifyDigest(ctx context.Context, p partition, summary wor
 		if err != nil {
 			return err
 		}
-		if reported.Digest != summary.FormatDigest() || reported.KeyCount != summary.KeyCount || reported.LogicalBytes != summary.LogicalBytes {
-			return fmt.Errorf("partition %q reports digest %s, %d keys and %d bytes; the model has digest %s, %d keys and %d bytes",
-				p.Partition, reported.Digest, reported.KeyCount, reported.LogicalBytes, summary.FormatDigest(), summary.KeyCount, summary.LogicalBytes)
+		if reported.Digest != summary.FormatDigest() || reported.KeyCount != summary.KeyCount ||
+			reported.LogicalBytes != summary.LogicalBytes {
+			return fmt.Errorf(
+				"partition %q reports digest %s, %d keys and %d bytes; the model has digest %s, %d keys and %d bytes",
+				p.Partition, reported.Digest, reported.KeyCount, reported.LogicalBytes, summary.FormatDigest(),
+				summary.KeyCount, summary.LogicalBytes)
 		}
 		return nil
 	})
@@ -175,6 +180,7 @@ func (e *environment) verifyReplicas(ctx context.Context, name string, expectedG
 	if !verification.Consistent {
 		return fmt.Errorf("the replicas of partition %q are not consistent: %v", name, verification)
 	}
-	e.printf("All %d replicas of %s in group %d have digest %s", len(verification.Replicas), name, expectedGroup, verification.Digest)
+	e.printf("All %d replicas of %s in group %d have digest %s",
+		len(verification.Replicas), name, expectedGroup, verification.Digest)
 	return nil
 }

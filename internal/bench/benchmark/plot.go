@@ -40,10 +40,13 @@ func (r *Report) RenderPlot(run *RunResult) []byte {
 	p := &plot{start: -2 * int64(r.Config.Baseline/time.Second), moveEnd: run.MoveEndSecond - run.MoveStartSecond}
 	_, repairEnd := run.getRepairSeconds()
 	p.end = max(run.MoveEndSecond, run.EndSecond, repairEnd) - run.MoveStartSecond
-	p.addElement(`<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="12">`, plotWidth, plotMargin+3*panelStride)
+	p.addElement(
+		`<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="12">`,
+		plotWidth, plotMargin+3*panelStride)
 	p.addElement(`<rect width="100%%" height="100%%" fill="white"/>`)
-	p.addText(panelLeft, 22, "start", "black", fmt.Sprintf("Profile %s, shape %s, run %d: %.1f MB/s, score %.1f. The move is shaded.",
-		r.Config.Profile, r.Config.Shape, run.Number, run.Rate, run.Score))
+	p.addText(panelLeft, 22,
+		"start", "black", fmt.Sprintf("Profile %s, shape %s, run %d: %.1f MB/s, score %.1f. The move is shaded.",
+			r.Config.Profile, r.Config.Shape, run.Number, run.Rate, run.Score))
 	var rates []series
 	for _, move := range run.Moves {
 		rates = append(rates, p.newSeries(fmt.Sprintf("move %d", move.ID), func(second int64) float64 {
@@ -55,7 +58,8 @@ func (r *Report) RenderPlot(run *RunResult) []byte {
 		var latencies []series
 		for _, latency := range run.Latencies {
 			if latency.Operation == operation {
-				latencies = append(latencies, p.newLatencySeries(fmt.Sprintf("group %d %s", latency.Group, latency.Role), latency.timeline, run.MoveStartSecond))
+				latencies = append(latencies, p.newLatencySeries(fmt.Sprintf("group %d %s",
+					latency.Group, latency.Role), latency.timeline, run.MoveStartSecond))
 			}
 		}
 		p.addPanel(i+1, fmt.Sprintf("Foreground %s p99 (ms)", operation), latencies)
@@ -89,7 +93,9 @@ func (p *plot) newSeries(name string, getValue func(second int64) float64) serie
 }
 
 func (p *plot) newLatencySeries(name string, timeline workload.Timeline, origin int64) series {
-	return p.newSeries(name, func(second int64) float64 { return timeline.SumRange(origin+second, origin+second+1).GetQuantile(0.99) })
+	return p.newSeries(name, func(second int64) float64 {
+		return timeline.SumRange(origin+second, origin+second+1).GetQuantile(0.99)
+	})
 }
 
 func (p *plot) addElement(format string, arguments ...any) {
@@ -97,7 +103,8 @@ func (p *plot) addElement(format string, arguments ...any) {
 }
 
 func (p *plot) addText(x, y float64, anchor, color, text string) {
-	p.addElement(`<text x="%.1f" y="%.1f" text-anchor="%s" fill="%s">%s</text>`, x, y, anchor, color, html.EscapeString(text))
+	p.addElement(`<text x="%.1f" y="%.1f" text-anchor="%s" fill="%s">%s</text>`,
+		x, y, anchor, color, html.EscapeString(text))
 }
 
 func (p *plot) getX(seconds float64) float64 {
@@ -130,7 +137,8 @@ func (p *plot) addPanel(index int, title string, allSeries []series) {
 	getY := func(value float64) float64 { return top + panelHeight*(1-min(max(value, 0), limit)/limit) }
 
 	p.addText(panelLeft, top-8, "start", "black", title)
-	p.addElement(`<rect x="%.1f" y="%.1f" width="%.1f" height="%d" fill="#eef3f8"/>`, p.getX(0), top, p.getX(float64(p.moveEnd))-p.getX(0), panelHeight)
+	p.addElement(`<rect x="%.1f" y="%.1f" width="%.1f" height="%d" fill="#eef3f8"/>`,
+		p.getX(0), top, p.getX(float64(p.moveEnd))-p.getX(0), panelHeight)
 	for value := 0.0; value < limit+step/2; value += step {
 		p.addElement(`<path d="M%d %.1fh%d" stroke="#ddd"/>`, panelLeft, getY(value), panelWidth)
 		p.addText(panelLeft-6, getY(value)+4, "end", "black", fmt.Sprintf("%.6g", value))
@@ -144,10 +152,12 @@ func (p *plot) addPanel(index int, title string, allSeries []series) {
 		var points []string
 		for offset, value := range s.values {
 			if !math.IsNaN(value) {
-				points = append(points, fmt.Sprintf("%.1f,%.1f", p.getX(float64(p.start)+float64(offset)+0.5), getY(value)))
+				points = append(points,
+					fmt.Sprintf("%.1f,%.1f", p.getX(float64(p.start)+float64(offset)+0.5), getY(value)))
 			}
 		}
-		p.addElement(`<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`, strings.Join(points, " "), color)
+		p.addElement(`<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`,
+			strings.Join(points, " "), color)
 		p.addText(panelLeft+panelWidth+12, top+12+15*float64(i), "start", color, s.name)
 	}
 }

@@ -40,7 +40,8 @@ type Roofline struct {
 // measureRoofline returns nil if the hardware's limit is unknown.
 func (b *benchmark) measureRoofline(ctx context.Context) (*Roofline, error) {
 	if limits, isLimited := profileLimits[b.Profile]; isLimited {
-		return &Roofline{StoredRate: min(limits.disk, limits.network) / 1e6, Method: "disk and network limits of profile " + b.Profile}, nil
+		return &Roofline{StoredRate: min(limits.disk,
+			limits.network) / 1e6, Method: "disk and network limits of profile " + b.Profile}, nil
 	}
 	if b.local == nil {
 		return nil, nil
@@ -52,7 +53,9 @@ func (b *benchmark) measureRoofline(ctx context.Context) (*Roofline, error) {
 		return nil, ctx.Err()
 	}
 	megabytes := float64(blockCount*copyBlockBytes) / 1e6
-	return &Roofline{megabytes / duration.Seconds(), fmt.Sprintf("three-way direct-I/O copy of a %.0f MB file", megabytes), true}, nil
+	return &Roofline{
+		megabytes / duration.Seconds(), fmt.Sprintf("three-way direct-I/O copy of a %.0f MB file", megabytes), true,
+	}, nil
 }
 
 // measureFileCopy times reading one file and durably writing three copies, all with direct I/O.
@@ -81,12 +84,15 @@ func measureFileCopy(ctx context.Context, parentDirectory string, blockCount int
 }
 
 // writeBlocks writes each block that read supplies to every file, and syncs the files.
-func writeBlocks(ctx context.Context, files []*os.File, blockCount int64, read func(block []byte, offset int64) (int, error)) error {
+func writeBlocks(
+	ctx context.Context, files []*os.File, blockCount int64, read func(block []byte, offset int64) (int, error),
+) error {
 	var workers errgroup.Group
 	for worker := range int64(copyConcurrency) {
 		workers.Go(func() error {
 			block := make([]byte, copyBlockBytes) // The runtime aligns an allocation of this size to a page.
-			for offset := worker * copyBlockBytes; offset < blockCount*copyBlockBytes && ctx.Err() == nil; offset += copyConcurrency * copyBlockBytes {
+			for offset := worker * copyBlockBytes; offset < blockCount*copyBlockBytes &&
+				ctx.Err() == nil; offset += copyConcurrency * copyBlockBytes {
 				if _, err := read(block, offset); err != nil {
 					return err
 				}

@@ -57,7 +57,8 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 			destination = first
 		}
 		r.result.Moves = append(r.result.Moves, &MoveResult{
-			Partition: p.Partition, SourceGroup: source, DestinationGroup: destination, SourceStoredBytes: reported.StoredBytes,
+			Partition: p.Partition, SourceGroup: source, DestinationGroup: destination,
+			SourceStoredBytes: reported.StoredBytes,
 		})
 	}
 	r.result.MovingRates = b.MovingRates
@@ -107,7 +108,8 @@ func (r *run) startTraffic(traffic *generator, movingRates Rates, warmup time.Du
 	shares, getRampFactor := computeShares(len(r.GroupIDs), r.Skew), newWarmupRamp(warmup)
 	for index, p := range r.others {
 		template := workload.Stream{Store: otherStore, Model: p.Model, GetRateFactor: getRampFactor}
-		if _, incoming := r.result.listMovesOfGroup(p.initialGroup); len(incoming) > 0 && r.hasJump() && !r.moveStart.IsZero() {
+		if _, incoming := r.result.listMovesOfGroup(p.initialGroup); len(incoming) > 0 && r.hasJump() &&
+			!r.moveStart.IsZero() {
 			template.GetRateFactor = func(now time.Time) float64 { return getRampFactor(now) * r.getJumpFactor(now) }
 		}
 		factor := shares[index/otherPartitionCount] * float64(len(r.GroupIDs)) / otherPartitionCount
@@ -125,7 +127,8 @@ func (r *run) startTraffic(traffic *generator, movingRates Rates, warmup time.Du
 		traffic.addStream(name+"/"+operationRead, template)
 		traffic.addStream(name+"/probe", workload.NewProbe(movingStore, p.Model, 0))
 		traffic.addStream(name+"/overwrite", workload.Stream{
-			Store: overwriteStore, Model: p.Model, IsWrite: true, IsUniform: true, Rate: float64(r.OverwriteRate) / r.Shape.GetMeanRecordBytes(),
+			Store: overwriteStore, Model: p.Model, IsWrite: true, IsUniform: true,
+			Rate: float64(r.OverwriteRate) / r.Shape.GetMeanRecordBytes(),
 		})
 		if !r.moveStart.IsZero() {
 			traffic.addHistory(historyStore, p.Partition, r.moveStart)
@@ -169,7 +172,9 @@ func (r *run) measurePeriods(ctx context.Context) error {
 		cancelFaults()
 		_ = faults.Wait()
 	}()
-	if err := r.performMoves(ctx, func() { faults.Go(func() error { return r.performFault(faultContext) }) }); err != nil {
+	if err := r.performMoves(ctx, func() {
+		faults.Go(func() error { return r.performFault(faultContext) })
+	}); err != nil {
 		return err
 	}
 	usage.afterMove = monitor.takeSnapshot()
@@ -221,5 +226,6 @@ func (r *run) checkAnswers(ctx context.Context, traffic *generator) error {
 	if r.index == r.RunCount-1 {
 		scanned = slices.Concat(r.moving, r.others)
 	}
-	return errors.Join(append(errs, r.verifyPartitions(ctx, scanned, true), takeViolations(r.others), replicas.Wait())...)
+	return errors.Join(append(errs, r.verifyPartitions(ctx, scanned, true), takeViolations(r.others),
+		replicas.Wait())...)
 }

@@ -60,7 +60,8 @@ func (r *RunResult) computeScore(config *Config, roofline *Roofline) {
 	for _, move := range r.Moves {
 		r.Rate = min(r.Rate, move.Rate)
 		if move.WriteGapMs > maxWriteGapMs {
-			r.ZeroScoreReasons = append(r.ZeroScoreReasons, fmt.Sprintf("the write gap of move %d is %.0f ms", move.ID, move.WriteGapMs))
+			r.ZeroScoreReasons = append(r.ZeroScoreReasons,
+				fmt.Sprintf("the write gap of move %d is %.0f ms", move.ID, move.WriteGapMs))
 		}
 		if roofline != nil && move.StoredBytes > 0 {
 			_, incoming := r.listMovesOfGroup(move.DestinationGroup)
@@ -68,15 +69,18 @@ func (r *RunResult) computeScore(config *Config, roofline *Roofline) {
 			if roofline.IsShared {
 				sharingCount = len(r.Moves)
 			}
-			move.RooflineRate = roofline.StoredRate * float64(move.LogicalBytes) / float64(move.StoredBytes) / float64(sharingCount)
+			move.RooflineRate = roofline.StoredRate * float64(move.LogicalBytes) / float64(move.StoredBytes) /
+				float64(sharingCount)
 		}
 	}
 	for _, latency := range r.Latencies {
 		name := fmt.Sprintf("%s %ss in group %d", latency.Role, latency.Operation, latency.Group)
 		if math.IsInf(float64(latency.BaselineP99Ms), 1) || math.IsInf(float64(latency.MoveP99Ms), 1) {
-			r.ZeroScoreReasons = append(r.ZeroScoreReasons, "over 1% of "+name+" failed during the baseline or the move")
+			r.ZeroScoreReasons = append(r.ZeroScoreReasons,
+				"over 1% of "+name+" failed during the baseline or the move")
 		} else if latency.MoveRatio > maxP99Ratio {
-			r.ZeroScoreReasons = append(r.ZeroScoreReasons, fmt.Sprintf("the p99 ratio of %s is %.2f", name, latency.MoveRatio))
+			r.ZeroScoreReasons = append(r.ZeroScoreReasons,
+				fmt.Sprintf("the p99 ratio of %s is %.2f", name, latency.MoveRatio))
 		}
 	}
 	if len(r.ZeroScoreReasons) == 0 {

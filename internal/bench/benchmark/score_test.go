@@ -43,7 +43,9 @@ func newTestRun() *RunResult {
 			Samples: []MoveSample{{Seconds: 0.1}, {Seconds: 199, CopiedBytes: 2e9, LimitedBy: "node 7: log sync"}},
 		}},
 	}
-	for _, name := range []string{"group-1/read", "group-1/write", "group-2/read", "group-2/write", "moving-1/read", "moving-1/write"} {
+	for _, name := range []string{
+		"group-1/read", "group-1/write", "group-2/read", "group-2/write", "moving-1/read", "moving-1/write",
+	} {
 		setLatency(run, name, 0, 230, 1000)
 	}
 	return run
@@ -57,10 +59,16 @@ func TestScoreIsZeroOnlyWhenARuleIsBroken(t *testing.T) {
 		{"", func(*RunResult) {}},
 		{"", func(run *RunResult) { setLatency(run, "group-2/write", 20, 220, 2000) }},
 		{"", func(run *RunResult) { setLatency(run, "group-2/write", 220, 230, 9000) }},
-		{"destination writes in group 2 is 2.10", func(run *RunResult) { setLatency(run, "group-2/write", 20, 220, 2100) }},
+		{"destination writes in group 2 is 2.10", func(run *RunResult) {
+			setLatency(run, "group-2/write", 20, 220, 2100)
+		}},
 		{"source reads in group 1 is 3.00", func(run *RunResult) { setLatency(run, "moving-1/read", 20, 30, 3000) }},
-		{"over 1% of destination reads", func(run *RunResult) { run.Streams["group-2/read"].Latencies[50].FailureCount = 300 }},
-		{"over 1% of destination reads", func(run *RunResult) { run.Streams["group-2/read"].Latencies[15].FailureCount = 300 }},
+		{"over 1% of destination reads", func(run *RunResult) {
+			run.Streams["group-2/read"].Latencies[50].FailureCount = 300
+		}},
+		{"over 1% of destination reads", func(run *RunResult) {
+			run.Streams["group-2/read"].Latencies[15].FailureCount = 300
+		}},
 		{"write gap", func(run *RunResult) { run.Moves[0].WriteGapMs = 2001 }},
 		{"a check failed", func(run *RunResult) { run.CheckFailure = "stale read" }},
 	} {
@@ -71,8 +79,10 @@ func TestScoreIsZeroOnlyWhenARuleIsBroken(t *testing.T) {
 		if test.expectedReason == "" {
 			expectedScore = 90
 		}
-		if reasons := strings.Join(run.ZeroScoreReasons, "; "); run.Score != expectedScore || !strings.Contains(reasons, test.expectedReason) {
-			t.Errorf("score is %v because of %q; expected %v because of %q", run.Score, reasons, expectedScore, test.expectedReason)
+		if reasons := strings.Join(run.ZeroScoreReasons, "; "); run.Score != expectedScore ||
+			!strings.Contains(reasons, test.expectedReason) {
+			t.Errorf("score is %v because of %q; expected %v because of %q",
+				run.Score, reasons, expectedScore, test.expectedReason)
 		}
 	}
 }
@@ -89,7 +99,10 @@ func TestRatiosUseTheirOwnPeriods(t *testing.T) {
 	run.Kill = &KillResult{RestartedAtSeconds: 79.5, CurrentAtSeconds: 80.5}
 	run.computeScore(&config, &Roofline{StoredRate: 250})
 	latency := run.Latencies[2]
-	actual := [...]Number{latency.NoiseRatio, latency.MoveRatio, latency.WindowRatio, latency.AfterRatio, latency.JumpRatio, latency.RepairRatio}
+	actual := [...]Number{
+		latency.NoiseRatio, latency.MoveRatio, latency.WindowRatio, latency.AfterRatio, latency.JumpRatio,
+		latency.RepairRatio,
+	}
 	if expected := [...]Number{2, 1.5, 1.5, 1.25, 1.5, 8}; actual != expected {
 		t.Errorf("noise, move, window, after, jump and repair ratios are %v; expected %v", actual, expected)
 	}
@@ -109,7 +122,8 @@ func TestReportRendersWithFailedRequests(t *testing.T) {
 		run.computeScore(&report.Config, nil)
 		report.addRun(run)
 	}
-	if text := report.FormatText(); !strings.Contains(text, "median rate 80.0 MB/s; scores of the runs: 70.0, 0.0, 80.0\nscore 70.0 MB/s\n") {
+	if text := report.FormatText(); !strings.Contains(text,
+		"median rate 80.0 MB/s; scores of the runs: 70.0, 0.0, 80.0\nscore 70.0 MB/s\n") {
 		t.Errorf("the text lacks the medians:\n%s", text)
 	}
 	var decoded Report
@@ -117,11 +131,14 @@ func TestReportRendersWithFailedRequests(t *testing.T) {
 	if err := errors.Join(err, json.Unmarshal(data, &decoded)); err != nil {
 		t.Fatal(err)
 	}
-	if latency := decoded.Runs[1].Latencies[2]; !math.IsInf(float64(latency.MoveRatio), 1) || !math.IsNaN(float64(latency.JumpRatio)) {
-		t.Errorf("decoded move and jump ratios are %v and %v; expected +Inf and no value", latency.MoveRatio, latency.JumpRatio)
+	if latency := decoded.Runs[1].Latencies[2]; !math.IsInf(float64(latency.MoveRatio), 1) ||
+		!math.IsNaN(float64(latency.JumpRatio)) {
+		t.Errorf("decoded move and jump ratios are %v and %v; expected +Inf and no value",
+			latency.MoveRatio, latency.JumpRatio)
 	}
 	image := report.RenderPlot(report.Runs[1])
-	if bytes.Contains(image, []byte("NaN")) || bytes.Contains(image, []byte("Inf")) || bytes.Count(image, []byte("<polyline")) != 5 {
+	if bytes.Contains(image, []byte("NaN")) || bytes.Contains(image, []byte("Inf")) ||
+		bytes.Count(image, []byte("<polyline")) != 5 {
 		t.Errorf("expected 5 lines with finite coordinates:\n%s", image)
 	}
 	for decoder := xml.NewDecoder(bytes.NewReader(image)); err == nil; {
@@ -145,7 +162,8 @@ func TestRingHasTwoMovesOutOfAndIntoEachGroup(t *testing.T) {
 		}
 		for _, group := range config.GroupIDs {
 			if outgoing, incoming := run.listMovesOfGroup(group); len(outgoing) != 2 || len(incoming) != 2 {
-				t.Errorf("group %d of %d has outgoing moves %v and incoming moves %v", group, groupCount, outgoing, incoming)
+				t.Errorf("group %d of %d has outgoing moves %v and incoming moves %v",
+					group, groupCount, outgoing, incoming)
 			}
 		}
 	}
@@ -176,10 +194,12 @@ func TestIntervalsAreComparedWithTheFirst(t *testing.T) {
 		t.Fatal(err)
 	}
 	unchanged, changed := report.Comparisons[0], report.Comparisons[1]
-	if unchanged.Highest.Ratio != 1 || changed.Highest.Ratio != 3 || changed.Streams[2].Ratio != 1 || changed.Streams[3].Ratio != 3 {
+	if unchanged.Highest.Ratio != 1 || changed.Highest.Ratio != 3 || changed.Streams[2].Ratio != 1 ||
+		changed.Streams[3].Ratio != 3 {
 		t.Errorf("comparisons are %+v; expected ratio 3 only for group 2 in the last interval", report.Comparisons)
 	}
-	if err := report.compareIntervals([]Interval{{0, 10}, {10, 21}}); err == nil || !strings.Contains(err.Error(), "10-21 is not within") {
+	if err := report.compareIntervals([]Interval{{0, 10}, {10, 21}}); err == nil ||
+		!strings.Contains(err.Error(), "10-21 is not within") {
 		t.Errorf("an interval past the end gave %v", err)
 	}
 }
@@ -219,18 +239,26 @@ func TestMergeTrafficChecksTheJointHistory(t *testing.T) {
 	newShard := func(index int, operation history.Operation) *TrafficReport {
 		run := &RunResult{Streams: map[string]*workload.StreamResult{}}
 		setLatency(run, "group-1/read", 0, 10, uint32(1000*(index+1)))
-		operation.Outcome, operation.CallTime, operation.ReturnTime = history.OutcomeOK, int64(10*index), int64(10*index+1)
+		operation.Outcome, operation.CallTime, operation.ReturnTime =
+			history.OutcomeOK, int64(10*index), int64(10*index+1)
 		return &TrafficReport{
-			Version: reportVersion, Config: TrafficConfig{ClusterConfig: ClusterConfig{GroupIDs: ListGroupIDs(1)}, ShardCount: 2, Duration: 10 * time.Second}, ShardIndexes: []int{index},
-			Streams: run.Streams, History: &history.History{Version: history.FormatVersion, Operations: []history.Operation{operation}},
+			Version: reportVersion, Config: TrafficConfig{
+				ClusterConfig: ClusterConfig{GroupIDs: ListGroupIDs(1)}, ShardCount: 2, Duration: 10 * time.Second,
+			}, ShardIndexes: []int{index},
+			Streams: run.Streams,
+			History: &history.History{Version: history.FormatVersion, Operations: []history.Operation{operation}},
 		}
 	}
 	writer := newShard(0, history.Operation{Kind: history.KindPut, Value: "a"})
-	merged, err := MergeTraffic([]*TrafficReport{writer, newShard(1, history.Operation{Kind: history.KindGet, Value: "a"})}, MergeOptions{})
+	merged, err := MergeTraffic([]*TrafficReport{
+		writer, newShard(1, history.Operation{Kind: history.KindGet, Value: "a"}),
+	}, MergeOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if expected := (TrafficSummary{Name: "all/read", SuccessRate: 200, P50Ms: 1, P99Ms: 2, P999Ms: 2}); merged.Summaries[0] != expected {
+	if expected := (TrafficSummary{
+		Name: "all/read", SuccessRate: 200, P50Ms: 1, P99Ms: 2, P999Ms: 2,
+	}); merged.Summaries[0] != expected {
 		t.Errorf("summary is %+v; expected %+v", merged.Summaries[0], expected)
 	}
 	for expectedText, reports := range map[string][]*TrafficReport{

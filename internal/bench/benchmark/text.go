@@ -82,16 +82,19 @@ func (r *Report) FormatText() string {
 }
 
 func (b *textBuilder) addMoves(run *RunResult) {
-	b.addLine("\nmove\tgroups\tlogical MB\tstored MB\tseconds\tMB/s\troofline MB/s\tkeys/s\tcutover ms\twrite gap ms\tmostly limited by")
+	b.addLine("\nmove\tgroups\tlogical MB\tstored MB\tseconds\tMB/s\troofline MB/s\tkeys/s\tcutover ms\twrite gap " +
+		"ms\tmostly limited by")
 	for _, move := range run.Moves {
-		b.addLine("%d\t%d to %d\t%.0f\t%.0f\t%.2f\t%.1f\t%.0f\t%.0f\t%.1f\t%.1f\t%s", move.ID, move.SourceGroup, move.DestinationGroup,
+		b.addLine("%d\t%d to %d\t%.0f\t%.0f\t%.2f\t%.1f\t%.0f\t%.0f\t%.1f\t%.1f\t%s",
+			move.ID, move.SourceGroup, move.DestinationGroup,
 			float64(move.LogicalBytes)/1e6, float64(move.StoredBytes)/1e6, move.Seconds, move.Rate, move.RooflineRate,
 			move.KeysPerSecond, move.CutoverMs, move.WriteGapMs, move.describeMainLimit())
 	}
 	if kill := run.Kill; kill != nil {
 		b.addLine("node %d had the fault %s from %.1f s to %.1f s, and was current at %.1f s",
 			kill.NodeID, kill.Kind, kill.KilledAtSeconds, kill.RestartedAtSeconds, kill.CurrentAtSeconds)
-		b.addLine("fault: write gap %v ms, %d failed requests, recovery %v s, end ratio %v, %v MB/s before and %v during",
+		b.addLine(
+			"fault: write gap %v ms, %d failed requests, recovery %v s, end ratio %v, %v MB/s before and %v during",
 			kill.WriteGapMs, kill.FailureCount, kill.RecoverySeconds, kill.EndRatio, kill.RateBefore, kill.RateDuring)
 	}
 }
@@ -112,10 +115,13 @@ func (b *textBuilder) addLatencies(run *RunResult) {
 	if len(run.Latencies) == 0 {
 		return
 	}
-	b.addLine("\np99\tbaseline ms\tmove ms\tmove ratio\t5 s window ratio\tafter ratio\tjump ratio\trepair ratio\tnoise ratio\tfailed")
+	b.addLine("\np99\tbaseline ms\tmove ms\tmove ratio\t5 s window ratio\tafter ratio\tjump ratio\trepair " +
+		"ratio\tnoise ratio\tfailed")
 	for _, l := range run.Latencies {
-		b.addLine("group %d %s %ss\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%d of %d", l.Group, l.Role, l.Operation, l.BaselineP99Ms, l.MoveP99Ms,
-			l.MoveRatio, l.WindowRatio, l.AfterRatio, l.JumpRatio, l.RepairRatio, l.NoiseRatio, l.MoveFailureCount, l.MoveRequestCount)
+		b.addLine("group %d %s %ss\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%d of %d",
+			l.Group, l.Role, l.Operation, l.BaselineP99Ms, l.MoveP99Ms,
+			l.MoveRatio, l.WindowRatio, l.AfterRatio, l.JumpRatio, l.RepairRatio, l.NoiseRatio,
+			l.MoveFailureCount, l.MoveRequestCount)
 	}
 	b.addLine("generator send delay p99 %v ms; history outcomes %v", run.SendDelayP99Ms, run.HistoryOutcomes)
 	b.addStreamErrors(run.Streams)
@@ -127,7 +133,8 @@ func (b *textBuilder) addWindows(run *RunResult) {
 	}
 	b.addLine("\np99\tworst 1 s ratio\tat second\tworst minute after ratio")
 	for _, l := range run.Latencies {
-		b.addLine("group %d %s %ss\t%v\t%d\t%v", l.Group, l.Role, l.Operation, l.WorstSecondRatio, l.WorstSecond, l.WorstMinuteRatio)
+		b.addLine("group %d %s %ss\t%v\t%d\t%v",
+			l.Group, l.Role, l.Operation, l.WorstSecondRatio, l.WorstSecond, l.WorstMinuteRatio)
 	}
 	b.addLine("\np99 at the destination\t10 s after cutover ms\tworst 1 s ms\tsteady ms\tcutover ratio")
 	for _, move := range run.Moves {
@@ -153,23 +160,28 @@ func (b *textBuilder) addGoodput(run *RunResult) {
 }
 
 func (b *textBuilder) addNodes(run *RunResult) {
-	b.addLine("\nnode\tgroup\tmove MB in\trepair MB in\tlog growth kB\tnetwork MB in/out\tcache MiB (added)\thit rate\telections\tpeak disk/logical\tread MB\twritten/stored (added)\tCPU s/GB (added)\tpeak RSS MiB (added)")
+	b.addLine("\nnode\tgroup\tmove MB in\trepair MB in\tlog growth kB\tnetwork MB in/out\tcache MiB (added)\thit " +
+		"rate\telections\tpeak disk/logical\tread MB\twritten/stored (added)\tCPU s/GB (added)\tpeak RSS MiB (added)")
 	for _, node := range run.Nodes {
 		process := "-\t-\t-\t-"
 		if p := node.Process; p != nil {
-			process = fmt.Sprintf("%.0f\t%v (%v)\t%v (%v)\t%d (%d)", float64(p.DiskReadBytes)/1e6, p.WrittenPerStoredByte, p.AddedWrittenPerStoredByte,
+			process = fmt.Sprintf("%.0f\t%v (%v)\t%v (%v)\t%d (%d)",
+				float64(p.DiskReadBytes)/1e6, p.WrittenPerStoredByte, p.AddedWrittenPerStoredByte,
 				p.CPUSecondsPerGB, p.AddedCPUSecondsPerGB, p.PeakRSSBytes>>20, p.AddedRSSBytes>>20)
 		}
-		b.addLine("%d\t%d\t%.0f\t%.0f\t%.0f\t%d/%d\t%d (%d)\t%v\t%d\t%v\t%s", node.ID, node.Group, float64(node.ReceivedMoveBytes)/1e6, float64(node.ReceivedRepairBytes)/1e6,
+		b.addLine("%d\t%d\t%.0f\t%.0f\t%.0f\t%d/%d\t%d (%d)\t%v\t%d\t%v\t%s",
+			node.ID, node.Group, float64(node.ReceivedMoveBytes)/1e6, float64(node.ReceivedRepairBytes)/1e6,
 			float64(node.LogGrowthBytes)/1e3, node.NetworkReceivedBytes/1e6, node.NetworkSentBytes/1e6,
-			node.PeakCacheBytes>>20, node.AddedCacheBytes>>20, node.CacheHitRate, node.ElectionCount, node.PeakDiskRatio, process)
+			node.PeakCacheBytes>>20, node.AddedCacheBytes>>20, node.CacheHitRate, node.ElectionCount,
+			node.PeakDiskRatio, process)
 	}
 }
 
 // FormatText returns the report as a table.
 func (r *TrafficReport) FormatText() string {
 	b := newTextBuilder()
-	b.addLine("seed %d, %d of %d shards, %v from Unix second %d", r.Config.Seed, len(r.ShardIndexes), r.Config.ShardCount, r.Config.Duration, r.Config.StartSecond)
+	b.addLine("seed %d, %d of %d shards, %v from Unix second %d",
+		r.Config.Seed, len(r.ShardIndexes), r.Config.ShardCount, r.Config.Duration, r.Config.StartSecond)
 	b.addLine("\nstream\tsuccessful/s\tfailed\tp50 ms\tp99 ms\tp99.9 ms")
 	for _, s := range r.Summaries {
 		b.addLine("%s\t%.0f\t%d\t%v\t%v\t%v", s.Name, s.SuccessRate, s.FailureCount, s.P50Ms, s.P99Ms, s.P999Ms)
@@ -179,7 +191,8 @@ func (r *TrafficReport) FormatText() string {
 		for _, s := range comparison.Streams {
 			b.addLine("%s\t%v\t%v\t%v\t%d", s.Name, s.BaselineP99Ms, s.P99Ms, s.Ratio, s.FailureCount)
 		}
-		b.addLine("highest ratio in seconds %v: %v (%s)", comparison.Interval, comparison.Highest.Ratio, comparison.Highest.Name)
+		b.addLine("highest ratio in seconds %v: %v (%s)",
+			comparison.Interval, comparison.Highest.Ratio, comparison.Highest.Name)
 	}
 	b.addLine("\ngenerator send delay p99 %v ms; history outcomes %v", r.SendDelayP99Ms, r.History.CountOutcomes())
 	b.addStreamErrors(r.Streams)

@@ -68,13 +68,16 @@ func (c *TrafficConfig) Validate() error {
 		validateSeconds("warm-up", c.Warmup, 0), validateSeconds("duration", c.Duration, time.Second),
 	}
 	if c.Size == 0 || c.PartitionsPerGroup < 1 || c.ConnectionCount < 1 {
-		errs = append(errs, fmt.Errorf("size %d, partitions per group %d and connection count %d must all be positive", c.Size, c.PartitionsPerGroup, c.ConnectionCount))
+		errs = append(errs, fmt.Errorf("size %d, partitions per group %d and connection count %d must all be positive",
+			c.Size, c.PartitionsPerGroup, c.ConnectionCount))
 	}
 	if c.ShardIndex < 0 || c.ShardIndex >= c.ShardCount {
-		errs = append(errs, fmt.Errorf("shard index is %d; it must be at least 0 and below the shard count, %d", c.ShardIndex, c.ShardCount))
+		errs = append(errs, fmt.Errorf("shard index is %d; it must be at least 0 and below the shard count, %d",
+			c.ShardIndex, c.ShardCount))
 	}
 	if c.ShardCount > 1 && (c.isLocal() || c.StartSecond == 0) {
-		errs = append(errs, fmt.Errorf("shard count is %d; several shards need endpoints and a start time", c.ShardCount))
+		errs = append(errs,
+			fmt.Errorf("shard count is %d; several shards need endpoints and a start time", c.ShardCount))
 	}
 	return errors.Join(errs...)
 }
@@ -133,13 +136,16 @@ func RunTraffic(ctx context.Context, config TrafficConfig) (report *TrafficRepor
 	return report, report.finish(0)
 }
 
-func measureTraffic(ctx context.Context, e *environment, config TrafficConfig, partitions []partition) (*TrafficReport, error) {
+func measureTraffic(
+	ctx context.Context, e *environment, config TrafficConfig, partitions []partition,
+) (*TrafficReport, error) {
 	traffic := newGenerator(ctx, e, ^config.getShardSeed(), minBallastBytes)
 	defer func() { _ = traffic.stop() }()
 	start := getNextSecond().Add(config.Warmup)
 	if config.StartSecond != 0 {
 		if start.Unix() > config.StartSecond {
-			return nil, fmt.Errorf("the load and warm-up end at Unix second %d, after the start at %d", start.Unix(), config.StartSecond)
+			return nil, fmt.Errorf("the load and warm-up end at Unix second %d, after the start at %d",
+				start.Unix(), config.StartSecond)
 		}
 		start = time.Unix(config.StartSecond, 0)
 		if err := sleepUntil(ctx, start.Add(-config.Warmup-time.Second)); err != nil {
@@ -156,7 +162,8 @@ func measureTraffic(ctx context.Context, e *environment, config TrafficConfig, p
 	}
 	config.StartSecond = start.Unix()
 	return &TrafficReport{
-		Version: reportVersion, Config: config, ShardIndexes: []int{config.ShardIndex}, Streams: traffic.results, History: &traffic.history,
+		Version: reportVersion, Config: config, ShardIndexes: []int{config.ShardIndex}, Streams: traffic.results,
+		History: &traffic.history,
 	}, nil
 }
 
@@ -170,7 +177,8 @@ func startSkewedTraffic(traffic *generator, config TrafficConfig, partitions []p
 	for index, share := range computeShares(len(partitions), config.Skew) {
 		p := partitions[index]
 		template := workload.Stream{Store: store, Model: p.Model, GetRateFactor: getRateFactor}
-		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template, config.Rates.scale(share/float64(config.ShardCount)))
+		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template,
+			config.Rates.scale(share/float64(config.ShardCount)))
 	}
 	traffic.addHistory(historyStore, partitions[0].Partition, start)
 	return nil
@@ -205,15 +213,18 @@ func (r *TrafficReport) finish(clockSkew time.Duration) error {
 	for name, timeline := range r.iterateTimelines() {
 		total := timeline.SumRange(r.Config.StartSecond, r.Config.getEndSecond())
 		r.Summaries = append(r.Summaries, TrafficSummary{
-			Name: name, SuccessRate: float64(total.GetCount()-total.FailureCount) / r.Config.Duration.Seconds(), FailureCount: total.FailureCount,
-			P50Ms: Number(total.GetQuantile(0.5)), P99Ms: Number(total.GetQuantile(0.99)), P999Ms: Number(total.GetQuantile(0.999)),
+			Name: name, SuccessRate: float64(total.GetCount()-total.FailureCount) / r.Config.Duration.Seconds(),
+			FailureCount: total.FailureCount,
+			P50Ms:        Number(total.GetQuantile(0.5)), P99Ms: Number(total.GetQuantile(0.99)),
+			P999Ms: Number(total.GetQuantile(0.999)),
 		})
 	}
 	r.SendDelayP99Ms = computeSendDelayP99(r.Streams)
 	if len(r.ShardIndexes) == r.Config.ShardCount {
 		if err := r.History.Check(historyCheckTimeout, clockSkew); err != nil {
 			if r.Config.ShardCount > 1 && errors.Is(err, history.ErrNotLinearizable) {
-				err = fmt.Errorf("%w; the check assumes that the shards' clocks differed by at most %v (--clock-skew)", err, clockSkew)
+				err = fmt.Errorf("%w; the check assumes that the shards' clocks differed by at most %v (--clock-skew)",
+					err, clockSkew)
 			}
 			r.CheckFailure = strings.TrimSpace(r.CheckFailure + "\n" + err.Error())
 		}

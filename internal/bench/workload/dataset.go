@@ -109,7 +109,8 @@ func NewDataset(partition string, shape Shape, seed, liveBytes uint64) (*Dataset
 	}
 	keyCount := uint64(math.Ceil(float64(liveBytes) / shape.GetMeanRecordBytes() * 1000 / (1000 - deletedPerMille)))
 	if keyCount == 0 || keyCount > maxKeyCount {
-		return nil, fmt.Errorf("size %d gives %d keys; the count must be 1 to %d", liveBytes, keyCount, uint64(maxKeyCount))
+		return nil, fmt.Errorf("size %d gives %d keys; the count must be 1 to %d",
+			liveBytes, keyCount, uint64(maxKeyCount))
 	}
 	multiplier := uint64(float64(keyCount)/math.Phi) + 1
 	for computeGCD(multiplier, keyCount) != 1 {

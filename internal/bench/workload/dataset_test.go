@@ -24,15 +24,19 @@ func TestLoadMatchesModelForEachShape(t *testing.T) {
 			digest := new(big.Int)
 			for key, value := range store.records {
 				logicalBytes += uint64(len(key) + len(value))
-				hash := xxh3.Hash128(fmt.Appendf(binary.BigEndian.AppendUint32(nil, uint32(len(key))), "%s%s", key, value)).Bytes()
+				hash := xxh3.Hash128(fmt.Appendf(binary.BigEndian.AppendUint32(nil, uint32(len(key))), "%s%s",
+					key, value)).Bytes()
 				digest.Add(digest, new(big.Int).SetBytes(hash[:]))
 			}
 			expectedDigest := fmt.Sprintf("%032x", digest.Mod(digest, new(big.Int).Lsh(big.NewInt(1), 128)))
 			if summary.FormatDigest() != expectedDigest || summary.LogicalBytes != logicalBytes {
-				t.Errorf("summary has digest %s and %d bytes; expected %s and %d", summary.FormatDigest(), summary.LogicalBytes, expectedDigest, logicalBytes)
+				t.Errorf("summary has digest %s and %d bytes; expected %s and %d",
+					summary.FormatDigest(), summary.LogicalBytes, expectedDigest, logicalBytes)
 			}
-			if keyCount, liveBytes := model.GetLiveTotals(); keyCount != uint64(len(store.records)) || liveBytes != logicalBytes {
-				t.Errorf("model counts %d keys and %d bytes; expected %d and %d", keyCount, liveBytes, len(store.records), logicalBytes)
+			if keyCount, liveBytes := model.GetLiveTotals(); keyCount != uint64(len(store.records)) ||
+				liveBytes != logicalBytes {
+				t.Errorf("model counts %d keys and %d bytes; expected %d and %d",
+					keyCount, liveBytes, len(store.records), logicalBytes)
 			}
 		})
 	}
@@ -66,7 +70,8 @@ func TestDatasetMeetsItsSpecification(t *testing.T) {
 		t.Errorf("%v keys are overwritten and %v deleted, of %v", overwrittenCount, deletedCount, keyCount)
 	}
 	if smallest != 10 || largest != 1<<20 || math.Abs(liveBytes/size-1) > 0.05 {
-		t.Errorf("values are %d to %d bytes and total %v; expected 10 B to 1 MiB and %v", smallest, largest, liveBytes, size)
+		t.Errorf("values are %d to %d bytes and total %v; expected 10 B to 1 MiB and %v",
+			smallest, largest, liveBytes, size)
 	}
 }
 

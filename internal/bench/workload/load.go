@@ -64,11 +64,14 @@ type loadBatch struct {
 func (b *loadBatch) addPut(dataset *Dataset, index uint64, generation uint32) {
 	start := len(b.data)
 	b.data = dataset.appendValue(dataset.appendKey(b.data, index), index, generation)
-	b.mutations = append(b.mutations, &bulkmoverpb.Mutation{Key: b.data[start : start+KeyBytes], Value: b.data[start+KeyBytes:]})
+	b.mutations = append(b.mutations,
+		&bulkmoverpb.Mutation{Key: b.data[start : start+KeyBytes], Value: b.data[start+KeyBytes:]})
 }
 
 // writeBatches calls add for each key index, and sends one batch per span.
-func (m *Model) writeBatches(ctx context.Context, store Store, writtenBytes *atomic.Uint64, spans []keySpan, add func(*loadBatch, uint64)) error {
+func (m *Model) writeBatches(
+	ctx context.Context, store Store, writtenBytes *atomic.Uint64, spans []keySpan, add func(*loadBatch, uint64),
+) error {
 	return visitSpans(ctx, spans, loadConcurrency, func(ctx context.Context, start, end uint64) error {
 		batch := loadBatch{data: make([]byte, 0, loadBatchBytes+KeyBytes)}
 		for index := start; index < end; index++ {
@@ -78,7 +81,9 @@ func (m *Model) writeBatches(ctx context.Context, store Store, writtenBytes *ato
 			return nil
 		}
 		// A batch is idempotent, so it is sent again after an unknown outcome.
-		err := retryBulkRequest(ctx, func(ctx context.Context) error { return store.Batch(ctx, m.Partition, batch.mutations) })
+		err := retryBulkRequest(ctx, func(ctx context.Context) error {
+			return store.Batch(ctx, m.Partition, batch.mutations)
+		})
 		if err != nil {
 			return fmt.Errorf("load partition %q: %w", m.Partition, err)
 		}
@@ -102,7 +107,9 @@ func (d *Dataset) listSpans(keyCount uint64) []keySpan {
 }
 
 // visitSpans starts visit on each of spans, in order.
-func visitSpans(ctx context.Context, spans []keySpan, concurrency int, visit func(ctx context.Context, start, end uint64) error) error {
+func visitSpans(
+	ctx context.Context, spans []keySpan, concurrency int, visit func(ctx context.Context, start, end uint64) error,
+) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for _, span := range spans {

@@ -87,7 +87,8 @@ func (m *Model) TakeViolations() error {
 	if m.violationCount == 0 {
 		return nil
 	}
-	err := fmt.Errorf("partition %q gave %d wrong answers: %w", m.Partition, m.violationCount, errors.Join(m.violations...))
+	err := fmt.Errorf("partition %q gave %d wrong answers: %w",
+		m.Partition, m.violationCount, errors.Join(m.violations...))
 	m.violationCount, m.violations = 0, nil
 	return err
 }
@@ -97,7 +98,8 @@ func (m *Model) addViolation(index uint64, format string, arguments ...any) {
 	defer m.violationMutex.Unlock()
 	m.violationCount++
 	if len(m.violations) < maxViolationMessages {
-		m.violations = append(m.violations, fmt.Errorf("key %x: %s", m.appendKey(nil, index), fmt.Sprintf(format, arguments...)))
+		m.violations = append(m.violations,
+			fmt.Errorf("key %x: %s", m.appendKey(nil, index), fmt.Sprintf(format, arguments...)))
 	}
 }
 
@@ -236,7 +238,8 @@ func (m *Model) checkTrafficGeneration(id writeID, confirmedBefore uint32) {
 	case successor == successorUnresolved:
 		m.confirmWrite(shard, state, id)
 	case successor <= confirmedBefore:
-		m.addViolation(id.index, "generation %d is stale; generation %d was confirmed before the read began", id.generation, confirmedBefore)
+		m.addViolation(id.index, "generation %d is stale; generation %d was confirmed before the read began",
+			id.generation, confirmedBefore)
 	}
 }
 

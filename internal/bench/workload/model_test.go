@@ -11,7 +11,8 @@ import (
 
 func findLoadedKey(model *Model, expectedGeneration uint32, expectedLive bool) uint64 {
 	for index := uint64(0); ; index++ {
-		if generation, isLive := model.getLoadedState(index); generation == expectedGeneration && isLive == expectedLive {
+		if generation, isLive := model.getLoadedState(index); generation == expectedGeneration &&
+			isLive == expectedLive {
 			return index
 		}
 	}
@@ -19,7 +20,8 @@ func findLoadedKey(model *Model, expectedGeneration uint32, expectedLive bool) u
 
 func expectViolation(t *testing.T, violations error, expectedText string) {
 	t.Helper()
-	if (violations == nil) != (expectedText == "") || violations != nil && !strings.Contains(violations.Error(), expectedText) {
+	if (violations == nil) != (expectedText == "") ||
+		violations != nil && !strings.Contains(violations.Error(), expectedText) {
 		t.Errorf("violations are %v; expected %q", violations, expectedText)
 	}
 }
@@ -50,7 +52,9 @@ func TestModelJudgesReads(t *testing.T) {
 	}{
 		{"lost write", "stale", func(s keyScript) { s.write(nil); s.read(loaded) }},
 		{"stale read", "stale", func(s keyScript) { first := s.write(nil); s.write(nil); s.read(first) }},
-		{"applied retryable refusal", "refused but is visible", func(s keyScript) { s.read(s.write(client.ErrRetryable)) }},
+		{"applied retryable refusal", "refused but is visible", func(s keyScript) {
+			s.read(s.write(client.ErrRetryable))
+		}},
 		{"applied final refusal", "refused but is visible", func(s keyScript) { s.read(s.write(client.ErrInvalid)) }},
 		{"refusal after a read", "read and then refused", func(s keyScript) {
 			id := s.beginWrite(s.index)
@@ -58,7 +62,10 @@ func TestModelJudgesReads(t *testing.T) {
 			s.finishWrite(id, client.ErrRetryable)
 		}},
 		{"value from the future", "never sent", func(s keyScript) { s.read(writeID{generation: 7}) }},
-		{"observed write is undone", "stale", func(s keyScript) { s.read(s.write(client.ErrOutcomeUnknown)); s.read(loaded) }},
+		{"observed write is undone", "stale", func(s keyScript) {
+			s.read(s.write(client.ErrOutcomeUnknown))
+			s.read(loaded)
+		}},
 		{"unknown write applies twice", "stale", func(s keyScript) {
 			id := s.write(client.ErrOutcomeUnknown)
 			s.read(id)
@@ -66,14 +73,22 @@ func TestModelJudgesReads(t *testing.T) {
 			s.read(id)
 		}},
 		{"unknown write never applies", "", func(s keyScript) { s.write(client.ErrOutcomeUnknown); s.read(loaded) }},
-		{"unknown write applies late", "", func(s keyScript) { id := s.write(client.ErrOutcomeUnknown); s.read(s.write(nil)); s.read(id) }},
+		{"unknown write applies late", "", func(s keyScript) {
+			id := s.write(client.ErrOutcomeUnknown)
+			s.read(s.write(nil))
+			s.read(id)
+		}},
 		{"overlapping writes reorder", "", func(s keyScript) {
 			first := s.beginWrite(s.index)
 			s.write(nil)
 			s.finishWrite(first, nil)
 			s.read(first)
 		}},
-		{"read overlaps a write", "", func(s keyScript) { before := s.beginRead(s.index); s.write(nil); s.finishRead(before, loaded) }},
+		{"read overlaps a write", "", func(s keyScript) {
+			before := s.beginRead(s.index)
+			s.write(nil)
+			s.finishRead(before, loaded)
+		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			dataset, _ := NewDataset("test", ShapeSmall, 1, 1e5)
@@ -100,16 +115,21 @@ func TestModelAcceptsEveryLinearizableSchedule(t *testing.T) {
 				step()
 			} else if random.IntN(2) == 0 {
 				before := script.beginRead(script.index)
-				steps = append(steps, func() { seen := current; steps = append(steps, func() { script.finishRead(before, seen) }) })
+				steps = append(steps, func() {
+					seen := current
+					steps = append(steps, func() { script.finishRead(before, seen) })
+				})
 			} else {
 				id := script.beginWrite(script.index)
 				switch random.IntN(4) {
 				case 0:
 					steps = append(steps, func() { script.finishWrite(id, client.ErrRetryable) })
 				case 1:
-					steps = append(steps, func() { script.finishWrite(id, client.ErrOutcomeUnknown) }, func() { current = id })
+					steps = append(steps, func() { script.finishWrite(id, client.ErrOutcomeUnknown) },
+						func() { current = id })
 				default:
-					steps = append(steps, func() { current = id; steps = append(steps, func() { script.finishWrite(id, nil) }) })
+					steps = append(steps,
+						func() { current = id; steps = append(steps, func() { script.finishWrite(id, nil) }) })
 				}
 			}
 		}
@@ -143,10 +163,14 @@ func TestVerifyDetectsDamage(t *testing.T) {
 			store.interceptPut = func(apply func()) error { apply(); return client.ErrRetryable }
 			_ = model.writeKey(t.Context(), store, 3, new([]byte))
 		},
-		"not one that was written": func(model *Model, store *memoryStore) { setRecord(model, store, 3, model.appendValue(nil, 4, 0)) },
-		"is unknown":               func(model *Model, store *memoryStore) { store.records[string(model.appendKey(nil, 3))+"x"] = nil },
-		"never written":            func(_ *Model, store *memoryStore) { store.records["foreign"] = nil },
-		"":                         func(_ *Model, store *memoryStore) { store.records["allowed/key"] = nil },
+		"not one that was written": func(model *Model, store *memoryStore) {
+			setRecord(model, store, 3, model.appendValue(nil, 4, 0))
+		},
+		"is unknown": func(model *Model, store *memoryStore) {
+			store.records[string(model.appendKey(nil, 3))+"x"] = nil
+		},
+		"never written": func(_ *Model, store *memoryStore) { store.records["foreign"] = nil },
+		"":              func(_ *Model, store *memoryStore) { store.records["allowed/key"] = nil },
 	} {
 		model, store := loadModel(t, ShapeSmall, 1e5)
 		damage(model, store)
@@ -170,7 +194,8 @@ func TestResumeContinuesFromTheStoredGenerations(t *testing.T) {
 	}
 	expectedKeyCount, expectedBytes := first.GetLiveTotals()
 	if keyCount, logicalBytes := second.GetLiveTotals(); keyCount != expectedKeyCount || logicalBytes != expectedBytes {
-		t.Errorf("totals are %d keys and %d bytes; expected %d and %d", keyCount, logicalBytes, expectedKeyCount, expectedBytes)
+		t.Errorf("totals are %d keys and %d bytes; expected %d and %d",
+			keyCount, logicalBytes, expectedKeyCount, expectedBytes)
 	}
 	keyScript{second, writtenIndexes[0]}.read(writeID{generation: firstTrafficGeneration})
 	expectViolation(t, second.TakeViolations(), "stale")
@@ -201,7 +226,8 @@ func TestCheckpointIsRestoredOnlyForAnUnchangedPartition(t *testing.T) {
 	restoreModel := func(dataset *Dataset, expected bool) *Model {
 		t.Helper()
 		model := NewModel(dataset)
-		if isRestored, err := model.RestoreCheckpoint(t.Context(), store, encoded); isRestored != expected || err != nil {
+		if isRestored, err := model.RestoreCheckpoint(t.Context(), store, encoded); isRestored != expected ||
+			err != nil {
 			t.Fatalf("RestoreCheckpoint returned %v and %v; expected %v and no error", isRestored, err, expected)
 		}
 		return model
@@ -213,7 +239,8 @@ func TestCheckpointIsRestoredOnlyForAnUnchangedPartition(t *testing.T) {
 	second := restoreModel(first.Dataset, true)
 	summary, violations := verifyModel(t, second, store)
 	expectViolation(t, violations, "")
-	if keyCount, logicalBytes := second.GetLiveTotals(); keyCount != summary.KeyCount || logicalBytes != summary.LogicalBytes {
+	if keyCount, logicalBytes := second.GetLiveTotals(); keyCount != summary.KeyCount ||
+		logicalBytes != summary.LogicalBytes {
 		t.Errorf("totals are %d keys and %d bytes; expected %+v", keyCount, logicalBytes, summary)
 	}
 	keyScript{second, index}.read(writeID{generation: firstTrafficGeneration})

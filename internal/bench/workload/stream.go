@@ -35,7 +35,8 @@ type Stream struct {
 	Model   *Model
 	Seed    uint64
 	IsWrite bool
-	// IsMultiKey selects scans of one vertex instead of gets, or batches instead of single writes. Scans need ShapeGraph.
+	// IsMultiKey selects scans of one vertex instead of gets, or batches instead of single writes. Scans need
+	// ShapeGraph.
 	IsMultiKey bool
 	// Rate is in requests per second, and must be positive.
 	Rate float64
@@ -201,7 +202,8 @@ func (r *streamRun) sendRequest(ctx context.Context, next request) {
 		resources.createdAt = now
 		resources.ctx, resources.cancel = context.WithDeadline(ctx, now.Add(RequestTimeout))
 	}
-	r.recordResult(next.scheduled, now.Sub(next.scheduled), send(resources.ctx, r.Store, next.index, &resources.scratch))
+	r.recordResult(next.scheduled, now.Sub(next.scheduled),
+		send(resources.ctx, r.Store, next.index, &resources.scratch))
 }
 
 func (r *streamRun) recordResult(scheduled time.Time, sendDelay time.Duration, err error) {

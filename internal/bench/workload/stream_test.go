@@ -35,7 +35,9 @@ func TestStreamsPassOnACorrectStoreWithFailures(t *testing.T) {
 		if number%10 >= 2 {
 			apply()
 		}
-		err := map[uint64]error{0: client.ErrRetryable, 1: client.ErrOutcomeUnknown, 2: client.ErrOutcomeUnknown}[number%10]
+		err := map[uint64]error{
+			0: client.ErrRetryable, 1: client.ErrOutcomeUnknown, 2: client.ErrOutcomeUnknown,
+		}[number%10]
 		if err != nil {
 			failureCount.Add(1)
 		}
@@ -46,7 +48,8 @@ func TestStreamsPassOnACorrectStoreWithFailures(t *testing.T) {
 	_, writes := runStream(ctx, t, Stream{Store: store, Model: model, Seed: 2, Rate: 10000, IsWrite: true})
 	reader.Wait()
 	if writes.GetCount() != putCount.Load() || writes.FailureCount != failureCount.Load() {
-		t.Errorf("recorded %d writes and %d failures; expected %d and %d", writes.GetCount(), writes.FailureCount, putCount.Load(), failureCount.Load())
+		t.Errorf("recorded %d writes and %d failures; expected %d and %d",
+			writes.GetCount(), writes.FailureCount, putCount.Load(), failureCount.Load())
 	}
 	summary, violations := verifyModel(t, model, store)
 	expectViolation(t, violations, "")
@@ -97,9 +100,12 @@ func TestProbeContinuesPastAStuckWrite(t *testing.T) {
 }
 
 func TestLongestGapIncludesBothEnds(t *testing.T) {
-	result := StreamResult{successTimes: []time.Time{time.Unix(10, 0), time.Unix(11, 0), time.Unix(14, 0), time.Unix(15, 0)}}
+	result := StreamResult{
+		successTimes: []time.Time{time.Unix(10, 0), time.Unix(11, 0), time.Unix(14, 0), time.Unix(15, 0)},
+	}
 	for _, test := range [][3]int64{{10, 15, 3}, {5, 15, 5}, {10, 22, 7}, {12, 13, 1}, {16, 20, 4}} {
-		if gap := result.GetLongestGap(time.Unix(test[0], 0), time.Unix(test[1], 0)); gap != time.Duration(test[2])*time.Second {
+		if gap := result.GetLongestGap(time.Unix(test[0], 0),
+			time.Unix(test[1], 0)); gap != time.Duration(test[2])*time.Second {
 			t.Errorf("gap in [%d, %d] is %v; expected %d s", test[0], test[1], gap, test[2])
 		}
 	}

@@ -113,7 +113,8 @@ type scanChecker struct {
 func (c *scanChecker) checkRecord(key, value []byte) {
 	index, isValid := c.parseKey(key)
 	if !isValid || index < c.remaining.start || index >= c.remaining.end {
-		c.addViolation(c.remaining.start, "the scan returned key %x, which is unknown, out of order or out of range", key)
+		c.addViolation(c.remaining.start, "the scan returned key %x, which is unknown, out of order or out of range",
+			key)
 		return
 	}
 	c.checkAbsentUntil(index)
@@ -151,7 +152,9 @@ func (m *Model) SummarizeOtherKeys(ctx context.Context, store Store, allowedPref
 	return summary, err
 }
 
-func scanRange(ctx context.Context, store Store, partition string, start, end []byte, visit func(key, value []byte)) error {
+func scanRange(
+	ctx context.Context, store Store, partition string, start, end []byte, visit func(key, value []byte),
+) error {
 	for {
 		page, err := scanPage(ctx, store, &bulkmoverpb.ScanRequest{Partition: partition, StartKey: start, EndKey: end})
 		if err != nil {
@@ -164,13 +167,16 @@ func scanRange(ctx context.Context, store Store, partition string, start, end []
 			return nil
 		}
 		if bytes.Compare(page.NextKey, start) <= 0 {
-			return fmt.Errorf("scan partition %q: next_key %x is not after start_key %x", partition, page.NextKey, start)
+			return fmt.Errorf("scan partition %q: next_key %x is not after start_key %x",
+				partition, page.NextKey, start)
 		}
 		start = page.NextKey
 	}
 }
 
-func scanPage(ctx context.Context, store Store, request *bulkmoverpb.ScanRequest) (page *bulkmoverpb.ScanResponse, err error) {
+func scanPage(
+	ctx context.Context, store Store, request *bulkmoverpb.ScanRequest,
+) (page *bulkmoverpb.ScanResponse, err error) {
 	err = retryBulkRequest(ctx, func(ctx context.Context) (err error) {
 		page, err = store.Scan(ctx, request)
 		return err

@@ -37,7 +37,8 @@ func listAnchors(t *testing.T, path string) (anchors []string) {
 func TestReleaseArchiveHasNoBrokenLink(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	output, err := exec.Command(filepath.Join(repositoryRoot, "scripts/archive_documents.sh"), directory).CombinedOutput()
+	output, err := exec.Command(filepath.Join(repositoryRoot, "scripts/archive_documents.sh"),
+		directory).CombinedOutput()
 	if err != nil {
 		t.Fatalf("the script failed: %v\n%s", err, output)
 	}
@@ -49,7 +50,8 @@ func TestReleaseArchiveHasNoBrokenLink(t *testing.T) {
 		for _, link := range linkPattern.FindAllStringSubmatch(readProse(t, path), -1) {
 			linkCount++
 			target, anchor := filepath.Join(filepath.Dir(path), cmp.Or(link[1], filepath.Base(path))), link[2]
-			if _, err := os.Stat(target); err != nil || anchor != "" && !slices.Contains(listAnchors(t, target), anchor) {
+			if _, err := os.Stat(target); err != nil ||
+				anchor != "" && !slices.Contains(listAnchors(t, target), anchor) {
 				t.Errorf("%s has the broken link %s", strings.TrimPrefix(path, directory), link[0][1:])
 			}
 		}

@@ -27,7 +27,8 @@ func computeDigest(records map[string]string) string {
 
 func TestRecordAndPartitionCommands(t *testing.T) {
 	u, name := useSharedCluster(t), t.Name()
-	u.requireFields(u.fetchObject("partition", "create", name, "--group", 2), object{"name": name, "group": 2, "epoch": 1, "key_count": 0})
+	u.requireFields(u.fetchObject("partition", "create", name, "--group", 2),
+		object{"name": name, "group": 2, "epoch": 1, "key_count": 0})
 	for _, key := range []string{"b/2", "a", "b/1", "deleted"} {
 		u.runCommand("put", name, key, "value of "+key)
 	}
@@ -40,7 +41,9 @@ func TestRecordAndPartitionCommands(t *testing.T) {
 
 	digest := computeDigest(map[string]string{"a": "value of a", "b/1": "value of b/1", "b/2": "value of b/2"})
 	u.requireFields(u.fetchObject("partition", "show", name),
-		object{"name": name, "group": 2, "epoch": 1, "version": 5, "key_count": 3, "logical_bytes": 41, "digest": digest})
+		object{
+			"name": name, "group": 2, "epoch": 1, "version": 5, "key_count": 3, "logical_bytes": 41, "digest": digest,
+		})
 	requireContains(t, u.runCommand("partition", "list", "--json"), digest)
 	replicas := u.fetchObject("partition", "verify", name).getList("replicas")
 	requireEqual(t, "the replica count", len(replicas), 3)
@@ -49,7 +52,8 @@ func TestRecordAndPartitionCommands(t *testing.T) {
 	}
 	waitUntil(t, "status shows each group's leader", func() bool {
 		for id, group := range u.fetchObject("status").getList("groups") {
-			if leader := group.getInteger("leader_node_id"); group.getInteger("id") != id || leader <= 3*id || leader > 3*id+3 {
+			if leader := group.getInteger("leader_node_id"); group.getInteger("id") != id ||
+				leader <= 3*id || leader > 3*id+3 {
 				return false
 			}
 		}
@@ -64,13 +68,16 @@ func TestRecordAndPartitionCommands(t *testing.T) {
 func TestImportReadsFilesAsPeopleSaveThem(t *testing.T) {
 	u, name := useSharedCluster(t), t.Name()
 	u.createPartition(name, 1, 0)
-	input := "\uFEFF" + `{"key": "é", "value": "old"}` + "\r\n\r\n \n" + `{"value_base64": "/wA=", "key_base64": "/w=="}` + "\r\n" + `{"key": "\u00e9", "value": ""}`
-	u.requireFields(decodeJSON[object](t, u.runWithInput(input, "import", name, "-", "--json")), object{"record_count": 3})
+	input := "\uFEFF" + `{"key": "é", "value": "old"}` + "\r\n\r\n \n" +
+		`{"value_base64": "/wA=", "key_base64": "/w=="}` + "\r\n" + `{"key": "\u00e9", "value": ""}`
+	u.requireFields(decodeJSON[object](t, u.runWithInput(input, "import", name, "-", "--json")),
+		object{"record_count": 3})
 	expected := `{"key":"é","value":""}` + "\n" + `{"key_base64":"/w==","value_base64":"/wA="}` + "\n"
 	u.requireExport(name, expected)
 
 	command := u.newCommand("import", name, "-")
-	command.Stdin = strings.NewReader(`{"key":"a","value":"before"}` + "\n\n" + `{"key":"b","value":1}` + "\n" + `{"key":"c","value":"after"}`)
+	command.Stdin = strings.NewReader(`{"key":"a","value":"before"}` + "\n\n" + `{"key":"b","value":1}` + "\n" +
+		`{"key":"c","value":"after"}`)
 	u.requireExit(command, 1, `line 3: "value" is a number`)
 	u.requireExport(name, `{"key":"a","value":"before"}`+"\n"+expected)
 }
@@ -85,9 +92,12 @@ func TestBadInputNamesCauseAndChangesNothing(t *testing.T) {
 	} {
 		command := u.newCommand()
 		command.Args = append(command.Args, strings.Fields(commandLine)...)
-		requireEqual(t, "the output of "+commandLine, u.requireExit(command, 1, `partition "absent" does not exist`).stdout, "")
+		requireEqual(t, "the output of "+commandLine,
+			u.requireExit(command, 1, `partition "absent" does not exist`).stdout, "")
 	}
-	for _, subcommand := range []string{"status", "wait", "pause", "resume", "cancel", "cutover", "reverse", "finalize"} {
+	for _, subcommand := range []string{
+		"status", "wait", "pause", "resume", "cancel", "cutover", "reverse", "finalize",
+	} {
 		u.requireFailure("move 99999 does not exist", "move", subcommand, 99999)
 	}
 	u.requireFailure("group 9 does not exist", "partition", "create", "absent", "--group", 9)
@@ -128,15 +138,19 @@ func TestAnyNodeServesPlainGRPCClient(t *testing.T) {
 		stream, err := grpc_reflection_v1.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
 		requireNoError(t, err)
 		requireNoError(t, stream.Send(&grpc_reflection_v1.ServerReflectionRequest{
-			MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "bulkmover.v1.KV"},
+			MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{
+				FileContainingSymbol: "bulkmover.v1.KV",
+			},
 		}))
 		described, err := stream.Recv()
 		requireNoError(t, err)
 		requireContains(t, described.GetFileDescriptorResponse().String(), "CompareAndSwap")
 
-		_, err = bulkmoverpb.NewKVClient(connection).Put(t.Context(), &bulkmoverpb.PutRequest{Partition: name, Key: key, Value: key})
+		_, err = bulkmoverpb.NewKVClient(connection).Put(t.Context(),
+			&bulkmoverpb.PutRequest{Partition: name, Key: key, Value: key})
 		requireNoError(t, err)
-		read, err := bulkmoverpb.NewKVClient(connection).Get(t.Context(), &bulkmoverpb.GetRequest{Partition: name, Key: key})
+		read, err := bulkmoverpb.NewKVClient(connection).Get(t.Context(),
+			&bulkmoverpb.GetRequest{Partition: name, Key: key})
 		requireNoError(t, err)
 		requireEqual(t, "the value", string(read.Value), node.Address)
 	}

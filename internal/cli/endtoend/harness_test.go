@@ -65,7 +65,10 @@ type devCluster struct {
 
 func launchDev(directory string, groupCount int, nodeFlags ...string) (*devCluster, error) {
 	// The election timeout is raised, because parallel tests starve each other on a small machine.
-	arguments := []string{"dev", "--groups", fmt.Sprint(groupCount), "--dir", directory, "--base-port", "0", "--", "--election-timeout", "1s"}
+	arguments := []string{
+		"dev", "--groups", fmt.Sprint(groupCount), "--dir", directory,
+		"--base-port", "0", "--", "--election-timeout", "1s",
+	}
 	c := &devCluster{directory: directory, process: exec.Command(binaryPath, append(arguments, nodeFlags...)...)}
 	var stderr strings.Builder
 	c.process.Stderr = &stderr
@@ -138,7 +141,8 @@ func (u user) requireExit(command *exec.Cmd, expectedCode int, expectedText stri
 	err := command.Run()
 	actual := result{command.ProcessState.ExitCode(), stdout.String(), stderr.String()}
 	if actual.exitCode != expectedCode || !strings.Contains(actual.stderr, expectedText) {
-		u.t.Fatalf("%.200q returned %v; expected exit code %d and %q\n%.2000s\n%.2000s", command.Args[1:], err, expectedCode, expectedText, actual.stdout, actual.stderr)
+		u.t.Fatalf("%.200q returned %v; expected exit code %d and %q\n%.2000s\n%.2000s",
+			command.Args[1:], err, expectedCode, expectedText, actual.stdout, actual.stderr)
 	}
 	return actual
 }
@@ -222,7 +226,8 @@ func (u user) createPartition(name string, group, recordCount int) string {
 func (u user) requireExport(name, expected string) {
 	u.t.Helper()
 	if actual := u.runCommand("export", name); actual != expected {
-		u.t.Fatalf("the export of %q is %d bytes, %.300q; expected %d bytes, %.300q", name, len(actual), actual, len(expected), expected)
+		u.t.Fatalf("the export of %q is %d bytes, %.300q; expected %d bytes, %.300q",
+			name, len(actual), actual, len(expected), expected)
 	}
 }
 

@@ -35,7 +35,8 @@ func TestCommandsRefuseEndlessInputUnderMemoryCap(t *testing.T) {
 	shell, err := exec.LookPath("sh")
 	requireNoError(t, err)
 	newRecord := func(keyBytes, valueBytes int) io.Reader {
-		return strings.NewReader(fmt.Sprintf(`{"key":"%s","value":"%s"}`, strings.Repeat("k", keyBytes), strings.Repeat("v", valueBytes)))
+		return strings.NewReader(fmt.Sprintf(`{"key":"%s","value":"%s"}`,
+			strings.Repeat("k", keyBytes), strings.Repeat("v", valueBytes)))
 	}
 	for _, test := range []struct {
 		arguments     []any
@@ -43,14 +44,16 @@ func TestCommandsRefuseEndlessInputUnderMemoryCap(t *testing.T) {
 		expectedCause string
 	}{
 		{[]any{"put", name, "key", "--value-file", "-"}, endlessReader(0), "exceeds the value limit"},
-		{[]any{"import", name, "-"}, io.MultiReader(strings.NewReader(`{"key":"`), endlessReader('k')), "line 1: the line is longer"},
+		{[]any{"import", name, "-"}, io.MultiReader(strings.NewReader(`{"key":"`),
+			endlessReader('k')), "line 1: the line is longer"},
 		{[]any{"import", name, "-"}, newRecord(bulkmoverpb.MaxKeyBytes+1, 1), "line 1: key is 16385 bytes"},
 		{[]any{"import", name, "-"}, newRecord(1, bulkmoverpb.MaxValueBytes+1), "line 1: value is 16777217 bytes"},
 		{[]any{"rebalance", "apply", "-"}, endlessReader('['), "exceeds the limit"},
 	} {
 		command := u.newCommand(test.arguments...)
 		command.Path, command.Stdin = shell, test.input
-		command.Args = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -d %d && exec "$0" "$@"`, memoryCapBytes>>10)}, command.Args...)
+		command.Args = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -d %d && exec "$0" "$@"`, memoryCapBytes>>10)},
+			command.Args...)
 		// The stack of each thread counts toward the cap.
 		command.Env = append(command.Env, "GOMAXPROCS=2")
 		u.requireExit(command, 1, test.expectedCause)
@@ -61,7 +64,8 @@ func TestCommandsRefuseEndlessInputUnderMemoryCap(t *testing.T) {
 	command.Stdin = newRecord(bulkmoverpb.MaxKeyBytes, bulkmoverpb.MaxValueBytes)
 	u.requireExit(command, 0, "")
 	u.runCommand("move", "start", name, "--to", 2)
-	requireEqual(t, "the size of the largest value", len(u.runCommand("get", name, strings.Repeat("k", bulkmoverpb.MaxKeyBytes), "--raw")), bulkmoverpb.MaxValueBytes)
+	requireEqual(t, "the size of the largest value", len(u.runCommand("get", name,
+		strings.Repeat("k", bulkmoverpb.MaxKeyBytes), "--raw")), bulkmoverpb.MaxValueBytes)
 }
 
 func readPeakResidentBytes(t *testing.T, pid int) int {
@@ -91,10 +95,16 @@ func TestNodeRefusesOversizedRequestsWithinMemoryCap(t *testing.T) {
 		expectedCause string
 	}{
 		{"Get", &bulkmoverpb.GetRequest{Partition: strings.Repeat("n", 256), Key: key}, "name is 256 bytes"},
-		{"Put", &bulkmoverpb.PutRequest{Partition: name, Key: largest[:bulkmoverpb.MaxKeyBytes+1]}, "key is 16385 bytes"},
-		{"Put", &bulkmoverpb.PutRequest{Partition: name, Key: key, Value: append(largest, 0)}, "value is 16777217 bytes"},
+		{"Put", &bulkmoverpb.PutRequest{
+			Partition: name, Key: largest[:bulkmoverpb.MaxKeyBytes+1],
+		}, "key is 16385 bytes"},
+		{"Put", &bulkmoverpb.PutRequest{
+			Partition: name, Key: key, Value: append(largest, 0),
+		}, "value is 16777217 bytes"},
 		{"Scan", &bulkmoverpb.ScanRequest{Partition: name, Prefix: largest}, "scan bound"},
-		{"Batch", &bulkmoverpb.BatchRequest{Partition: name, Mutations: []*bulkmoverpb.Mutation{{Key: key, Value: largest}, {Key: key, Value: largest}}}, "batch is 33554438 bytes"},
+		{"Batch", &bulkmoverpb.BatchRequest{
+			Partition: name, Mutations: []*bulkmoverpb.Mutation{{Key: key, Value: largest}, {Key: key, Value: largest}},
+		}, "batch is 33554438 bytes"},
 		{"Batch", addEmptyElements(&bulkmoverpb.BatchRequest{Partition: name}), "131072"},
 		{"MultiGet", addEmptyElements(&bulkmoverpb.MultiGetRequest{Partition: name}), "131072"},
 	} {

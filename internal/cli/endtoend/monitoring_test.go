@@ -69,14 +69,16 @@ func TestPartitionNameStaysTextAndMonitoringUsesRealMetrics(t *testing.T) {
 	var metrics map[string]map[string]bool
 	waitUntil(t, "the metrics name the partition", func() bool {
 		metrics = u.scrapeCluster()
-		return metrics["bulkmover_move_state"]["partition="+name] && metrics["bulkmover_hot_partition_requests_per_second"]["partition="+name] &&
+		return metrics["bulkmover_move_state"]["partition="+name] &&
+			metrics["bulkmover_hot_partition_requests_per_second"]["partition="+name] &&
 			metrics["bulkmover_moves"] != nil
 	})
 	requireEqual(t, "a read is counted", metrics["bulkmover_requests_total"]["method=KV/Get"], true)
 	checkMetricNames(t, metrics)
 
 	for _, arguments := range [][]any{
-		{"status"}, {"top", "--by", "size", "--limit", 0}, {"partition", "list"}, {"partition", "show", name}, {"move", "list"}, {"move", "status", id},
+		{"status"}, {"top", "--by", "size", "--limit", 0}, {"partition", "list"}, {"partition", "show", name},
+		{"move", "list"}, {"move", "status", id},
 	} {
 		requireContains(t, u.runCommand(arguments...), strconv.Quote(name))
 	}
@@ -121,14 +123,16 @@ func checkMetricNames(t *testing.T, metrics map[string]map[string]bool) {
 
 func TestEachAlertHasRunbookAndPassesRuleTests(t *testing.T) {
 	t.Parallel()
-	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/alerts.yml"), -1) {
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t,
+		"deploy/alerts.yml"), -1) {
 		requireContains(t, readRepositoryFile(t, "docs/monitoring.md"), "`"+alert[1]+"`")
 		requireContains(t, readRepositoryFile(t, "deploy/alerts_test.yml"), "alertname: "+alert[1])
 	}
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("the rule tests need promtool")
 	}
-	if output, err := exec.Command("promtool", "test", "rules", filepath.Join(repositoryRoot, "deploy/alerts_test.yml")).CombinedOutput(); err != nil {
+	if output, err := exec.Command("promtool",
+		"test", "rules", filepath.Join(repositoryRoot, "deploy/alerts_test.yml")).CombinedOutput(); err != nil {
 		t.Fatalf("promtool failed: %v\n%s", err, output)
 	}
 }
@@ -148,7 +152,8 @@ func TestPageRefreshesInBrowser(t *testing.T) {
 	proxy.ModifyResponse = func(response *http.Response) error {
 		if response.Request.URL.Path == "/" && pageCount.Add(1) > 1 {
 			body, err := io.ReadAll(response.Body)
-			response.Body = io.NopCloser(bytes.NewReader(bytes.Replace(body, []byte("<h2>Groups"), []byte("<h2>GROUPS"), 1)))
+			response.Body = io.NopCloser(
+				bytes.NewReader(bytes.Replace(body, []byte("<h2>Groups"), []byte("<h2>GROUPS"), 1)))
 			return err
 		}
 		return nil
@@ -156,7 +161,8 @@ func TestPageRefreshesInBrowser(t *testing.T) {
 	server := httptest.NewServer(proxy)
 	defer server.Close()
 	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update",
 		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=3000", "--dump-dom", server.URL,
 	}
 	if os.Geteuid() == 0 {
@@ -166,5 +172,6 @@ func TestPageRefreshesInBrowser(t *testing.T) {
 	defer cancel()
 	document, err := exec.CommandContext(ctx, "chromium", arguments...).Output()
 	requireNoError(t, err)
-	requireContains(t, string(document), "<h2>GROUPS", `<bdi>&lt;img src="x"&gt;</bdi>`, `<path class="write"`, `<p id="alert" role="alert"></p>`)
+	requireContains(t, string(document),
+		"<h2>GROUPS", `<bdi>&lt;img src="x"&gt;</bdi>`, `<path class="write"`, `<p id="alert" role="alert"></p>`)
 }

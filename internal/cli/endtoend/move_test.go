@@ -16,10 +16,12 @@ func TestRoundTripKeepsExport(t *testing.T) {
 		move := u.fetchObject("move", "start", name, "--to", destination)
 		u.requireFields(move, object{
 			"partition": name, "source_group": 3 - destination, "destination_group": destination, "state": "completed",
-			"copied_bytes": 2000 << 10, "total_bytes": 2000 << 10, "source_digest": digest, "destination_digest": digest, "abort_reason": "", "limited_by": "",
+			"copied_bytes": 2000 << 10, "total_bytes": 2000 << 10, "source_digest": digest,
+			"destination_digest": digest, "abort_reason": "", "limited_by": "",
 		})
 		requireEqual(t, "cutover_ms > 0", move["cutover_ms"].(float64) > 0, true)
-		u.requireFields(u.fetchObject("partition", "show", name), object{"group": destination, "epoch": 2 + index, "digest": digest})
+		u.requireFields(u.fetchObject("partition", "show", name),
+			object{"group": destination, "epoch": 2 + index, "digest": digest})
 		u.requireExport(name, expected)
 		u.requireFailure("start a new move", "move", "cancel", move.getInteger("id"))
 	}
@@ -42,11 +44,14 @@ func TestInterruptOnlyDetachesAndCancelAborts(t *testing.T) {
 	requireContains(t, firstLine+string(rest), "Ctrl-C only detaches", "which continues")
 
 	id := decodeJSON[object](t, stdout.String()).getInteger("id")
-	waitUntil(t, "the rate limits the move", func() bool { return u.fetchObject("move", "status", id)["limited_by"] == "max-rate" })
+	waitUntil(t, "the rate limits the move", func() bool {
+		return u.fetchObject("move", "status", id)["limited_by"] == "max-rate"
+	})
 	u.requireFailure("is already moving to group 2", "move", "start", name, "--to", 2)
 	u.requireFailure("is already moving to group 2", "move", "start", name, "--to", 2, "--dry-run")
 	u.requireFailure("cannot be dropped during move", "partition", "drop", name, "--yes")
-	u.requireFields(u.fetchObject("move", "cancel", id), object{"state": "aborted", "abort_reason": "cancelled by the operator"})
+	u.requireFields(u.fetchObject("move", "cancel", id),
+		object{"state": "aborted", "abort_reason": "cancelled by the operator"})
 	u.requireFailure("aborted: cancelled by the operator", "move", "wait", id)
 	u.requireFields(u.fetchObject("partition", "show", name), object{"group": 1, "epoch": 1})
 	u.requireExport(name, expected)
@@ -66,10 +71,14 @@ func TestOperatorControlsAndReversesMove(t *testing.T) {
 	u.createPartition(name, 1, 8000)
 	u.createPartition("other", 1, 0)
 	dryRun := u.fetchObject("move", "start", name, "--to", 2, "--max-rate", 1<<10, "--dry-run")
-	u.requireFields(dryRun, object{"id": 0, "total_bytes": 8000 << 10, "estimated_duration_ms": 8000_000, "would_queue": false})
+	u.requireFields(dryRun,
+		object{"id": 0, "total_bytes": 8000 << 10, "estimated_duration_ms": 8000_000, "would_queue": false})
 	requireEqual(t, "the move count after a dry run", len(u.fetchList("move", "list")), 0)
 
-	start := []any{"move", "start", name, "--to", 2, "--max-rate", "10kB/s", "--cutover", "manual", "--keep-source", "1h", "--request-id", "first", "--detach"}
+	start := []any{
+		"move", "start", name, "--to", 2,
+		"--max-rate", "10kB/s", "--cutover", "manual", "--keep-source", "1h", "--request-id", "first", "--detach",
+	}
 	id := u.fetchObject(start...).getInteger("id")
 	u.requireFields(u.fetchObject(start...), object{"id": id})
 	requireContains(t, u.runCommand("move", "start", "other", "--to", 2, "--dry-run"), "share a group's bandwidth")
@@ -91,7 +100,8 @@ func TestOperatorControlsAndReversesMove(t *testing.T) {
 		move := u.fetchObject("move", "status", id)
 		replicas := move.getList("replicas")
 		return move["state"] == "ready" && move["lag_writes"] == 0.0 && len(replicas) == 3 &&
-			replicas[0]["copied_bytes"] == expectedBytes && replicas[1]["copied_bytes"] == expectedBytes && replicas[2]["copied_bytes"] == expectedBytes
+			replicas[0]["copied_bytes"] == expectedBytes && replicas[1]["copied_bytes"] == expectedBytes &&
+			replicas[2]["copied_bytes"] == expectedBytes
 	})
 	u.requireFields(u.fetchObject("partition", "show", name), object{"group": 1})
 	for range 2 {
@@ -103,7 +113,8 @@ func TestOperatorControlsAndReversesMove(t *testing.T) {
 	u.runCommand("put", name, "written", "after the cutover")
 	expected := u.runCommand("export", name)
 	changedBytes := len("key-000000000007") + len("written") + len("after the cutover")
-	u.requireFields(u.fetchObject("move", "reverse", id, "--dry-run"), object{"full_copy": false, "estimated_transfer_bytes": changedBytes})
+	u.requireFields(u.fetchObject("move", "reverse", id, "--dry-run"),
+		object{"full_copy": false, "estimated_transfer_bytes": changedBytes})
 	requireContains(t, u.runCommand("move", "reverse", id, "--dry-run"), "about 40 B of changes")
 	reverse := u.fetchObject("move", "reverse", id, "--keep-source", "7d")
 	u.requireFields(reverse, object{"state": "completed", "destination_group": 1, "reverses_move_id": id})

@@ -40,7 +40,8 @@ func TestHotGroupIsFoundRebalancedAndDrained(t *testing.T) {
 	waitUntil(t, "top shows only the reads", func() bool {
 		top := u.fetchObject("top")
 		partitions := top.getList("partitions")
-		return len(partitions) == 2 && partitions[0]["name"] == "hot" && partitions[0]["group_share"].(float64) > 0.6 && top.getList("groups")[0]["id"] == 1.0
+		return len(partitions) == 2 && partitions[0]["name"] == "hot" &&
+			partitions[0]["group_share"].(float64) > 0.6 && top.getList("groups")[0]["id"] == 1.0
 	})
 	u.requireFields(u.fetchObject("top", "--by", "size").getList("partitions")[0], object{"name": "idle"})
 
