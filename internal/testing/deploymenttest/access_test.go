@@ -47,8 +47,11 @@ var permittedRoles = map[string][]string{
 	"/bulkmover.cluster.v1.RaftTransport/Send":                       {"node"},
 }
 
-// issueCertificate returns a new certificate directory from the CA in authorityDirectory, which it creates if necessary.
-func issueCertificate(t *testing.T, authorityDirectory, clusterID string, role security.Role, lifetime time.Duration) string {
+// issueCertificate returns a new certificate directory from the CA in authorityDirectory, which it creates if
+// necessary.
+func issueCertificate(
+	t *testing.T, authorityDirectory, clusterID string, role security.Role, lifetime time.Duration,
+) string {
 	authority, err := security.OpenAuthority(authorityDirectory, clusterID)
 	requireNoError(t, err)
 	directory, request := t.TempDir(), security.Request{Role: role, Name: "tester", Lifetime: lifetime}
@@ -67,11 +70,15 @@ func (c *testCluster) getAuthorityDirectory() string {
 // directory whether or not that is valid, or none if directory is empty.
 func (c *testCluster) newTLSConfig(t *testing.T, directory string) *tls.Config {
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	config.RootCAs.AppendCertsFromPEM([]byte(readFile(t, filepath.Join(c.GetCertificateDirectory(security.RoleAdmin), "ca.crt"))))
+	config.RootCAs.AppendCertsFromPEM(
+		[]byte(readFile(t, filepath.Join(c.GetCertificateDirectory(security.RoleAdmin), "ca.crt"))))
 	if directory != "" {
-		certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "tls.crt"), filepath.Join(directory, "tls.key"))
+		certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "tls.crt"),
+			filepath.Join(directory, "tls.key"))
 		requireNoError(t, err)
-		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &certificate, nil
+		}
 	}
 	return config
 }
@@ -87,15 +94,21 @@ func (c *testCluster) listRoleConfigs(t *testing.T) map[string]*tls.Config {
 // listUntrustedConfigs claims the node role, which every service permits.
 func (c *testCluster) listUntrustedConfigs(t *testing.T) map[string]*tls.Config {
 	return map[string]*tls.Config{
-		"no certificate":                 c.newTLSConfig(t, ""),
-		"another cluster":                c.newTLSConfig(t, issueCertificate(t, t.TempDir(), "other", security.RoleNode, time.Hour)),
-		"another CA with the cluster ID": c.newTLSConfig(t, issueCertificate(t, t.TempDir(), c.GetClusterID(), security.RoleNode, time.Hour)),
-		"expired":                        c.newTLSConfig(t, issueCertificate(t, c.getAuthorityDirectory(), c.GetClusterID(), security.RoleNode, time.Nanosecond)),
+		"no certificate": c.newTLSConfig(t, ""),
+		"another cluster": c.newTLSConfig(t,
+			issueCertificate(t, t.TempDir(), "other", security.RoleNode, time.Hour)),
+		"another CA with the cluster ID": c.newTLSConfig(t,
+			issueCertificate(t, t.TempDir(), c.GetClusterID(), security.RoleNode, time.Hour)),
+		"expired": c.newTLSConfig(t,
+			issueCertificate(t, c.getAuthorityDirectory(), c.GetClusterID(), security.RoleNode, time.Nanosecond)),
 	}
 }
 
-func openConnection(t *testing.T, address string, transportCredentials credentials.TransportCredentials) *grpc.ClientConn {
-	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy())
+func openConnection(
+	t *testing.T, address string, transportCredentials credentials.TransportCredentials,
+) *grpc.ClientConn {
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy())
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return connection
@@ -104,11 +117,14 @@ func openConnection(t *testing.T, address string, transportCredentials credentia
 // callMethod sends an empty request with a peer's headers. isSent is false if no connection was established.
 func (c *testCluster) callMethod(t *testing.T, connection *grpc.ClientConn, method string) (isSent bool, err error) {
 	nodes := c.GetNodes()
-	node := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return connection.Target() == "passthrough:///"+node.Address })]
-	target := transport.Config{ClusterID: c.GetClusterID()}.NewTarget(clusterpb.NewPeerAddress(node.Group, node.ID, node.Address))
+	node := nodes[slices.IndexFunc(nodes,
+		func(node localcluster.Node) bool { return connection.Target() == "passthrough:///"+node.Address })]
+	target := transport.Config{ClusterID: c.GetClusterID()}.NewTarget(clusterpb.NewPeerAddress(node.Group,
+		node.ID, node.Address))
 	ctx, cancel := context.WithCancel(newStepContext(t))
 	defer cancel()
-	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.PerRPCCredentials(target))
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method,
+		grpc.PerRPCCredentials(target))
 	if err != nil {
 		return false, err
 	}
@@ -145,7 +161,8 @@ func TestEachServiceChecksTheCertificate(t *testing.T) {
 				isMissing := isServed && status.Code(err) == codes.Unimplemented
 				isDenied := status.Code(err) == codes.PermissionDenied
 				if !isSent || isMissing || isDenied == slices.Contains(roles, role) {
-					t.Errorf("node %d, role %s, %s: got %v; the permitted roles are %v", node.ID, role, method, err, roles)
+					t.Errorf("node %d, role %s, %s: got %v; the permitted roles are %v",
+						node.ID, role, method, err, roles)
 				}
 			}
 		}
@@ -154,7 +171,9 @@ func TestEachServiceChecksTheCertificate(t *testing.T) {
 	connection := openConnection(t, c.GetEndpoints()[0], credentials.NewTLS(c.listRoleConfigs(t)["client"]))
 	stream, err := grpc_reflection_v1.NewServerReflectionClient(connection).ServerReflectionInfo(newStepContext(t))
 	requireNoError(t, err)
-	requireNoError(t, stream.Send(&grpc_reflection_v1.ServerReflectionRequest{MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{}}))
+	requireNoError(t, stream.Send(&grpc_reflection_v1.ServerReflectionRequest{
+		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{},
+	}))
 	response, err := stream.Recv()
 	requireNoError(t, err)
 	if services := response.GetListServicesResponse().GetService(); len(services) != len(permittedRoles)-1 {
@@ -180,7 +199,9 @@ func TestForwardedAdminActionKeepsItsCaller(t *testing.T) {
 	requireNoError(t, err)
 
 	logs := c.readLogs(t)
-	for _, pattern := range []string{`forwarded.*caller="admin at [\d.:]+ through node at [\d.:]+"`, `direct.*caller="admin at [\d.:]+"`} {
+	for _, pattern := range []string{
+		`forwarded.*caller="admin at [\d.:]+ through node at [\d.:]+"`, `direct.*caller="admin at [\d.:]+"`,
+	} {
 		if !regexp.MustCompile(pattern).MatchString(logs) || strings.Contains(logs, "claimed-name") {
 			t.Errorf("the logs lack %s, or have the name that the caller claimed:\n%s", pattern, logs)
 		}
@@ -196,15 +217,19 @@ func TestHTTPPathsCheckTheCertificate(t *testing.T) {
 	administrators, monitors := []string{"admin", "node"}, []string{"monitor", "admin", "node"}
 	for path, roles := range map[string][]string{
 		"/healthz": nil, "/readyz": nil, "/metrics": monitors, "/": monitors, "/static/refresh.js": monitors,
-		"/debug/pprof/": administrators, "/debug/pprof/heap": administrators, "/healthz/../debug/pprof/": administrators,
+		"/debug/pprof/": administrators, "/debug/pprof/heap": administrators,
+		"/healthz/../debug/pprof/": administrators,
 	} {
 		for name, config := range configs {
-			httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: stepTimeout}
+			httpClient := &http.Client{
+				Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: stepTimeout,
+			}
 			response, err := httpClient.Get("https://" + c.GetNodes()[3].HTTPAddress + path)
 			requireNoError(t, err)
 			body, err := io.ReadAll(response.Body)
 			requireNoError(t, errors.Join(err, response.Body.Close()))
-			if isPermitted := roles == nil || slices.Contains(roles, name); isPermitted == (response.StatusCode == http.StatusForbidden) {
+			if isPermitted := roles == nil ||
+				slices.Contains(roles, name); isPermitted == (response.StatusCode == http.StatusForbidden) {
 				t.Errorf("%s, %s: got %s %.200q; the permitted roles are %v", name, path, response.Status, body, roles)
 			}
 		}
@@ -213,17 +238,22 @@ func TestHTTPPathsCheckTheCertificate(t *testing.T) {
 
 func TestCommandsNameTheCauseOfARefusal(t *testing.T) {
 	c := startCluster(t, localcluster.Config{TLS: true})
-	plaintext, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binaryPath, Directory: t.TempDir(), GroupCount: 1})
+	plaintext, err := localcluster.Start(t.Context(),
+		localcluster.Config{Binary: binaryPath, Directory: t.TempDir(), GroupCount: 1})
 	requireNoError(t, err)
 	defer func() { requireNoError(t, plaintext.Stop()) }()
 	for flag, cause := range map[string]string{
 		"--certs=":               "the client needs certificates (--certs",
 		"--certs=" + t.TempDir(): "ca.crt: no such file",
-		"--certs=" + c.GetCertificateDirectory(security.RoleClient):                                                        `certificate "client" has role client; role monitor is required`,
-		"--certs=" + issueCertificate(t, t.TempDir(), "other", security.RoleAdmin, time.Hour):                              fmt.Sprintf(`belongs to cluster \"%s\", not \"other\"`, c.GetClusterID()),
-		"--certs=" + issueCertificate(t, t.TempDir(), c.GetClusterID(), security.RoleAdmin, time.Hour):                     "signed by unknown authority",
-		"--certs=" + issueCertificate(t, c.getAuthorityDirectory(), c.GetClusterID(), security.RoleAdmin, time.Nanosecond): `certificate "tester" expired at`,
-		"--endpoints=" + plaintext.GetEndpoints()[0]:                                                                       "the node does not use TLS",
+		"--certs=" + c.GetCertificateDirectory(
+			security.RoleClient): `certificate "client" has role client; role monitor is required`,
+		"--certs=" + issueCertificate(t, t.TempDir(), "other", security.RoleAdmin,
+			time.Hour): fmt.Sprintf(`belongs to cluster \"%s\", not \"other\"`, c.GetClusterID()),
+		"--certs=" + issueCertificate(t, t.TempDir(), c.GetClusterID(), security.RoleAdmin,
+			time.Hour): "signed by unknown authority",
+		"--certs=" + issueCertificate(t, c.getAuthorityDirectory(), c.GetClusterID(), security.RoleAdmin,
+			time.Nanosecond): `certificate "tester" expired at`,
+		"--endpoints=" + plaintext.GetEndpoints()[0]: "the node does not use TLS",
 	} {
 		requireFailure(t, cause, c.addClientFlags("status", flag)...)
 	}
@@ -239,7 +269,8 @@ func TestCommandsNameTheCauseOfARefusal(t *testing.T) {
 func TestMonitorReadsStatusAndChangesNothing(t *testing.T) {
 	c := startCluster(t, localcluster.Config{TLS: true})
 	asMonitor := func(command string) []string {
-		return c.addClientFlags(append(strings.Fields(command), "--certs="+c.GetCertificateDirectory(security.RoleMonitor))...)
+		return c.addClientFlags(append(strings.Fields(command),
+			"--certs="+c.GetCertificateDirectory(security.RoleMonitor))...)
 	}
 	for _, command := range []string{"status", "top", "partition list", "partition show p", "move list"} {
 		if output, err := exec.Command(binaryPath, asMonitor(command)...).CombinedOutput(); err != nil {
@@ -264,9 +295,13 @@ func TestNodeRefusesAnUnsafeStart(t *testing.T) {
 		{"--insecure --certs=" + nodeCertificate, "--insecure conflicts with --certs"},
 		{"--cluster-id=d --certs=" + nodeCertificate, `belongs to cluster "c", not "d"`},
 		{"--peers=2=127.0.0.2:0 --id=2 --certs=" + nodeCertificate, "valid for 127.0.0.1, not 127.0.0.2"},
-		{"--certs=" + issueCertificate(t, authority, "c", security.RoleAdmin, time.Hour), "has role admin; role node is required"},
+		{"--certs=" + issueCertificate(t, authority, "c", security.RoleAdmin,
+			time.Hour), "has role admin; role node is required"},
 	} {
-		arguments := []string{"node", "--cluster-id=c", "--id=1", "--peers=1=127.0.0.1:0", "--control=127.0.0.1:0", "--data-directory=" + dataDirectory}
+		arguments := []string{
+			"node", "--cluster-id=c", "--id=1", "--peers=1=127.0.0.1:0", "--control=127.0.0.1:0",
+			"--data-directory=" + dataDirectory,
+		}
 		requireFailure(t, test.cause, append(arguments, strings.Fields(test.flags)...)...)
 	}
 	if _, err := os.Stat(dataDirectory); err == nil {

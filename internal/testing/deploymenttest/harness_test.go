@@ -107,7 +107,8 @@ func startCluster(t *testing.T, config localcluster.Config) *testCluster {
 
 // addClientFlags inserts the endpoints and the admin certificate before the arguments, which may override them.
 func (c *testCluster) addClientFlags(arguments ...string) []string {
-	return append([]string{"--endpoints=" + strings.Join(c.GetEndpoints(), ","), "--certs=" + c.GetCertificateDirectory(security.RoleAdmin)}, arguments...)
+	return append([]string{"--endpoints=" + strings.Join(c.GetEndpoints(), ","), "--certs=" +
+		c.GetCertificateDirectory(security.RoleAdmin)}, arguments...)
 }
 
 func readFile(t *testing.T, path string) string {

@@ -47,7 +47,8 @@ func TestInitializedClusterRegistersItsGroups(t *testing.T) {
 				ConfigFile string `json:"config_file"`
 			}
 		}
-		output := requireSuccess(t, "cluster", "init", directory, "--cluster-id", "graph", "--topology", topologyFile, "--data-directory", filepath.Join(directory, "data"), "--json")
+		output := requireSuccess(t, "cluster", "init", directory, "--cluster-id", "graph", "--topology", topologyFile,
+			"--data-directory", filepath.Join(directory, "data"), "--json")
 		requireNoError(t, json.Unmarshal([]byte(output), &result))
 		for _, node := range result.Nodes[startedCount:] {
 			process := exec.CommandContext(t.Context(), binaryPath, "node", "--config", node.ConfigFile)
@@ -58,7 +59,8 @@ func TestInitializedClusterRegistersItsGroups(t *testing.T) {
 		startedCount = len(result.Nodes)
 	}
 	runWithEnvironment := func(arguments ...string) error {
-		script := append([]string{"-c", `. "$0" && exec "$@"`, filepath.Join(directory, "env.sh"), binaryPath}, arguments...)
+		script := append([]string{"-c", `. "$0" && exec "$@"`, filepath.Join(directory, "env.sh"), binaryPath},
+			arguments...)
 		if output, err := exec.CommandContext(newStepContext(t), "sh", script...).CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
 		}

@@ -41,7 +41,9 @@ func computeFileChecksums(t *testing.T, directory string) map[string][sha256.Siz
 
 // TestRecoveryFromALostMajority follows docs/lost-quorum.md, for a partition that arrived by a move.
 func TestRecoveryFromALostMajority(t *testing.T) {
-	c := startCluster(t, localcluster.Config{GroupCount: 2, NodeArguments: []string{"--log-retention", "256KiB", "--chunk-size", "64KiB"}})
+	c := startCluster(t, localcluster.Config{
+		GroupCount: 2, NodeArguments: []string{"--log-retention", "256KiB", "--chunk-size", "64KiB"},
+	})
 	c.writeRecords(t, 0, 200)
 	requireSuccess(t, c.addClientFlags("move", "start", "p", "--to", "2")...)
 	nodes := c.GetNodes()[6:]
@@ -63,7 +65,8 @@ func TestRecoveryFromALostMajority(t *testing.T) {
 			t.Errorf("node %d lists %q; expected partition p", node.ID, listed)
 		}
 		if exported := requireSuccess(t, "node", "export", node.DataDirectory, "p"); exported != expected {
-			t.Fatalf("node %d exports %d bytes, which differ from the expected %d", node.ID, len(exported), len(expected))
+			t.Fatalf("node %d exports %d bytes, which differ from the expected %d",
+				node.ID, len(exported), len(expected))
 		}
 		if !maps.Equal(checksums, computeFileChecksums(t, node.DataDirectory)) {
 			t.Errorf("the export changed the data directory of node %d", node.ID)

@@ -53,7 +53,8 @@ func (c *testCluster) openWorkingConnection(t *testing.T, config *tls.Config) *g
 // TestAuthorityRotation follows docs/security.md.
 func TestAuthorityRotation(t *testing.T) {
 	c := startCluster(t, localcluster.Config{TLS: true, GroupCount: 2})
-	nodeDirectory, adminDirectory := c.GetCertificateDirectory(security.RoleNode), c.GetCertificateDirectory(security.RoleAdmin)
+	nodeDirectory, adminDirectory :=
+		c.GetCertificateDirectory(security.RoleNode), c.GetCertificateDirectory(security.RoleAdmin)
 	newAuthority := filepath.Join(t.TempDir(), "ca")
 	requireSuccess(t, "certs", "create-ca", newAuthority, "--cluster-id", c.GetClusterID())
 	newPEM := readFile(t, filepath.Join(newAuthority, "ca.crt"))
@@ -98,7 +99,8 @@ func TestInvalidFilesKeepThePreviousCertificate(t *testing.T) {
 	nodeDirectory := c.GetCertificateDirectory(security.RoleNode)
 	requireNoError(t, os.WriteFile(filepath.Join(nodeDirectory, "tls.crt"), []byte("truncated"), 0o644))
 	c.waitForLogLine(t, "the previous certificates stay in use", 1)
-	requireSuccess(t, "certs", "issue", nodeDirectory, "--ca", c.getAuthorityDirectory(), "--role", "admin", "--name", "mistake")
+	requireSuccess(t, "certs", "issue", nodeDirectory, "--ca", c.getAuthorityDirectory(),
+		"--role", "admin", "--name", "mistake")
 	c.waitForLogLine(t, "the new certificate has role admin", 1)
 	requireSuccess(t, c.addClientFlags("put", "p", "key", "value")...)
 }

@@ -107,7 +107,8 @@ func (c *limitedConnection) sendSegments() error {
 
 // isBlocked requires c.link.
 func (c *limitedConnection) isBlocked(faults *Faults, direction direction) bool {
-	return c.link.isBlocked(faults, direction) || direction == outbound && faults.MaxPeerWriteBytes > 0 && c.hasOversizedWrite.Load()
+	return c.link.isBlocked(faults, direction) ||
+		direction == outbound && faults.MaxPeerWriteBytes > 0 && c.hasOversizedWrite.Load()
 }
 
 // waitUntilUnblocked requires c.link.

@@ -48,7 +48,9 @@ func (l *limitedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	return l.wrapFile(name, file, err)
 }
 
-func (l *limitedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (l *limitedFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	file, err := l.FS.OpenReadWrite(name, category, options...)
 	return l.wrapFile(name, file, err)
 }
@@ -69,7 +71,9 @@ func (l *limitedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		return l.FS.GetDiskUsage(path)
 	}
 	usedBytes := min(MeasureDirectory(faults.DataDirectory), faults.DiskCapacityBytes)
-	return vfs.DiskUsage{TotalBytes: faults.DiskCapacityBytes, UsedBytes: usedBytes, AvailBytes: faults.DiskCapacityBytes - usedBytes}, nil
+	return vfs.DiskUsage{
+		TotalBytes: faults.DiskCapacityBytes, UsedBytes: usedBytes, AvailBytes: faults.DiskCapacityBytes - usedBytes,
+	}, nil
 }
 
 func (l *limitedFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {

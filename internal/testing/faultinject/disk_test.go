@@ -64,7 +64,9 @@ func TestDiskCapacity(t *testing.T) {
 	requireNoError(t, errors.Join(createFile(t, fs, first, 600<<10).Close(), fs.Link(first, link)))
 	setFaults(t, injector, Faults{DataDirectory: directory, DiskCapacityBytes: 1 << 20})
 	usage, err := fs.GetDiskUsage(directory)
-	if expected := (vfs.DiskUsage{TotalBytes: 1 << 20, UsedBytes: 600 << 10, AvailBytes: 424 << 10}); usage != expected {
+	if expected := (vfs.DiskUsage{
+		TotalBytes: 1 << 20, UsedBytes: 600 << 10, AvailBytes: 424 << 10,
+	}); usage != expected {
 		t.Errorf("usage = %+v, error %v; expected %+v", usage, err, expected)
 	}
 

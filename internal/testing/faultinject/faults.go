@@ -110,7 +110,8 @@ func WaitForFaults(ctx context.Context, path string) error {
 		select {
 		case <-time.After(pollInterval / 4):
 		case <-ctx.Done():
-			return fmt.Errorf("the node has applied revision %d of %s, not %d: %w", status.Revision, path, faults.Revision, ctx.Err())
+			return fmt.Errorf("the node has applied revision %d of %s, not %d: %w",
+				status.Revision, path, faults.Revision, ctx.Err())
 		}
 	}
 }

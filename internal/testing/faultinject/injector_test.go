@@ -54,7 +54,8 @@ func TestNativeProfileWrapsNothing(t *testing.T) {
 	injector, err := New(Config{Profile: "native"})
 	requireNoError(t, err)
 	defer injector.Close()
-	if listener := listenOnLoopback(t); injector.WrapFS(vfs.Default) != vfs.Default || injector.WrapListener(listener) != listener {
+	if listener := listenOnLoopback(t); injector.WrapFS(vfs.Default) != vfs.Default ||
+		injector.WrapListener(listener) != listener {
 		t.Error("the native profile wrapped the file system or the listener")
 	}
 }
@@ -90,7 +91,9 @@ func TestRateQueueIsFIFOWithoutBurst(t *testing.T) {
 	var queue rateQueue
 	queue.setRate(1000)
 	start := time.Now()
-	for _, step := range []struct{ arrivalMs, byteCount, expectedMs int64 }{{0, 500, 500}, {100, 1, 501}, {200, 0, 501}, {5000, 10, 5010}} {
+	for _, step := range []struct{ arrivalMs, byteCount, expectedMs int64 }{
+		{0, 500, 500}, {100, 1, 501}, {200, 0, 501}, {5000, 10, 5010},
+	} {
 		request := queue.reserve(start.Add(time.Duration(step.arrivalMs)*time.Millisecond), step.byteCount)
 		if completionMs := request.completesAt.Sub(start).Milliseconds(); completionMs != step.expectedMs {
 			t.Errorf("request %+v completes at %d ms", step, completionMs)

@@ -53,7 +53,8 @@ func (i *Injector) Dial(ctx context.Context, address string) (net.Conn, error) {
 	}
 	if err != nil {
 		_ = socket.Close()
-		return nil, fmt.Errorf("exchange preambles with %s, which must also have a profile or a fault file: %w", address, err)
+		return nil, fmt.Errorf("exchange preambles with %s, which must also have a profile or a fault file: %w",
+			address, err)
 	}
 	return i.newConnection(socket, func() (*preamble, io.Reader, error) { return peer, socket, nil }), nil
 }

@@ -58,7 +58,8 @@ func startTransfer(sender, receiver net.Conn) chan error {
 }
 
 func TestConnectionDeliversEveryByteWrittenBeforeClose(t *testing.T) {
-	caller, callee := newTestInjector(t, Config{NodeID: 1, Profile: "slow"}), newTestInjector(t, Config{NodeID: 4, Group: 1, Profile: "slow"})
+	caller, callee := newTestInjector(t, Config{NodeID: 1, Profile: "slow"}), newTestInjector(t,
+		Config{NodeID: 4, Group: 1, Profile: "slow"})
 	dialed, accepted := connectTo(t, callee, caller)
 	expected := make([]byte, 8<<20)
 	source := rand.NewChaCha8([32]byte{1})
@@ -96,8 +97,10 @@ func TestLinkDependsOnPeer(t *testing.T) {
 		dialed, accepted := connectTo(t, callee, test.caller)
 		requireNoError(t, <-startTransfer(dialed, accepted))
 		link := accepted.(*limitedConnection).link
-		if isLimited := link.ingress == &callee.ingress; link.delay != test.expectedDelay || isLimited != test.isLimited {
-			t.Errorf("%s: delay %v, limited %t; expected %v, %t", name, link.delay, isLimited, test.expectedDelay, test.isLimited)
+		if isLimited := link.ingress == &callee.ingress; link.delay != test.expectedDelay ||
+			isLimited != test.isLimited {
+			t.Errorf("%s: delay %v, limited %t; expected %v, %t",
+				name, link.delay, isLimited, test.expectedDelay, test.isLimited)
 		}
 		if limited, ok := dialed.(*limitedConnection); ok {
 			if <-limited.identified; limited.link.delay != test.expectedDelay {
@@ -109,7 +112,8 @@ func TestLinkDependsOnPeer(t *testing.T) {
 
 func TestBlockedDirectionStallsUntilCleared(t *testing.T) {
 	for name, faults := range map[string]Faults{
-		"inbound": {BlockInbound: []uint64{2}}, "outbound": {BlockOutbound: []uint64{2}}, "clients": {BlockClients: true},
+		"inbound": {BlockInbound: []uint64{2}}, "outbound": {BlockOutbound: []uint64{2}},
+		"clients": {BlockClients: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, peer := newTestInjector(t, Config{NodeID: 1}), newTestInjector(t, Config{NodeID: 2})
@@ -161,7 +165,8 @@ func TestCloseInterruptsBlockedReadAndWrite(t *testing.T) {
 func TestDialEndsWithContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
-	if _, err := newTestInjector(t, Config{}).Dial(ctx, listenOnLoopback(t).Addr().String()); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := newTestInjector(t, Config{}).Dial(ctx, listenOnLoopback(t).Addr().String()); !errors.Is(err,
+		context.DeadlineExceeded) {
 		t.Errorf("error = %v; expected DeadlineExceeded from a peer that does not answer", err)
 	}
 }
@@ -172,7 +177,8 @@ func FuzzReadPreamble(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if peer, err := readPreamble(bytes.NewReader(input)); err == nil {
 			var encoded bytes.Buffer
-			requireNoError(t, (&Injector{config: Config{NodeID: peer.NodeID, Group: peer.Group}}).writePreamble(&encoded))
+			requireNoError(t,
+				(&Injector{config: Config{NodeID: peer.NodeID, Group: peer.Group}}).writePreamble(&encoded))
 			if !bytes.HasPrefix(input, encoded.Bytes()) {
 				t.Errorf("%x decodes as %+v, which encodes as %x", input, peer, encoded.Bytes())
 			}
@@ -183,7 +189,8 @@ func FuzzReadPreamble(f *testing.F) {
 func runNetworkBenchmark(b *testing.B, run func(b *testing.B, dialed, accepted net.Conn)) {
 	for _, name := range []string{"native", "reference", "slow"} {
 		b.Run(name, func(b *testing.B) {
-			dialed, accepted := connectTo(b, newTestInjector(b, Config{NodeID: 1, Profile: name}), newTestInjector(b, Config{NodeID: 4, Group: 1, Profile: name}))
+			dialed, accepted := connectTo(b, newTestInjector(b, Config{NodeID: 1, Profile: name}),
+				newTestInjector(b, Config{NodeID: 4, Group: 1, Profile: name}))
 			run(b, dialed, accepted)
 		})
 	}

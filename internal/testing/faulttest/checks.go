@@ -78,7 +78,8 @@ func (r *run) checkHistories() error {
 func (r *run) checkFinalContent(partition *testPartition) error {
 	var verification *bulkmoverpb.Verification
 	if err := r.waitUntil("every replica of "+partition.name+" is rescanned", func(ctx context.Context) (err error) {
-		if verification, err = r.verifyPartition(ctx, partition); err == nil && (!verification.Consistent || len(verification.Replicas) != membersPerGroup) {
+		if verification, err = r.verifyPartition(ctx, partition); err == nil &&
+			(!verification.Consistent || len(verification.Replicas) != membersPerGroup) {
 			err = fmt.Errorf("the result is {%v}", verification)
 		}
 		return err
@@ -91,7 +92,8 @@ func (r *run) checkFinalContent(partition *testPartition) error {
 		return err
 	}
 	if digest := computeDigest(records); digest != verification.Digest {
-		return fmt.Errorf("the export of %s has digest %s; its replicas have %s", partition.name, digest, verification.Digest)
+		return fmt.Errorf("the export of %s has digest %s; its replicas have %s",
+			partition.name, digest, verification.Digest)
 	}
 	for len(records) > 0 && bytes.HasPrefix(records[0].Key, []byte(historyKeyPrefix)) {
 		records = records[1:]
@@ -103,7 +105,8 @@ func (r *run) checkFinalContent(partition *testPartition) error {
 }
 
 func (r *run) exportPartition(name string) (records []*bulkmoverpb.Record, err error) {
-	command := exec.CommandContext(r.ctx, r.config.Binary, "export", name, "--endpoints", strings.Join(r.cluster.GetEndpoints(), ","))
+	command := exec.CommandContext(r.ctx, r.config.Binary, "export", name,
+		"--endpoints", strings.Join(r.cluster.GetEndpoints(), ","))
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
@@ -124,7 +127,8 @@ func (r *run) exportPartition(name string) (records []*bulkmoverpb.Record, err e
 func computeDigest(records []*bulkmoverpb.Record) string {
 	var high, low, carry uint64
 	for _, record := range records {
-		hash := xxh3.Hash128(append(append(binary.BigEndian.AppendUint32(nil, uint32(len(record.Key))), record.Key...), record.Value...))
+		hash := xxh3.Hash128(append(append(binary.BigEndian.AppendUint32(nil, uint32(len(record.Key))), record.Key...),
+			record.Value...))
 		low, carry = bits.Add64(low, hash.Lo, 0)
 		high += hash.Hi + carry
 	}
@@ -141,8 +145,10 @@ func (r *run) checkDirectoriesClean(context.Context) error {
 		if staged := listFiles(filepath.Join(node.DataDirectory, "staging")); len(staged) > 0 {
 			return fmt.Errorf("node %d has %d staged files, such as %s", node.ID, len(staged), staged[0])
 		}
-		if stores, err := os.ReadDir(filepath.Join(node.DataDirectory, "stores")); err != nil || len(stores) != storeCounts[node.Group] {
-			return errors.Join(err, fmt.Errorf("node %d has the stores %v; expected %d", node.ID, stores, storeCounts[node.Group]))
+		if stores, err := os.ReadDir(filepath.Join(node.DataDirectory, "stores")); err != nil ||
+			len(stores) != storeCounts[node.Group] {
+			return errors.Join(err,
+				fmt.Errorf("node %d has the stores %v; expected %d", node.ID, stores, storeCounts[node.Group]))
 		}
 	}
 	return nil

@@ -115,7 +115,8 @@ func (r *run) runWithCluster() (err error) {
 	}
 	r.cluster, err = localcluster.Start(r.ctx, localcluster.Config{
 		Binary: r.config.Binary, Directory: r.config.Directory, GroupCount: dataGroupCount,
-		EnableFaults: true, NodeArguments: slices.Concat(nodeArguments, r.config.NodeArguments), OnNodeExit: r.handleNodeExit,
+		EnableFaults: true, NodeArguments: slices.Concat(nodeArguments, r.config.NodeArguments),
+		OnNodeExit: r.handleNodeExit,
 	})
 	if err != nil {
 		return err
@@ -131,7 +132,8 @@ func (r *run) runWithCluster() (err error) {
 		return err
 	}
 	defer r.operator.Close()
-	if r.loadClient, err = client.New(r.cluster.GetEndpoints(), client.WithConnections(1), client.WithoutRetries()); err != nil {
+	if r.loadClient, err = client.New(r.cluster.GetEndpoints(), client.WithConnections(1),
+		client.WithoutRetries()); err != nil {
 		return err
 	}
 	defer r.loadClient.Close()

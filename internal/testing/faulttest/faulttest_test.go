@@ -20,7 +20,8 @@ func TestMovesUnderRandomFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := Run(t.Context(), Config{Binary: binary, Directory: directory, Seed: 1, MoveCount: 8, ConcurrentFaults: 6, Events: t.Output()})
+	report, err := Run(t.Context(),
+		Config{Binary: binary, Directory: directory, Seed: 1, MoveCount: 8, ConcurrentFaults: 6, Events: t.Output()})
 	if err != nil {
 		t.Fatalf("%v\nThe logs and the history are in %s.", err, directory)
 	}

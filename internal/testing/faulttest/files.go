@@ -16,7 +16,8 @@ type damageFunction func(random *rand.Rand, path string) (isDamaged bool, err er
 // damageFiles damages up to three random files, or half of the staged files: most of those are applied
 // and not needed again.
 func (f *fault) damageFiles(subdirectory string, damage damageFunction) (hasFired bool, err error) {
-	paths := slices.DeleteFunc(listFiles(filepath.Join(f.node.DataDirectory, subdirectory)), func(path string) bool { return filepath.Base(path) == "LOCK" })
+	paths := slices.DeleteFunc(listFiles(filepath.Join(f.node.DataDirectory, subdirectory)),
+		func(path string) bool { return filepath.Base(path) == "LOCK" })
 	f.random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
 	count := 1 + f.random.IntN(3)
 	if subdirectory == "staging" {

@@ -63,7 +63,8 @@ func (r *run) createPartitions() error {
 func (r *run) loadPartition(partition *testPartition) error {
 	ctx, cancel := context.WithTimeout(r.ctx, progressTimeout)
 	defer cancel()
-	if _, err := r.admin.CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: partition.name, Group: partition.group.Load()}); err != nil {
+	if _, err := r.admin.CreatePartition(ctx,
+		&bulkmoverpb.CreatePartitionRequest{Name: partition.name, Group: partition.group.Load()}); err != nil {
 		return err
 	}
 	random := r.newRandom("load " + partition.name)
@@ -124,7 +125,8 @@ func (r *run) writeRow(ctx context.Context, random *rand.Rand, partition *testPa
 	}
 	partition.latestRow.Store(int64(rowIndex))
 	earlierVersion := partition.raiseVersion(0)
-	response, callError := bulkmoverpb.NewKVClient(r.loadClient).Batch(ctx, &bulkmoverpb.BatchRequest{Partition: partition.name, Mutations: mutations})
+	response, callError := bulkmoverpb.NewKVClient(r.loadClient).Batch(ctx,
+		&bulkmoverpb.BatchRequest{Partition: partition.name, Mutations: mutations})
 	if bulkmoverpb.GetRefusal(callError).GetReason() == bulkmoverpb.Refusal_REASON_CUTOVER {
 		r.triggers.fire(triggerCutover, partition.move.Load())
 	}
@@ -153,7 +155,8 @@ func (r *run) readRows(ctx context.Context, random *rand.Rand, partition *testPa
 
 func (r *run) scanRows(ctx context.Context, partition *testPartition, start, end int) error {
 	checkRecords, earlierVersion := partition.model.beginRead(start, end), partition.raiseVersion(0)
-	page, err := r.loadClient.Scan(ctx, &bulkmoverpb.ScanRequest{Partition: partition.name, StartKey: formatKey(start, 0), EndKey: formatKey(end, 0)})
+	page, err := r.loadClient.Scan(ctx,
+		&bulkmoverpb.ScanRequest{Partition: partition.name, StartKey: formatKey(start, 0), EndKey: formatKey(end, 0)})
 	if outcome, err := r.recordOutcome("scan", err); outcome != history.OutcomeOK {
 		return err
 	}
@@ -193,7 +196,8 @@ func (p *testPartition) raiseVersion(version uint64) uint64 {
 // checkVersion extends the order of requests across keys: the version counts all of a partition's writes.
 func (p *testPartition) checkVersion(version, minVersion uint64) error {
 	if p.raiseVersion(version); version < minVersion {
-		return fmt.Errorf("a response has version %d; the responses before its request require at least %d", version, minVersion)
+		return fmt.Errorf("a response has version %d; the responses before its request require at least %d",
+			version, minVersion)
 	}
 	return nil
 }

@@ -46,7 +46,8 @@ func (f *fault) changeDisk(needsWitnesses bool, change func() error) error {
 }
 
 func (f *fault) waitForReadiness(node localcluster.Node) error {
-	return f.waitUntil(fmt.Sprintf("node %d is ready", node.ID), func(ctx context.Context) error { return checkReady(ctx, node) })
+	return f.waitUntil(fmt.Sprintf("node %d is ready", node.ID),
+		func(ctx context.Context) error { return checkReady(ctx, node) })
 }
 
 func (f *fault) wipeDisk() (bool, error) {
@@ -59,7 +60,8 @@ func (f *fault) restoreOldDisk() (bool, error) {
 	if _, err := os.Stat(oldDirectory); err != nil || f.random.IntN(2) == 0 {
 		err = f.cluster.PauseNode(f.node.ID)
 		f.sleep(stopDelay)
-		if err = errors.Join(err, replaceDirectory(oldDirectory, directory), f.cluster.ResumeNode(f.node.ID)); err != nil {
+		if err = errors.Join(err, replaceDirectory(oldDirectory, directory),
+			f.cluster.ResumeNode(f.node.ID)); err != nil {
 			return false, err
 		}
 		f.waitForOutage()
@@ -99,18 +101,19 @@ func (f *fault) damageData(subdirectory string, damage damageFunction) (hasFired
 	}
 	// Damage stays latent until a read finds it. An applied staged file is a link to a store's file.
 	for _, partition := range f.partitions {
-		err = errors.Join(err, f.waitUntil(fmt.Sprintf("node %d has rescanned %s", f.node.ID, partition.name), func(ctx context.Context) error {
-			if partition.group.Load() != f.node.Group {
-				return nil
-			}
-			verification, err := f.verifyPartition(ctx, partition)
-			for _, replica := range verification.GetReplicas() {
-				if replica.NodeId == f.node.ID && replica.Error != "" {
-					return errors.New(replica.Error)
+		err = errors.Join(err, f.waitUntil(fmt.Sprintf("node %d has rescanned %s", f.node.ID, partition.name),
+			func(ctx context.Context) error {
+				if partition.group.Load() != f.node.Group {
+					return nil
 				}
-			}
-			return err
-		}))
+				verification, err := f.verifyPartition(ctx, partition)
+				for _, replica := range verification.GetReplicas() {
+					if replica.NodeId == f.node.ID && replica.Error != "" {
+						return errors.New(replica.Error)
+					}
+				}
+				return err
+			}))
 	}
 	return hasFired, errors.Join(err, f.waitForReadiness(f.node))
 }
@@ -130,7 +133,9 @@ func (f *fault) replaceNode() (bool, error) {
 		return false, err
 	}
 	f.events.Printf("node %d replaces node %d; lost: %t", added.ID, old.ID, isLost)
-	request := &bulkmoverpb.ReplaceNodeRequest{OldNodeId: old.ID, NewNode: &bulkmoverpb.NodeAddress{Id: added.ID, Address: added.Address}}
+	request := &bulkmoverpb.ReplaceNodeRequest{
+		OldNodeId: old.ID, NewNode: &bulkmoverpb.NodeAddress{Id: added.ID, Address: added.Address},
+	}
 	err = f.waitUntil(fmt.Sprintf("node %d has replaced node %d", added.ID, old.ID), func(ctx context.Context) error {
 		members, err := f.getMembers(ctx)
 		if err == nil && members[added.ID] == nil {

@@ -82,7 +82,8 @@ func (m *model) beginWrite(random *rand.Rand, rowIndex int) []*bulkmoverpb.Mutat
 			}
 		}
 		next[column] = string(value)
-		mutations = append(mutations, &bulkmoverpb.Mutation{Key: formatKey(rowIndex, column), Value: value, Delete: value == nil})
+		mutations = append(mutations,
+			&bulkmoverpb.Mutation{Key: formatKey(rowIndex, column), Value: value, Delete: value == nil})
 	}
 	r.pending, r.isInFlight = &next, true
 	return mutations
@@ -120,7 +121,8 @@ func (m *model) beginRead(start, end int) (checkRecords func([]*bulkmoverpb.Reco
 		for offset, oldest := range oldestAllowed {
 			var content rowContent
 			for column := range content {
-				if len(records) > 0 && len(records[0].Value) > 0 && slices.Equal(records[0].Key, formatKey(start+offset, column)) {
+				if len(records) > 0 && len(records[0].Value) > 0 &&
+					slices.Equal(records[0].Key, formatKey(start+offset, column)) {
 					content[column], records = string(records[0].Value), records[1:]
 				}
 			}
@@ -129,7 +131,8 @@ func (m *model) beginRead(start, end int) (checkRecords func([]*bulkmoverpb.Reco
 			}
 		}
 		if len(records) > 0 {
-			return fmt.Errorf("key %q is unexpected, out of order or empty in rows [%d, %d)", records[0].Key, start, end)
+			return fmt.Errorf("key %q is unexpected, out of order or empty in rows [%d, %d)",
+				records[0].Key, start, end)
 		}
 		return nil
 	}
@@ -144,9 +147,11 @@ func (r *row) checkContent(content rowContent, oldestAllowed int) error {
 	}
 	switch position := slices.Index(r.confirmed, hashStrings(content[:]...)); {
 	case position < 0:
-		return fmt.Errorf("read %.12q, which no sequence of whole, unrefused batches produces; expected %.12q", content, r.content)
+		return fmt.Errorf("read %.12q, which no sequence of whole, unrefused batches produces; expected %.12q",
+			content, r.content)
 	case position < oldestAllowed:
-		return fmt.Errorf("read the content after write %d, but write %d was confirmed before the read began", position, oldestAllowed)
+		return fmt.Errorf("read the content after write %d, but write %d was confirmed before the read began",
+			position, oldestAllowed)
 	}
 	return nil
 }

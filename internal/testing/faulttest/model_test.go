@@ -15,7 +15,8 @@ type records = []*bulkmoverpb.Record
 func applyMutations(before records, mutations []*bulkmoverpb.Mutation) records {
 	after := slices.Clone(before)
 	for _, mutation := range mutations {
-		after = slices.DeleteFunc(after, func(record *bulkmoverpb.Record) bool { return bytes.Equal(record.Key, mutation.Key) })
+		after = slices.DeleteFunc(after,
+			func(record *bulkmoverpb.Record) bool { return bytes.Equal(record.Key, mutation.Key) })
 		if !mutation.Delete {
 			after = append(after, &bulkmoverpb.Record{Key: mutation.Key, Value: mutation.Value})
 		}
@@ -43,7 +44,8 @@ func newPendingRow(t *testing.T) pendingRow {
 
 func TestModelAcceptsOnlyPossibleContents(t *testing.T) {
 	for outcome, expected := range map[history.Outcome][2]bool{
-		history.OutcomeOK: {false, true}, history.OutcomeRefusedRetryable: {true, false}, history.OutcomeUnknown: {true, true},
+		history.OutcomeOK: {false, true}, history.OutcomeRefusedRetryable: {true, false},
+		history.OutcomeUnknown: {true, true},
 	} {
 		r := newPendingRow(t)
 		if err := r.endWrite(0, outcome); err != nil {
@@ -54,7 +56,8 @@ func TestModelAcceptsOnlyPossibleContents(t *testing.T) {
 			t.Errorf("outcome %s: a partial batch or an empty row is accepted", outcome)
 		}
 		if actual := [2]bool{isAccepted(r.before), isAccepted(r.after)}; actual != expected {
-			t.Errorf("outcome %s: the contents before and after are accepted: %v; expected %v", outcome, actual, expected)
+			t.Errorf("outcome %s: the contents before and after are accepted: %v; expected %v",
+				outcome, actual, expected)
 		}
 		if isAccepted(append(r.after, &bulkmoverpb.Record{Key: []byte("z"), Value: []byte("v")})) {
 			t.Errorf("outcome %s: an extra key is accepted", outcome)

@@ -26,7 +26,9 @@ const (
 var (
 	operatorActions = []string{actionPause, actionCancel, actionManualCutover, actionReverse, actionFinalize}
 	// allowedAbortReasons are the ones that the faults can cause. A digest mismatch is not among them.
-	allowedAbortReasons = []string{"cancelled by the operator", "the partition needs", "is near its limit", "change index no longer reaches back"}
+	allowedAbortReasons = []string{
+		"cancelled by the operator", "the partition needs", "is near its limit", "change index no longer reaches back",
+	}
 )
 
 const (
@@ -49,7 +51,9 @@ func (r *run) runMoves(ctx context.Context, partition *testPartition) {
 		request := &bulkmoverpb.StartMoveRequest{
 			Partition: partition.name, RequestId: fmt.Sprint(partition.name, "/", sequence),
 			DestinationGroup: (partition.group.Load()+random.Uint64N(dataGroupCount-1))%dataGroupCount + 1,
-			Options:          &bulkmoverpb.MoveOptions{HoldCutover: action == actionManualCutover, MaxRate: drawElement(random, []uint64{0, 0, 3e6})},
+			Options: &bulkmoverpb.MoveOptions{
+				HoldCutover: action == actionManualCutover, MaxRate: drawElement(random, []uint64{0, 0, 3e6}),
+			},
 		}
 		if action == actionReverse || action == actionFinalize {
 			request.Options.KeepSourceMs = uint64(keepSourceTime.Milliseconds())
@@ -73,7 +77,8 @@ func (r *run) endRetention(random *rand.Rand, partition *testPartition, move *bu
 	r.sleep(drawDuration(random, maxActionDelay))
 	if action == actionReverse {
 		request := &bulkmoverpb.StartMoveRequest{ReversesMoveId: move.Id, RequestId: fmt.Sprint("reverse/", move.Id)}
-		reverse, err := r.runMove(random, partition, request, drawElement(random, []string{actionNone, actionNone, actionPause, actionCancel}))
+		reverse, err := r.runMove(random, partition, request,
+			drawElement(random, []string{actionNone, actionNone, actionPause, actionCancel}))
 		if err != nil {
 			return err
 		}
@@ -87,7 +92,9 @@ func (r *run) endRetention(random *rand.Rand, partition *testPartition, move *bu
 }
 
 // runMove returns the move once it has ended and its outcome is checked.
-func (r *run) runMove(random *rand.Rand, partition *testPartition, request *bulkmoverpb.StartMoveRequest, action string) (*bulkmoverpb.Move, error) {
+func (r *run) runMove(
+	random *rand.Rand, partition *testPartition, request *bulkmoverpb.StartMoveRequest, action string,
+) (*bulkmoverpb.Move, error) {
 	var move *bulkmoverpb.Move
 	if err := r.waitUntil("move "+request.RequestId+" starts", func(ctx context.Context) (err error) {
 		move, err = r.admin.StartMove(ctx, request)
@@ -110,11 +117,14 @@ func (r *run) runMove(random *rand.Rand, partition *testPartition, request *bulk
 		return nil, err
 	}
 	progress := move.Progress
-	r.events.Printf("move %d ended after %d ms: %s %s", move.Id, move.EndedUnixMs-move.CreatedUnixMs, progress.State, progress.AbortReason)
-	reasonIndex := slices.IndexFunc(allowedAbortReasons, func(reason string) bool { return strings.Contains(progress.AbortReason, reason) })
+	r.events.Printf("move %d ended after %d ms: %s %s",
+		move.Id, move.EndedUnixMs-move.CreatedUnixMs, progress.State, progress.AbortReason)
+	reasonIndex := slices.IndexFunc(allowedAbortReasons,
+		func(reason string) bool { return strings.Contains(progress.AbortReason, reason) })
 	switch {
 	case isCompleted(move) && (progress.SourceDigest == "" || progress.SourceDigest != progress.DestinationDigest):
-		return nil, fmt.Errorf("move %d completed with digests %q and %q", move.Id, progress.SourceDigest, progress.DestinationDigest)
+		return nil, fmt.Errorf("move %d completed with digests %q and %q",
+			move.Id, progress.SourceDigest, progress.DestinationDigest)
 	case isCompleted(move):
 		partition.group.Store(move.DestinationGroup)
 		r.addCount(sectionMoves, countCompleted, 1)
@@ -135,7 +145,9 @@ func (r *run) runMove(random *rand.Rand, partition *testPartition, request *bulk
 func (r *run) applyAction(random *rand.Rand, started *bulkmoverpb.Move, action string) error {
 	id := started.Id
 	waitForState := func(state bulkmoverpb.MoveState) error {
-		move, err := r.waitForMove(id, func(move *bulkmoverpb.Move) bool { return client.HasEnded(move) || move.Progress.State == state })
+		move, err := r.waitForMove(id, func(move *bulkmoverpb.Move) bool {
+			return client.HasEnded(move) || move.Progress.State == state
+		})
 		if move.GetProgress().GetState() == state {
 			r.addCount(sectionActions, action, 1)
 		} else if isCompleted(move) && action == actionManualCutover {
@@ -146,7 +158,8 @@ func (r *run) applyAction(random *rand.Rand, started *bulkmoverpb.Move, action s
 	switch action {
 	case actionPause:
 		r.sleep(drawDuration(random, maxActionDelay/2))
-		err := errors.Join(r.updateMove(&bulkmoverpb.UpdateMoveRequest{Id: id, Paused: new(true)}), waitForState(bulkmoverpb.MoveState_MOVE_STATE_PAUSED))
+		err := errors.Join(r.updateMove(&bulkmoverpb.UpdateMoveRequest{Id: id, Paused: new(true)}),
+			waitForState(bulkmoverpb.MoveState_MOVE_STATE_PAUSED))
 		r.sleep(drawDuration(random, maxActionDelay))
 		return errors.Join(err, r.updateMove(&bulkmoverpb.UpdateMoveRequest{Id: id, Paused: new(false)}))
 	case actionCancel:

@@ -35,7 +35,8 @@ type nodeSet struct {
 func newNodeSet() *nodeSet {
 	return &nodeSet{
 		members: map[uint64]localcluster.Node{}, leaders: map[uint64]uint64{}, claimed: map[uint64]bool{},
-		degradedGroups: map[uint64]bool{}, protectedGroups: map[uint64]bool{}, allowedExits: map[uint64]*regexp.Regexp{},
+		degradedGroups: map[uint64]bool{}, protectedGroups: map[uint64]bool{},
+		allowedExits: map[uint64]*regexp.Regexp{},
 	}
 }
 
@@ -106,7 +107,9 @@ func (r *run) protectWitnesses(node localcluster.Node) error {
 	r.nodes.update(func() { r.nodes.protectedGroups[node.Group] = true })
 	return r.waitUntil(fmt.Sprintf("the peers of node %d have no fault", node.ID), func(ctx context.Context) error {
 		for _, peer := range r.listPeers(node) {
-			if len(r.nodes.listMembers(func(other localcluster.Node) bool { return other.ID == peer.ID && r.nodes.claimed[peer.ID] })) > 0 {
+			if len(r.nodes.listMembers(func(other localcluster.Node) bool {
+				return other.ID == peer.ID && r.nodes.claimed[peer.ID]
+			})) > 0 {
 				return fmt.Errorf("node %d has a fault", peer.ID)
 			}
 			if _, err := fetchPage(ctx, peer, "/healthz"); err != nil {
@@ -118,7 +121,9 @@ func (r *run) protectWitnesses(node localcluster.Node) error {
 }
 
 func (r *run) listPeers(node localcluster.Node) []localcluster.Node {
-	return r.nodes.listMembers(func(other localcluster.Node) bool { return other.Group == node.Group && other.ID != node.ID })
+	return r.nodes.listMembers(func(other localcluster.Node) bool {
+		return other.Group == node.Group && other.ID != node.ID
+	})
 }
 
 func (r *run) handleNodeExit(id uint64, exitError error) {

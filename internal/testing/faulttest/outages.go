@@ -32,10 +32,12 @@ var (
 )
 
 // nonFatalSyncFailure matches the log line of a failed sync on which no acknowledgement depends.
-var nonFatalSyncFailure = regexp.MustCompile(`(cannot prepare a raft log segment|truncating the Raft log failed).*input/output error`)
+var nonFatalSyncFailure = regexp.MustCompile(
+	`(cannot prepare a raft log segment|truncating the Raft log failed).*input/output error`)
 
 func (f *fault) waitForOutage() {
-	f.sleep(drawDuration(f.random, drawElement(f.random, []time.Duration{shortOutage, mediumOutage, mediumOutage, longOutage})))
+	f.sleep(drawDuration(f.random,
+		drawElement(f.random, []time.Duration{shortOutage, mediumOutage, mediumOutage, longOutage})))
 }
 
 func (f *fault) restartNode(stop func(id uint64) error) error {
@@ -102,18 +104,23 @@ func (f *fault) blockNetwork(isOneWay bool) (bool, error) {
 	for _, node := range blocked {
 		ids = append(ids, node.ID)
 	}
-	faults := faultinject.Faults{BlockInbound: ids, BlockOutbound: ids, BlockClients: !isOneWay && f.random.IntN(4) == 0}
+	faults := faultinject.Faults{
+		BlockInbound: ids, BlockOutbound: ids, BlockClients: !isOneWay && f.random.IntN(4) == 0,
+	}
 	if isOneWay && f.random.IntN(2) == 0 {
 		faults.BlockInbound = nil
 	} else if isOneWay {
 		faults.BlockOutbound = nil
 	}
-	f.events.Printf("node %d blocks inbound %v, outbound %v, clients %t", f.node.ID, faults.BlockInbound, faults.BlockOutbound, faults.BlockClients)
+	f.events.Printf("node %d blocks inbound %v, outbound %v, clients %t",
+		f.node.ID, faults.BlockInbound, faults.BlockOutbound, faults.BlockClients)
 	return f.applyFaults(faults, func(status faultinject.Status) uint64 { return status.StalledTransferCount })
 }
 
 func (f *fault) slowDisk() (bool, error) {
-	faults := faultinject.Faults{DiskBytesPerSecond: 1e6 + f.random.Uint64N(4e6), SyncDelay: drawDuration(f.random, 400*time.Millisecond)}
+	faults := faultinject.Faults{
+		DiskBytesPerSecond: 1e6 + f.random.Uint64N(4e6), SyncDelay: drawDuration(f.random, 400*time.Millisecond),
+	}
 	return f.applyFaults(faults, getSlowedCount)
 }
 
@@ -125,14 +132,16 @@ func getSlowedCount(status faultinject.Status) uint64 { return status.SlowedDisk
 
 // lowerDiskSpace has fired if the cluster's status shows it.
 func (f *fault) lowerDiskSpace() (bool, error) {
-	err := f.cluster.SetFaults(f.node.ID, faultinject.Faults{DiskCapacityBytes: faultinject.MeasureDirectory(f.node.DataDirectory) + lowFreeBytes})
+	err := f.cluster.SetFaults(f.node.ID,
+		faultinject.Faults{DiskCapacityBytes: faultinject.MeasureDirectory(f.node.DataDirectory) + lowFreeBytes})
 	f.sleep(mediumOutage)
 	f.waitForOutage()
 	ctx, cancel := context.WithTimeout(f.ctx, callTimeout)
 	defer cancel()
 	members, _ := f.getMembers(ctx)
 	member := members[f.node.ID]
-	return member.GetLive() && member.GetFreeDiskBytes() < 2*lowFreeBytes, errors.Join(err, f.cluster.SetFaults(f.node.ID, faultinject.Faults{}))
+	return member.GetLive() && member.GetFreeDiskBytes() < 2*lowFreeBytes, errors.Join(err,
+		f.cluster.SetFaults(f.node.ID, faultinject.Faults{}))
 }
 
 // getMembers returns the status of each member of the node's group, by ID.
@@ -154,7 +163,8 @@ func (f *fault) fillDisk() (bool, error) {
 	f.nodes.allowExit(f.node.ID, fullDiskExit)
 	faults := faultinject.Faults{DiskCapacityBytes: 1}
 	if f.random.IntN(3) == 0 {
-		if err := errors.Join(f.cluster.KillNode(f.node.ID), f.cluster.SetFaults(f.node.ID, faults), f.cluster.StartNode(f.node.ID)); err != nil {
+		if err := errors.Join(f.cluster.KillNode(f.node.ID), f.cluster.SetFaults(f.node.ID, faults),
+			f.cluster.StartNode(f.node.ID)); err != nil {
 			return false, err
 		}
 	}
@@ -163,7 +173,8 @@ func (f *fault) fillDisk() (bool, error) {
 }
 
 func (f *fault) failSync(subdirectory string) (bool, error) {
-	return f.applyFaults(faultinject.Faults{FailNextSync: subdirectory}, func(status faultinject.Status) uint64 { return status.FailedSyncCount })
+	return f.applyFaults(faultinject.Faults{FailNextSync: subdirectory},
+		func(status faultinject.Status) uint64 { return status.FailedSyncCount })
 }
 
 // failLogSync requires the node to exit, unless the sync was that of a spare segment or a manifest.
@@ -175,7 +186,8 @@ func (f *fault) failLogSync() (bool, error) {
 		return false, err
 	}
 	err = f.waitUntil(fmt.Sprintf("node %d exits", f.node.ID), func(context.Context) error {
-		if content, _ := os.ReadFile(f.node.LogFile); f.isRunning(f.node.ID) && !nonFatalSyncFailure.Match(bytes.TrimPrefix(content, earlierLog)) {
+		if content, _ := os.ReadFile(f.node.LogFile); f.isRunning(f.node.ID) &&
+			!nonFatalSyncFailure.Match(bytes.TrimPrefix(content, earlierLog)) {
 			return errors.New("it is running")
 		}
 		return nil

@@ -126,7 +126,8 @@ func (r *run) drawFaultKind(random *rand.Rand) faultKind {
 }
 
 func (r *run) waitForTrigger(random *rand.Rand) (trigger string, group uint64) {
-	trigger = drawElement(random, []string{triggerRandom, triggerControl, triggerCopy, triggerCopy, triggerCutover, triggerCutover})
+	trigger = drawElement(random,
+		[]string{triggerRandom, triggerControl, triggerCopy, triggerCopy, triggerCutover, triggerCutover})
 	if trigger == triggerControl {
 		return trigger, 0
 	}
@@ -157,7 +158,8 @@ func (r *run) waitForCoverage() error {
 	// The deadline restarts with each move that the run needs, and each fault that fires for the first time.
 	var deadline time.Time
 	for fewestRemaining := -1; r.ctx.Err() == nil; r.sleep(pollInterval) {
-		missing := slices.Concat(r.listMissing(sectionFaults, faultNames), r.listMissing(sectionActions, operatorActions),
+		missing := slices.Concat(r.listMissing(sectionFaults, faultNames),
+			r.listMissing(sectionActions, operatorActions),
 			r.listMissing(sectionTriggers, []string{triggerControl, triggerCopy, triggerCutover}))
 		moveCount := max(0, r.config.MoveCount-r.getCount(sectionMoves, countCompleted))
 		switch remaining := moveCount + len(missing); {
@@ -166,7 +168,8 @@ func (r *run) waitForCoverage() error {
 		case remaining != fewestRemaining:
 			fewestRemaining, deadline = remaining, time.Now().Add(2*progressTimeout)
 		case time.Now().After(deadline):
-			return fmt.Errorf("for %v, %d moves have not completed and these have not fired: %q", 2*progressTimeout, moveCount, missing)
+			return fmt.Errorf("for %v, %d moves have not completed and these have not fired: %q",
+				2*progressTimeout, moveCount, missing)
 		}
 	}
 	return nil

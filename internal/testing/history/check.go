@@ -69,7 +69,9 @@ func checkKey(operations []*Operation, deadline time.Time, clockSkew time.Durati
 	var candidates []porcupine.Operation
 	for _, operation := range operations {
 		seenTime, isSeen := firstSeen[operation.Value]
-		candidate := porcupine.Operation{Input: operation, Call: operation.CallTime, Return: operation.ReturnTime + int64(clockSkew)}
+		candidate := porcupine.Operation{
+			Input: operation, Call: operation.CallTime, Return: operation.ReturnTime + int64(clockSkew),
+		}
 		switch {
 		case operation.Outcome == OutcomeOK:
 		case operation.Kind == KindGet:

@@ -43,18 +43,24 @@ func TestCheckJudgesHistories(t *testing.T) {
 		{"lost write", buildHistory(putA, newGet("")), ErrNotLinearizable},
 		{"lost delete", buildHistory(putA, Operation{Kind: KindDelete}, newGet("a")), ErrNotLinearizable},
 		{"stale read", buildHistory(putA, putB, newGet("a")), ErrNotLinearizable},
-		{"applied retryable refusal", buildHistory(newPut("a", OutcomeRefusedRetryable), newGet("a")), ErrNotLinearizable},
-		{"applied final refusal", buildHistory(newPut("a", OutcomeRefusedFinal), newSwap("a", "b", true, "")), ErrNotLinearizable},
-		{"applied refused delete", buildHistory(putA, Operation{Kind: KindDelete, Outcome: OutcomeRefusedRetryable}, newGet("")), ErrNotLinearizable},
-		{"two swaps of one value", buildHistory(putA, newSwap("a", "b", true, ""), newSwap("a", "c", true, "")), ErrNotLinearizable},
+		{"applied retryable refusal", buildHistory(newPut("a", OutcomeRefusedRetryable),
+			newGet("a")), ErrNotLinearizable},
+		{"applied final refusal", buildHistory(newPut("a", OutcomeRefusedFinal),
+			newSwap("a", "b", true, "")), ErrNotLinearizable},
+		{"applied refused delete", buildHistory(putA, Operation{Kind: KindDelete, Outcome: OutcomeRefusedRetryable},
+			newGet("")), ErrNotLinearizable},
+		{"two swaps of one value", buildHistory(putA, newSwap("a", "b", true, ""),
+			newSwap("a", "c", true, "")), ErrNotLinearizable},
 		{"swap fails without a cause", buildHistory(putA, newSwap("a", "b", false, "")), ErrNotLinearizable},
 		{"unknown write applies twice", buildHistory(unknownB, newGet("b"), putA, newGet("b")), ErrNotLinearizable},
 		{"unknown write is read before its call", buildHistory(newGet("b"), unknownB), ErrNotLinearizable},
-		{"unknown swap ignores its condition", buildHistory(putA, newSwap("x", "b", false, OutcomeUnknown), newGet("b")), ErrNotLinearizable},
+		{"unknown swap ignores its condition", buildHistory(putA, newSwap("x", "b", false, OutcomeUnknown),
+			newGet("b")), ErrNotLinearizable},
 		{"unknown write never applies", buildHistory(putA, unknownB, newGet("a")), nil},
 		{"unknown write applies late", buildHistory(unknownB, putA, newGet("a"), newGet("b")), nil},
 		{"unknown write explains a failed swap", buildHistory(putA, unknownB, newSwap("a", "c", false, "")), nil},
-		{"unknown delete applies", buildHistory(putA, Operation{Kind: KindDelete, Outcome: OutcomeUnknown}, newGet("")), nil},
+		{"unknown delete applies", buildHistory(putA,
+			Operation{Kind: KindDelete, Outcome: OutcomeUnknown}, newGet("")), nil},
 		{"failed read says nothing", buildHistory(putA, Operation{Kind: KindGet, Outcome: OutcomeUnknown}), nil},
 		{"keys are independent", buildHistory(putA, Operation{Kind: KindGet, Key: "other"}), nil},
 		{"nothing succeeded", buildHistory(unknownB), ErrInconclusive},
@@ -78,7 +84,8 @@ func TestCheckFailsWhenItsTimeoutExpires(t *testing.T) {
 
 func TestCheckAllowsOnlyTheGivenClockSkew(t *testing.T) {
 	history := buildHistory(newPut("a", OutcomeOK), newGet(""))
-	if tooSmall, enough := history.Check(time.Minute, 4), history.Check(time.Minute, 5); tooSmall == nil || enough != nil {
+	if tooSmall, enough := history.Check(time.Minute, 4), history.Check(time.Minute, 5); tooSmall == nil ||
+		enough != nil {
 		t.Errorf("Check returned %v with a skew of 4 ns and %v with 5 ns", tooSmall, enough)
 	}
 }
@@ -143,7 +150,8 @@ func recordMerged(t *testing.T, store *memoryStore) *History {
 	var recorders sync.WaitGroup
 	for i := range histories {
 		recorders.Go(func() {
-			data, err := json.Marshal(Record(ctx, store, Config{Seed: uint64(i), WorkerCount: 3, KeyCount: 20, Interval: 100 * time.Microsecond}))
+			data, err := json.Marshal(Record(ctx, store,
+				Config{Seed: uint64(i), WorkerCount: 3, KeyCount: 20, Interval: 100 * time.Microsecond}))
 			if err := errors.Join(err, json.Unmarshal(data, &histories[i])); err != nil {
 				t.Error(err)
 			}
@@ -164,10 +172,14 @@ func TestRecordedHistoriesExposeFaultyStores(t *testing.T) {
 		expected error
 	}{
 		{"refusals", &memoryStore{faultyResult: client.ErrRetryable}, nil},
-		{"unknown writes that apply", &memoryStore{appliesFaultyWrite: true, faultyResult: client.ErrOutcomeUnknown}, nil},
+		{"unknown writes that apply", &memoryStore{
+			appliesFaultyWrite: true, faultyResult: client.ErrOutcomeUnknown,
+		}, nil},
 		{"unknown writes that do not apply", &memoryStore{faultyResult: client.ErrOutcomeUnknown}, nil},
 		{"lost writes", &memoryStore{}, ErrNotLinearizable},
-		{"applied refusals", &memoryStore{appliesFaultyWrite: true, faultyResult: client.ErrRetryable}, ErrNotLinearizable},
+		{"applied refusals", &memoryStore{
+			appliesFaultyWrite: true, faultyResult: client.ErrRetryable,
+		}, ErrNotLinearizable},
 	} {
 		if err := recordMerged(t, test.store).Check(time.Minute, time.Microsecond); !errors.Is(err, test.expected) {
 			t.Errorf("%s: Check returned %v; expected %v", test.name, err, test.expected)

@@ -69,7 +69,9 @@ func (r *recorder) getTime() int64 {
 
 func (r *recorder) runWorker(ctx context.Context, worker int) {
 	random := rand.New(rand.NewPCG(r.Seed, uint64(worker)))
-	kinds := []Kind{KindGet, KindGet, KindGet, KindGet, KindPut, KindPut, KindCompareAndSwap, KindCompareAndSwap, KindDelete}
+	kinds := []Kind{
+		KindGet, KindGet, KindGet, KindGet, KindPut, KindPut, KindCompareAndSwap, KindCompareAndSwap, KindDelete,
+	}
 	for sequence := 0; ; sequence++ {
 		select {
 		case <-ctx.Done():

@@ -17,7 +17,8 @@ func (c *Cluster) GetCertificateDirectory(role security.Role) string {
 
 // NewClient returns a client of the cluster, with the admin role if it uses TLS.
 func (c *Cluster) NewClient(options ...client.Option) (*client.Client, error) {
-	return client.New(c.GetEndpoints(), append([]client.Option{client.WithCertificates(c.GetCertificateDirectory(security.RoleAdmin))}, options...)...)
+	return client.New(c.GetEndpoints(),
+		append([]client.Option{client.WithCertificates(c.GetCertificateDirectory(security.RoleAdmin))}, options...)...)
 }
 
 // issueCertificates keeps the CA of an earlier run and renews every certificate.

@@ -139,7 +139,8 @@ func (c Config) Validate() error {
 	case c.GroupCount < 1 || c.GroupCount > maxGroupCount:
 		return fmt.Errorf("the group count is %d; it must be 1 to %d", c.GroupCount, maxGroupCount)
 	case c.BasePort < 0 || c.BasePort > maxPort-portsPerGroup*(c.GroupCount+1):
-		return fmt.Errorf("the base port is %d; with %d groups it must be 0 to %d", c.BasePort, c.GroupCount, maxPort-portsPerGroup*(c.GroupCount+1))
+		return fmt.Errorf("the base port is %d; with %d groups it must be 0 to %d",
+			c.BasePort, c.GroupCount, maxPort-portsPerGroup*(c.GroupCount+1))
 	}
 	return faultinject.ValidateProfile(c.Profile)
 }
@@ -230,7 +231,8 @@ func (c *Cluster) listNodesLocked() []Node {
 func (c *Cluster) describeNodeLocked(entry layoutNode) Node {
 	directory := filepath.Join(c.config.Directory, fmt.Sprintf("node-%d", entry.ID))
 	node := Node{
-		ID: entry.ID, Group: entry.Group, Address: formatAddress(entry.Port), HTTPAddress: formatAddress(entry.HTTPPort),
+		ID: entry.ID, Group: entry.Group, Address: formatAddress(entry.Port),
+		HTTPAddress:   formatAddress(entry.HTTPPort),
 		DataDirectory: directory, LogFile: directory + ".log",
 	}
 	if process := c.processes[node.ID]; process.isRunning() {

@@ -115,7 +115,8 @@ func (c *Cluster) loadLayout() error {
 	path := filepath.Join(c.config.Directory, layoutFile)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		c.layout = layout{FormatVersion: formatVersion, ClusterID: "local-" + strings.ToLower(rand.Text()[:10]), BasePort: c.config.BasePort}
+		c.layout = layout{FormatVersion: formatVersion, ClusterID: "local-" +
+			strings.ToLower(rand.Text()[:10]), BasePort: c.config.BasePort}
 		return nil
 	}
 	if err != nil {

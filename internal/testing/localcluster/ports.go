@@ -58,7 +58,8 @@ func (r *portReservations) reserveFreePort() (int, error) {
 			return port, nil
 		}
 	}
-	return 0, fmt.Errorf("found no free port from %d to %d in %d attempts", minFreePort, maxFreePort, maxFreePortAttempts)
+	return 0, fmt.Errorf("found no free port from %d to %d in %d attempts",
+		minFreePort, maxFreePort, maxFreePortAttempts)
 }
 
 func (r *portReservations) reservePort(port int) (isReserved bool) {

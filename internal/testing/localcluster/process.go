@@ -79,7 +79,8 @@ func (p *process) isRunning() bool {
 
 // newExitError describes a process that has exited.
 func (p *process) newExitError() error {
-	return fmt.Errorf("node %d exited (%s); %s ends with:\n%s", p.node.ID, p.command.ProcessState, p.node.LogFile, p.readLogTail())
+	return fmt.Errorf("node %d exited (%s); %s ends with:\n%s",
+		p.node.ID, p.command.ProcessState, p.node.LogFile, p.readLogTail())
 }
 
 func (p *process) readLogTail() []byte {

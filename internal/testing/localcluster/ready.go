@@ -45,7 +45,9 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	defer cluster.Close()
 	nodes, err := registerGroups(ctx, cluster.Admin(), c.GetNodes())
 	if err == nil {
-		err = retryUntilSuccess(ctx, func(ctx context.Context) error { return checkGroups(ctx, cluster.Admin(), nodes) })
+		err = retryUntilSuccess(ctx, func(ctx context.Context) error {
+			return checkGroups(ctx, cluster.Admin(), nodes)
+		})
 	}
 	if cause := context.Cause(ctx); cause != ctx.Err() { //nolint:errorlint // identity: only a node's exit sets another cause
 		return cause
@@ -62,7 +64,8 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 // registerGroups requires nodes in order of ID. It returns those whose group has not been removed.
 func registerGroups(ctx context.Context, admin bulkmoverpb.AdminClient, nodes []Node) ([]Node, error) {
 	var mutex sync.Mutex // guards nodes
-	founders := slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.Group == 0 || !isFounder(node.ID) })
+	founders := slices.DeleteFunc(slices.Clone(nodes),
+		func(node Node) bool { return node.Group == 0 || !isFounder(node.ID) })
 	registrations, ctx := errgroup.WithContext(ctx)
 	registrations.SetLimit(maxConcurrentRegistrations)
 	for members := range slices.Chunk(founders, nodesPerGroup) {
@@ -103,7 +106,8 @@ func checkGroups(ctx context.Context, admin bulkmoverpb.AdminClient, nodes []Nod
 		if group.GetLeaderNodeId() == 0 {
 			return fmt.Errorf("group %d has no leader", node.Group)
 		}
-		if slices.ContainsFunc(group.Nodes, func(member *bulkmoverpb.NodeStatus) bool { return member.Id == node.ID && !member.Live }) {
+		if slices.ContainsFunc(group.Nodes,
+			func(member *bulkmoverpb.NodeStatus) bool { return member.Id == node.ID && !member.Live }) {
 			return fmt.Errorf("the leader of group %d has not heard from node %d", node.Group, node.ID)
 		}
 	}

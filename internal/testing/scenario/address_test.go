@@ -83,6 +83,7 @@ func TestNodeOnANewAddressLogsTheRecordedOne(t *testing.T) {
 	expected := "recorded_address=" + node.Address + " configured_address=" + newAddress
 	c.waitUntil(func() error {
 		content, err := os.ReadFile(logFile.Name())
-		return checkCondition(strings.Contains(string(content), expected), "the log lacks %q (error: %v):\n%s", expected, err, content)
+		return checkCondition(strings.Contains(string(content), expected), "the log lacks %q (error: %v):\n%s",
+			expected, err, content)
 	})
 }

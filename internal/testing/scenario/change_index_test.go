@@ -61,7 +61,8 @@ func (c *testCluster) completeKeptMove(name string) uint64 {
 
 func (c *testCluster) startReverseMove(id uint64, options *bulkmoverpb.MoveOptions, isDryRun bool) *bulkmoverpb.Move {
 	c.t.Helper()
-	move, err := c.admin.StartMove(c.newContext(), &bulkmoverpb.StartMoveRequest{ReversesMoveId: id, Options: options, DryRun: isDryRun})
+	move, err := c.admin.StartMove(c.newContext(),
+		&bulkmoverpb.StartMoveRequest{ReversesMoveId: id, Options: options, DryRun: isDryRun})
 	c.requireNoError(err)
 	return move
 }
@@ -71,15 +72,18 @@ func (c *testCluster) cancelReverseMove(id uint64) {
 	c.t.Helper()
 	reverse := c.startReverseMove(id, &bulkmoverpb.MoveOptions{HoldCutover: true}, false)
 	digest := c.getPartition(reverse.Partition).Digest
-	c.waitForProgress(reverse.Id, "digest "+digest, func(progress *bulkmoverpb.MoveProgress) bool { return progress.DestinationDigest == digest })
+	c.waitForProgress(reverse.Id, "digest "+digest,
+		func(progress *bulkmoverpb.MoveProgress) bool { return progress.DestinationDigest == digest })
 	c.cancelMove(reverse.Id)
 }
 
 func (c *testCluster) requireReverseEstimate(id uint64, isFullCopy bool, minBytes, maxBytes uint64) {
 	c.t.Helper()
 	plan := c.startReverseMove(id, nil, true)
-	if plan.IsFullCopy != isFullCopy || plan.EstimatedTransferBytes < minBytes || plan.EstimatedTransferBytes > maxBytes {
-		c.t.Fatalf("the dry run is %v; expected is_full_copy %t and %d to %d bytes", plan, isFullCopy, minBytes, maxBytes)
+	if plan.IsFullCopy != isFullCopy || plan.EstimatedTransferBytes < minBytes ||
+		plan.EstimatedTransferBytes > maxBytes {
+		c.t.Fatalf("the dry run is %v; expected is_full_copy %t and %d to %d bytes",
+			plan, isFullCopy, minBytes, maxBytes)
 	}
 }
 
@@ -94,8 +98,10 @@ func TestPauseOutlastsTheChangeIndex(t *testing.T) {
 	waitForBacklog := func() {
 		c.waitUntil(func() error {
 			from := c.getStoreReport(destinationGroup, request).GetState().GetMove().GetChangesThrough()
-			backlog := c.getStoreReport(sourceGroup, &clusterpb.WatchStoreRequest{Partition: records.partition, ChangesAfter: from}).ChangeBacklog
-			return checkCondition(backlog != nil && backlog.IndexBytes < changeIndexBytes/2, "the backlog after index %d is {%v}", from, backlog)
+			backlog := c.getStoreReport(sourceGroup,
+				&clusterpb.WatchStoreRequest{Partition: records.partition, ChangesAfter: from}).ChangeBacklog
+			return checkCondition(backlog != nil && backlog.IndexBytes < changeIndexBytes/2,
+				"the backlog after index %d is {%v}", from, backlog)
 		})
 	}
 	records.overflowChangeIndex(waitForBacklog)
@@ -103,13 +109,17 @@ func TestPauseOutlastsTheChangeIndex(t *testing.T) {
 	records.overflowChangeIndex(waitForBacklog)
 
 	floor := c.getStoreReport(sourceGroup, request).State.ChangeIndexFloor
-	if report := c.getStoreReport(destinationGroup, request); report.HasFullCoverage || floor <= before.State.Move.ChangesThrough {
-		t.Fatalf("the paused move has copied every range, or the floor %d has not passed its first checkpoint: %v", floor, report)
+	if report := c.getStoreReport(destinationGroup, request); report.HasFullCoverage ||
+		floor <= before.State.Move.ChangesThrough {
+		t.Fatalf("the paused move has copied every range, or the floor %d has not passed its first checkpoint: %v",
+			floor, report)
 	}
 	c.waitForState(id, statePaused)
 	c.finishMove(id)
-	if actual, expected := c.getStoreReport(destinationGroup, request).Partition.StoreId, before.Partition.StoreId; actual != expected {
-		t.Errorf("the partition is in store %d; expected store %d, which has the ranges copied before the pause", actual, expected)
+	if actual, expected :=
+		c.getStoreReport(destinationGroup, request).Partition.StoreId, before.Partition.StoreId; actual != expected {
+		t.Errorf("the partition is in store %d; expected store %d, which has the ranges copied before the pause",
+			actual, expected)
 	}
 	records.checkRecords(destinationGroup)
 	c.checkReplicas(records.partition, destinationGroup)

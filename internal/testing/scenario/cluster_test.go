@@ -91,7 +91,9 @@ func startClusterIn(t *testing.T, directory string, nodeArguments ...string) *te
 	var err error
 	c.Cluster, err = localcluster.Start(t.Context(), localcluster.Config{
 		Binary: binaryPath, Directory: directory, GroupCount: 2, EnableFaults: true,
-		NodeArguments: append([]string{"--chunk-size", strconv.Itoa(chunkBytes), "--log-retention", strconv.Itoa(logRetentionBytes)}, nodeArguments...),
+		NodeArguments: append([]string{
+			"--chunk-size", strconv.Itoa(chunkBytes), "--log-retention", strconv.Itoa(logRetentionBytes),
+		}, nodeArguments...),
 		OnNodeExit: func(id uint64, err error) {
 			if _, isAllowed := c.allowedExits.Load(id); !isAllowed {
 				t.Errorf("unexpected exit: %v", err)
@@ -111,7 +113,8 @@ func (c *testCluster) stopNodes() {
 	if c.t.Failed() {
 		for _, node := range c.GetNodes() {
 			lines := strings.Split(c.readNodeLog(node.ID), "\n")
-			c.t.Logf("the log of node %d ends with:\n%s", node.ID, strings.Join(lines[max(0, len(lines)-logTailLineCount):], "\n"))
+			c.t.Logf("the log of node %d ends with:\n%s",
+				node.ID, strings.Join(lines[max(0, len(lines)-logTailLineCount):], "\n"))
 		}
 	}
 	for _, node := range c.GetNodes() {
@@ -173,7 +176,8 @@ func checkCondition(isMet bool, format string, arguments ...any) error {
 func (c *testCluster) runCommand(format string, arguments ...any) {
 	c.t.Helper()
 	words := strings.Fields(fmt.Sprintf(format, arguments...))
-	command := exec.CommandContext(c.newContext(), binaryPath, append(words, "--endpoints", strings.Join(c.GetEndpoints(), ","))...)
+	command := exec.CommandContext(c.newContext(), binaryPath,
+		append(words, "--endpoints", strings.Join(c.GetEndpoints(), ","))...)
 	if output, err := command.CombinedOutput(); err != nil {
 		c.t.Fatalf("bulkmover %s: %v\n%s", strings.Join(words, " "), err, output)
 	}
@@ -223,7 +227,8 @@ func listPeers(id uint64) []uint64 {
 }
 
 func (c *testCluster) getConnection(id uint64) *grpc.ClientConn {
-	connection, err := c.pool.Get(clusterpb.NewPeerAddress(c.getNode(id).Group, id, c.getNode(id).Address), transport.ClassControl)
+	connection, err := c.pool.Get(clusterpb.NewPeerAddress(c.getNode(id).Group, id, c.getNode(id).Address),
+		transport.ClassControl)
 	c.requireNoError(err)
 	return connection
 }
@@ -234,7 +239,8 @@ func (c *testCluster) getReplicaStatus(id uint64) (status *clusterpb.ReplicaStat
 	c.waitUntil(func() (err error) {
 		ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
 		defer cancel()
-		status, err = clustergrpc.NewPeerClient(c.getConnection(id)).ExchangeStatus(ctx, &clusterpb.ReplicaStatus{Group: c.getNode(id).Group})
+		status, err = clustergrpc.NewPeerClient(c.getConnection(id)).ExchangeStatus(ctx,
+			&clusterpb.ReplicaStatus{Group: c.getNode(id).Group})
 		return err
 	})
 	return status
@@ -255,7 +261,8 @@ func (c *testCluster) getGroupStatus(group uint64) *bulkmoverpb.GroupStatus {
 			addresses = append(addresses, clusterpb.NewPeerAddress(group, node.ID, node.Address))
 		}
 	}
-	status, err := clustergrpc.NewPeerClient(c.pool.NewGroupCaller(addresses)).GetGroupStatus(c.newContext(), &clusterpb.GetGroupStatusRequest{})
+	status, err := clustergrpc.NewPeerClient(c.pool.NewGroupCaller(addresses)).GetGroupStatus(c.newContext(),
+		&clusterpb.GetGroupStatusRequest{})
 	if err != nil {
 		c.t.Fatalf("get the status of group %d: %v", group, err)
 	}
@@ -276,8 +283,10 @@ func (c *testCluster) getFollower(group uint64) uint64 {
 func (c *testCluster) checkReadiness(id uint64) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
 	defer cancel()
-	response, err := grpc_health_v1.NewHealthClient(c.getConnection(id)).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-	return checkCondition(response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING, "node %d is %v (error: %v)", id, response.GetStatus(), err)
+	response, err := grpc_health_v1.NewHealthClient(c.getConnection(id)).Check(ctx,
+		&grpc_health_v1.HealthCheckRequest{})
+	return checkCondition(response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING,
+		"node %d is %v (error: %v)", id, response.GetStatus(), err)
 }
 
 // waitUntilCurrent waits until every member of group is a ready voter that holds every partition.
@@ -285,7 +294,8 @@ func (c *testCluster) waitUntilCurrent(group uint64) {
 	c.t.Helper()
 	c.waitUntil(func() error {
 		for _, node := range c.getGroupStatus(group).Nodes {
-			if err := errors.Join(checkCondition(node.Voter && node.Current, "not a current voter: %v", node), c.checkReadiness(node.Id)); err != nil {
+			if err := errors.Join(checkCondition(node.Voter && node.Current, "not a current voter: %v", node),
+				c.checkReadiness(node.Id)); err != nil {
 				return err
 			}
 		}

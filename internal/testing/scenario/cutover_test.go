@@ -57,7 +57,8 @@ func (c *testCluster) checkWriteGap(description string, gap time.Duration) {
 // getCutoverStep reads the catalogs of the two leaders.
 func (c *testCluster) getCutoverStep(name string, sourceLeader, destinationLeader uint64) cutoverStep {
 	getRecord := func(id uint64) *clusterpb.PartitionRecord {
-		report, err := clustergrpc.NewPeerClient(c.getConnection(id)).WatchStore(c.t.Context(), &clusterpb.WatchStoreRequest{Partition: name})
+		report, err := clustergrpc.NewPeerClient(c.getConnection(id)).WatchStore(c.t.Context(),
+			&clusterpb.WatchStoreRequest{Partition: name})
 		c.requireNoError(err)
 		return report.Partition
 	}
@@ -89,25 +90,32 @@ func (c *testCluster) waitForCutoverStep(step cutoverStep, getStep func() cutove
 // The failed node stays down until the move has completed and writes have resumed.
 func TestCutoverSurvivesOneFailedNode(t *testing.T) {
 	t.Parallel()
-	for index, role := range []string{"source leader", "source follower", "destination leader", "destination follower"} {
+	for index, role := range []string{
+		"source leader", "source follower", "destination leader", "destination follower",
+	} {
 		t.Run(role, func(t *testing.T) {
 			c := startCluster(t)
 			model := c.loadPartition("moving", sourceGroup, partitionBytes/24)
-			c.setFaults(faultinject.Faults{SyncDelay: cutoverSyncDelay}, slices.Concat(listFounders(sourceGroup), listFounders(destinationGroup))...)
+			c.setFaults(faultinject.Faults{SyncDelay: cutoverSyncDelay},
+				slices.Concat(listFounders(sourceGroup), listFounders(destinationGroup))...)
 			from, to := sourceGroup, destinationGroup
 			runCutover := func(step cutoverStep, fault string, failNode, recoverNode func(uint64) error) cutoverStep {
 				id := c.startReadyMove(model.Partition, to)
 				sourceLeader, destinationLeader := c.getLeader(from), c.getLeader(to)
-				failed := []uint64{sourceLeader, listPeers(sourceLeader)[0], destinationLeader, listPeers(destinationLeader)[0]}[index]
+				failed := []uint64{
+					sourceLeader, listPeers(sourceLeader)[0], destinationLeader, listPeers(destinationLeader)[0],
+				}[index]
 				stopTraffic := c.startTraffic(model)
 				var release sync.WaitGroup
 				defer release.Wait()
 				release.Go(func() {
-					if _, err := c.admin.UpdateMove(t.Context(), &bulkmoverpb.UpdateMoveRequest{Id: id, HoldCutover: new(false)}); err != nil {
+					if _, err := c.admin.UpdateMove(t.Context(),
+						&bulkmoverpb.UpdateMoveRequest{Id: id, HoldCutover: new(false)}); err != nil {
 						t.Error(err)
 					}
 				})
-				observed := c.waitForCutoverStep(step, func() cutoverStep { return c.getCutoverStep(model.Partition, sourceLeader, destinationLeader) })
+				observed := c.waitForCutoverStep(step,
+					func() cutoverStep { return c.getCutoverStep(model.Partition, sourceLeader, destinationLeader) })
 				c.applyToNodes(failNode, failed)
 				c.waitForCompletion(id)
 				c.checkWriteGap(fmt.Sprintf("%s, %s, %s", role, fault, observed), stopTraffic())
@@ -139,7 +147,8 @@ func (c *testCluster) repeatCutover(runCutover func() (hasFired bool)) {
 
 func TestCutoverWaitsForLeaderThatLacksThePartition(t *testing.T) {
 	c := startCluster(t)
-	model, resident := c.loadPartition("moving", sourceGroup, partitionBytes/2), c.newRecordSet("resident", destinationGroup)
+	model, resident := c.loadPartition("moving", sourceGroup, partitionBytes/2),
+		c.newRecordSet("resident", destinationGroup)
 	stopTraffic := c.startTraffic(model)
 	id := c.startReadyMove(model.Partition, destinationGroup)
 	c.waitUntilCurrent(destinationGroup)
@@ -171,7 +180,8 @@ func TestCutoverWaitsForLeaderThatLacksThePartition(t *testing.T) {
 func TestWritesDuringFreezeAreAppliedOrRefused(t *testing.T) {
 	c := startCluster(t)
 	records, writer := c.newRecordSet("moving", sourceGroup), c.newClient(client.WithoutRetries())
-	c.setFaults(faultinject.Faults{SyncDelay: cutoverSyncDelay}, slices.Concat(listFounders(sourceGroup), listFounders(destinationGroup))...)
+	c.setFaults(faultinject.Faults{SyncDelay: cutoverSyncDelay},
+		slices.Concat(listFounders(sourceGroup), listFounders(destinationGroup))...)
 	var mutex sync.Mutex
 	var unknownKeys []string
 	var keyCount, frozenRefusalCount atomic.Uint64
@@ -219,7 +229,8 @@ func TestManualCutoverAndReverseMove(t *testing.T) {
 	const recordCount = 8000
 	records := c.newRecordSet("moving", sourceGroup)
 	records.putRandomRecords(0, recordCount, 1)
-	id := c.startMove(records.partition, destinationGroup, &bulkmoverpb.MoveOptions{HoldCutover: true, KeepSourceMs: uint64(time.Hour.Milliseconds())})
+	id := c.startMove(records.partition, destinationGroup,
+		&bulkmoverpb.MoveOptions{HoldCutover: true, KeepSourceMs: uint64(time.Hour.Milliseconds())})
 	c.waitForState(id, stateReady)
 	records.putRecord("written while ready", "value")
 	digest := c.getPartition(records.partition).Digest
@@ -229,7 +240,8 @@ func TestManualCutoverAndReverseMove(t *testing.T) {
 	records.checkRecords(sourceGroup)
 	c.runCommand("move cutover %d", id)
 	c.waitForCompletion(id)
-	if _, err := c.admin.CancelMove(c.newContext(), &bulkmoverpb.MoveRequest{Id: id}); !errors.Is(err, client.ErrInvalid) {
+	if _, err := c.admin.CancelMove(c.newContext(), &bulkmoverpb.MoveRequest{Id: id}); !errors.Is(err,
+		client.ErrInvalid) {
 		t.Fatalf("cancelling a completed move returned %v; expected a final refusal", err)
 	}
 
@@ -248,8 +260,10 @@ func TestManualCutoverAndReverseMove(t *testing.T) {
 	c.runCommand("move reverse %d --keep-source 1h", id)
 	records.checkRecords(sourceGroup)
 	c.checkReplicas(records.partition, sourceGroup)
-	sentBytes, logicalBytes := max(countSentBytes(observer)-sentBefore, int64(c.getReceivedBytes(observer))), c.getPartition(records.partition).LogicalBytes
-	t.Logf("the reverse move sent %d bytes, %.2f%% of the partition", sentBytes, 100*float64(sentBytes)/float64(logicalBytes))
+	sentBytes, logicalBytes := max(countSentBytes(observer)-sentBefore, int64(c.getReceivedBytes(observer))),
+		c.getPartition(records.partition).LogicalBytes
+	t.Logf("the reverse move sent %d bytes, %.2f%% of the partition",
+		sentBytes, 100*float64(sentBytes)/float64(logicalBytes))
 	if uint64(sentBytes) >= logicalBytes/20 {
 		t.Errorf("the reverse move sent %d of %d bytes; the limit is 5%%", sentBytes, logicalBytes)
 	}
@@ -260,7 +274,8 @@ func TestManualCutoverAndReverseMove(t *testing.T) {
 	c.waitForCleanUp(destinationGroup, 1)
 	c.runCommand("move finalize %d", reverseID)
 	c.waitForCleanUp(destinationGroup, 0)
-	if _, err := c.admin.StartMove(c.newContext(), &bulkmoverpb.StartMoveRequest{ReversesMoveId: reverseID}); !errors.Is(err, client.ErrInvalid) {
+	if _, err := c.admin.StartMove(c.newContext(),
+		&bulkmoverpb.StartMoveRequest{ReversesMoveId: reverseID}); !errors.Is(err, client.ErrInvalid) {
 		t.Fatalf("reversing a finalized move returned %v; expected a final refusal", err)
 	}
 	records.checkRecords(sourceGroup)

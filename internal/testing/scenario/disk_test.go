@@ -25,7 +25,9 @@ const (
 func (c *testCluster) limitFreeSpace(freeBytes uint64, ids ...uint64) {
 	c.t.Helper()
 	for _, id := range ids {
-		c.setFaults(faultinject.Faults{DiskCapacityBytes: faultinject.MeasureDirectory(c.getNode(id).DataDirectory) + freeBytes}, id)
+		c.setFaults(faultinject.Faults{
+			DiskCapacityBytes: faultinject.MeasureDirectory(c.getNode(id).DataDirectory) + freeBytes,
+		}, id)
 		c.waitUntil(func() error {
 			actual := c.getReplicaStatus(id).Node.FreeDiskBytes
 			return checkCondition(actual < freeBytes+freeBytes/4, "node %d reports %d free bytes", id, actual)
@@ -35,7 +37,8 @@ func (c *testCluster) limitFreeSpace(freeBytes uint64, ids ...uint64) {
 
 func TestMoveThatDoesNotFitIsRefused(t *testing.T) {
 	c := startCluster(t)
-	model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident", destinationGroup, partitionBytes/6)
+	model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident",
+		destinationGroup, partitionBytes/6)
 	stopTraffic := c.startTraffic(resident)
 	full := c.getFollower(destinationGroup)
 	c.limitFreeSpace(freeBytesForWritesOnly, full)
@@ -46,14 +49,17 @@ func TestMoveThatDoesNotFitIsRefused(t *testing.T) {
 			t.Fatalf("the abort reason is %q; expected a lack of space", reason)
 		}
 	}
-	dryRun := &bulkmoverpb.StartMoveRequest{Partition: model.Partition, DestinationGroup: destinationGroup, DryRun: true}
+	dryRun := &bulkmoverpb.StartMoveRequest{
+		Partition: model.Partition, DestinationGroup: destinationGroup, DryRun: true,
+	}
 	tryMove := func() error {
 		_, err := c.admin.StartMove(c.newContext(), dryRun)
 		return err
 	}
 	c.waitUntil(func() error {
 		err := tryMove()
-		return checkCondition(errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "disk space"), "the dry run returned %v", err)
+		return checkCondition(errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "disk space"),
+			"the dry run returned %v", err)
 	})
 	c.waitForCleanUp(destinationGroup, 1)
 	c.checkPartition(model, sourceGroup)
@@ -68,7 +74,8 @@ func TestMoveThatDoesNotFitIsRefused(t *testing.T) {
 
 func TestMovePausesBeforeDiskFills(t *testing.T) {
 	c := startCluster(t)
-	model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident", destinationGroup, partitionBytes/6)
+	model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident",
+		destinationGroup, partitionBytes/6)
 	stopTraffic := c.startTraffic(model)
 	pauseMoveForSpace := func(ids ...uint64) uint64 {
 		id := c.startSlowMove(model.Partition, destinationGroup)
@@ -79,7 +86,8 @@ func TestMovePausesBeforeDiskFills(t *testing.T) {
 		}
 		c.startTraffic(resident)()
 		time.Sleep(time.Second) // Without the pause the move would end in this time.
-		if progress := c.getMove(id).Progress; progress.State != statePaused || progress.CopiedBytes >= progress.TotalBytes {
+		if progress := c.getMove(id).Progress; progress.State != statePaused ||
+			progress.CopiedBytes >= progress.TotalBytes {
 			t.Fatalf("the move continued: %v", progress)
 		}
 		return id
@@ -88,7 +96,8 @@ func TestMovePausesBeforeDiskFills(t *testing.T) {
 	// Cancelling works even once the disks are too full for writes, which are refused as retryable.
 	id := pauseMoveForSpace(listFounders(destinationGroup)...)
 	c.limitFreeSpace(freeBytesForNoWrites, listFounders(destinationGroup)...)
-	if err := c.newClient(client.WithoutRetries()).Put(c.newContext(), resident.Partition, []byte("refused"), nil); !errors.Is(err, client.ErrRetryable) {
+	if err := c.newClient(client.WithoutRetries()).Put(c.newContext(), resident.Partition, []byte("refused"),
+		nil); !errors.Is(err, client.ErrRetryable) {
 		t.Fatalf("a write to a full disk returned %v; expected a retryable refusal", err)
 	}
 	c.checkModel(resident, destinationGroup)
@@ -96,7 +105,9 @@ func TestMovePausesBeforeDiskFills(t *testing.T) {
 	c.waitForCleanUp(destinationGroup, 1)
 	c.setFaults(faultinject.Faults{}, listFounders(destinationGroup)...)
 	c.waitUntil(func() error {
-		_, err := c.admin.StartMove(c.newContext(), &bulkmoverpb.StartMoveRequest{Partition: model.Partition, DestinationGroup: destinationGroup, DryRun: true})
+		_, err := c.admin.StartMove(c.newContext(), &bulkmoverpb.StartMoveRequest{
+			Partition: model.Partition, DestinationGroup: destinationGroup, DryRun: true,
+		})
 		return err
 	})
 
@@ -121,10 +132,12 @@ func TestFailedLogSyncStopsTheReplica(t *testing.T) {
 	id := c.startSlowMove(model.Partition, destinationGroup)
 	for _, failed := range []uint64{c.getLeader(sourceGroup), c.getFollower(destinationGroup)} {
 		c.allowedExits.Store(failed, true)
-		c.requireNoError(faultinject.WriteFaults(c.getNode(failed).FaultFile, faultinject.Faults{DataDirectory: c.getNode(failed).DataDirectory, FailNextSync: "log"}))
+		c.requireNoError(faultinject.WriteFaults(c.getNode(failed).FaultFile,
+			faultinject.Faults{DataDirectory: c.getNode(failed).DataDirectory, FailNextSync: "log"}))
 		c.waitUntilExited(failed)
 		output := c.readNodeLog(failed)
-		if count := c.getFaultStatus(failed).FailedSyncCount; count != 1 || !strings.Contains(output, "input/output error") || strings.Contains(output, "panic") {
+		if count := c.getFaultStatus(failed).FailedSyncCount; count != 1 ||
+			!strings.Contains(output, "input/output error") || strings.Contains(output, "panic") {
 			t.Fatalf("node %d exited after %d failed syncs; expected 1, and a log that names the cause", failed, count)
 		}
 		c.waitForCopiedBytes(id, c.getMove(id).Progress.CopiedBytes+2*chunkBytes)
@@ -156,7 +169,8 @@ func TestMissingAndCorruptStagedFilesAreFetchedAgain(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
-			model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident", destinationGroup, partitionBytes/6)
+			model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident",
+				destinationGroup, partitionBytes/6)
 			stopTraffic, stopResidentTraffic := c.startTraffic(model), c.startTraffic(resident)
 			id := c.startSlowMove(model.Partition, destinationGroup)
 			// Cut off from its group, the follower stages the source's files and learns of no command.
@@ -175,12 +189,14 @@ func TestMissingAndCorruptStagedFilesAreFetchedAgain(t *testing.T) {
 						unapplied = append(unapplied, path)
 					}
 				}
-				return checkCondition(len(unapplied) >= 6, "node %d has staged %d files since it was cut off", follower, len(unapplied))
+				return checkCondition(len(unapplied) >= 6, "node %d has staged %d files since it was cut off",
+					follower, len(unapplied))
 			})
 			if isRestarted {
 				c.applyToNodes(c.KillNode, follower)
 			}
-			// Each kind of damage has two files, because the mover may discard a staged chunk and export its range again.
+			// Each kind of damage has two files, because the mover may discard a staged chunk and export its range
+			// again.
 			for _, index := range []int{0, 3} {
 				c.requireNoError(os.Remove(unapplied[index]))
 				c.requireNoError(os.Truncate(unapplied[index+1], chunkBytes/2))
@@ -197,7 +213,8 @@ func TestMissingAndCorruptStagedFilesAreFetchedAgain(t *testing.T) {
 			c.checkPartition(resident, destinationGroup)
 			// A file is a little smaller than chunkBytes, so this takes five files.
 			if repairBytes := c.getReplicaStatus(follower).Node.ReceivedRepairBytes; repairBytes < 4*chunkBytes {
-				t.Errorf("node %d fetched %d bytes for the 6 damaged files in %s", follower, repairBytes, filepath.Dir(unapplied[0]))
+				t.Errorf("node %d fetched %d bytes for the 6 damaged files in %s",
+					follower, repairBytes, filepath.Dir(unapplied[0]))
 			}
 		})
 	}
@@ -251,7 +268,8 @@ func TestFollowerWithFullDiskRestartsAndStaysUp(t *testing.T) {
 	writer := c.newClient(client.WithoutRetries())
 	c.waitUntil(func() error {
 		err := writer.Delete(c.newContext(), model.Partition, []byte("absent"))
-		return checkCondition(errors.Is(err, client.ErrRetryable) && strings.Contains(err.Error(), "free disk space"), "a write returned %v", err)
+		return checkCondition(errors.Is(err, client.ErrRetryable) && strings.Contains(err.Error(), "free disk space"),
+			"a write returned %v", err)
 	})
 	requireFullDisk()
 
@@ -275,7 +293,9 @@ func TestReplicasOnOneFileSystemShareItsSpace(t *testing.T) {
 			return err
 		}
 		nodeBytes := c.getGroupStatus(destinationGroup).Nodes[0].AvailableDiskBytes
-		return checkCondition(move.AvailableDiskBytes < nodeBytes*2/5 && move.RequiredDiskBytes >= move.Progress.TotalBytes,
-			"the dry run is {%v}; expected a third of the %d available bytes, and a need of the whole size", move, nodeBytes)
+		return checkCondition(move.AvailableDiskBytes < nodeBytes*2/5 &&
+			move.RequiredDiskBytes >= move.Progress.TotalBytes,
+			"the dry run is {%v}; expected a third of the %d available bytes, and a need of the whole size",
+			move, nodeBytes)
 	})
 }

@@ -103,12 +103,14 @@ func TestDivergentLeaderIsRepairedUnderWrites(t *testing.T) {
 		c.applyToNodes(c.StartNode, divergent)
 		c.waitUntilCurrent(sourceGroup)
 		peer := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(sourceGroup)))
-		if _, err := peer.TransferLeader(c.newContext(), &bulkmoverpb.TransferLeaderRequest{NodeId: divergent}); err != nil {
+		if _, err := peer.TransferLeader(c.newContext(),
+			&bulkmoverpb.TransferLeaderRequest{NodeId: divergent}); err != nil {
 			return err
 		}
 		own := c.getStoreState(divergent, records.partition)
 		other := c.getStoreState(listPeers(divergent)[0], records.partition)
-		return checkCondition(own != nil && !own.Summary.HasSameRecords(other.GetSummary()), "node %d is repaired", divergent)
+		return checkCondition(own != nil && !own.Summary.HasSameRecords(other.GetSummary()), "node %d is repaired",
+			divergent)
 	})
 	c.waitUntil(func() error {
 		records.putRandomRecords(0, 10, 1)

@@ -15,7 +15,8 @@ func TestFollowerThatCannotFlushBoundsItsLogAndIsRepaired(t *testing.T) {
 	c.requireNoError(c.client.Put(c.newContext(), "unflushed", []byte("first"), []byte("value")))
 	c.checkReplicas("unflushed", destinationGroup)
 	follower := c.getFollower(destinationGroup)
-	storeDirectory, renamed := c.listFiles(follower, "stores/*")[0], filepath.Join(c.getNode(follower).DataDirectory, "renamed")
+	storeDirectory, renamed :=
+		c.listFiles(follower, "stores/*")[0], filepath.Join(c.getNode(follower).DataDirectory, "renamed")
 	c.requireNoError(os.Rename(storeDirectory, renamed))
 	c.requireNoError(c.client.Put(c.newContext(), "unflushed", []byte("second"), []byte("value")))
 

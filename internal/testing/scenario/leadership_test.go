@@ -41,7 +41,8 @@ func (c *testCluster) waitForSlowReason(id uint64, expected string) {
 		for _, group := range status.GetGroups() {
 			for _, node := range group.Nodes {
 				if node.Id == id {
-					return checkCondition(node.SlowReason == expected, "node %d is slow for %q; expected %q", id, node.SlowReason,
+					return checkCondition(node.SlowReason == expected, "node %d is slow for %q; expected %q",
+						id, node.SlowReason,
 						expected)
 				}
 			}
@@ -86,7 +87,9 @@ func TestLeaderWhoseReadsHangHandsOver(t *testing.T) {
 			ctx, stopTraffic := context.WithCancel(t.Context())
 			stopped := make(chan error, 1)
 			go func() {
-				_, err := workload.Stream{Store: c.client, Model: model, Rate: 50, IsWrite: isWrite, IsUniform: true}.Run(ctx)
+				_, err := workload.Stream{
+					Store: c.client, Model: model, Rate: 50, IsWrite: isWrite, IsUniform: true,
+				}.Run(ctx)
 				stopped <- err
 			}()
 			c.waitForSuccessor(leader)

@@ -49,7 +49,8 @@ func TestCommitReachesACutOffDestinationLeaderThroughAFollower(t *testing.T) {
 		var release sync.WaitGroup
 		defer release.Wait()
 		release.Go(func() {
-			if _, err := c.admin.UpdateMove(t.Context(), &bulkmoverpb.UpdateMoveRequest{Id: id, HoldCutover: new(false)}); err != nil {
+			if _, err := c.admin.UpdateMove(t.Context(),
+				&bulkmoverpb.UpdateMoveRequest{Id: id, HoldCutover: new(false)}); err != nil {
 				t.Error(err)
 			}
 		})

@@ -31,7 +31,8 @@ func (c *testCluster) waitUntilWitnessed(id uint64) {
 	for _, peer := range listPeers(id) {
 		c.waitUntil(func() error {
 			witness := c.getReplicaStatus(peer).AcknowledgedStates[status.ReplicaId]
-			return checkCondition(witness.GetMatchIndex() >= status.AppliedIndex, "node %d has witness %v; expected index %d", peer, witness, status.AppliedIndex)
+			return checkCondition(witness.GetMatchIndex() >= status.AppliedIndex,
+				"node %d has witness %v; expected index %d", peer, witness, status.AppliedIndex)
 		})
 	}
 }
@@ -42,7 +43,8 @@ func TestNodeWithLostStateRejoins(t *testing.T) {
 	for _, loss := range []string{"empty disk", "old disk"} {
 		t.Run(loss, func(t *testing.T) {
 			c := startCluster(t)
-			model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident", destinationGroup, partitionBytes/6)
+			model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident",
+				destinationGroup, partitionBytes/6)
 			restoreDisks := map[uint64]func(){}
 			for _, group := range allGroups {
 				restoreDisks[group] = c.backUpDisk(listFounders(group)[0])
@@ -144,7 +146,8 @@ func TestCorruptTableIsNeverServedAndIsRepaired(t *testing.T) {
 	c.checkModel(model, sourceGroup)
 	c.waitUntil(func() error {
 		repairBytes := c.getReplicaStatus(damaged).Node.ReceivedRepairBytes
-		return checkCondition(repairBytes > partitionBytes*9/10, "node %d has received %d bytes for its repair", damaged, repairBytes)
+		return checkCondition(repairBytes > partitionBytes*9/10, "node %d has received %d bytes for its repair",
+			damaged, repairBytes)
 	})
 	c.checkReplicas(model.Partition, sourceGroup)
 }

@@ -19,7 +19,8 @@ var allGroups = []uint64{destinationGroup, sourceGroup, controlGroup}
 // completes the move and checks both partitions.
 func (c *testCluster) runDuringMove(operate func()) {
 	c.t.Helper()
-	model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident", destinationGroup, partitionBytes/6)
+	model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident",
+		destinationGroup, partitionBytes/6)
 	stopTraffic, stopResidentTraffic := c.startTraffic(model), c.startTraffic(resident)
 	id := c.startSlowMove(model.Partition, destinationGroup)
 	operate()
@@ -34,7 +35,8 @@ func (c *testCluster) waitUntilRemoved(group, id uint64) {
 	c.t.Helper()
 	c.waitUntil(func() error {
 		nodes := c.getGroupStatus(group).Nodes
-		return checkCondition(!slices.ContainsFunc(nodes, func(node *bulkmoverpb.NodeStatus) bool { return node.Id == id }), "group %d has nodes %v", group, nodes)
+		return checkCondition(!slices.ContainsFunc(nodes,
+			func(node *bulkmoverpb.NodeStatus) bool { return node.Id == id }), "group %d has nodes %v", group, nodes)
 	})
 }
 
@@ -112,7 +114,8 @@ func TestRollingRestartHandsOverLeadership(t *testing.T) {
 				c.applyToNodes(c.TerminateNode, leader)
 				// Only a handover lets the former leader itself log its successor.
 				lines := strings.Split(c.readNodeLog(leader), `msg="leader changed"`)
-				if last := lines[len(lines)-1]; strings.Contains(last, fmt.Sprintf("leader=%d ", leader)) || strings.Contains(last, "leader=0 ") {
+				if last := lines[len(lines)-1]; strings.Contains(last, fmt.Sprintf("leader=%d ", leader)) ||
+					strings.Contains(last, "leader=0 ") {
 					t.Errorf("node %d stopped without a successor: %s", leader, last)
 				}
 				c.applyToNodes(c.StartNode, leader)
@@ -149,7 +152,8 @@ func TestTrafficAndMoveContinueWithoutControlGroup(t *testing.T) {
 	checkActivated := func() error {
 		leader := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(destinationGroup)))
 		report, err := leader.WatchStore(c.newContext(), &clusterpb.WatchStoreRequest{Partition: model.Partition})
-		return checkCondition(report.GetPartition().GetState() == catalog.Serving, "the destination has record %v (error: %v)", report.GetPartition(), err)
+		return checkCondition(report.GetPartition().GetState() == catalog.Serving,
+			"the destination has record %v (error: %v)", report.GetPartition(), err)
 	}
 	if checkActivated() == nil {
 		t.Fatal("the move ended before the control group was killed")

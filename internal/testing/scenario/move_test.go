@@ -23,7 +23,8 @@ const (
 // startMove returns the ID of the move. options may be nil.
 func (c *testCluster) startMove(name string, group uint64, options *bulkmoverpb.MoveOptions) uint64 {
 	c.t.Helper()
-	move, err := c.admin.StartMove(c.newContext(), &bulkmoverpb.StartMoveRequest{Partition: name, DestinationGroup: group, Options: options})
+	move, err := c.admin.StartMove(c.newContext(),
+		&bulkmoverpb.StartMoveRequest{Partition: name, DestinationGroup: group, Options: options})
 	c.requireNoError(err)
 	return move.Id
 }
@@ -53,7 +54,9 @@ func (c *testCluster) updateMove(request *bulkmoverpb.UpdateMoveRequest) {
 // releaseMove lifts a move's pause, rate limit and cutover hold.
 func (c *testCluster) releaseMove(id uint64) {
 	c.t.Helper()
-	c.updateMove(&bulkmoverpb.UpdateMoveRequest{Id: id, Paused: new(false), MaxRate: new(uint64(0)), HoldCutover: new(false)})
+	c.updateMove(&bulkmoverpb.UpdateMoveRequest{
+		Id: id, Paused: new(false), MaxRate: new(uint64(0)), HoldCutover: new(false),
+	})
 }
 
 func (c *testCluster) finishMove(id uint64) {
@@ -83,7 +86,9 @@ func (c *testCluster) getMove(id uint64) *bulkmoverpb.Move {
 }
 
 // waitForProgress polls a move until isReached, and fails if the move ends first.
-func (c *testCluster) waitForProgress(id uint64, description string, isReached func(*bulkmoverpb.MoveProgress) bool) (progress *bulkmoverpb.MoveProgress) {
+func (c *testCluster) waitForProgress(
+	id uint64, description string, isReached func(*bulkmoverpb.MoveProgress) bool,
+) (progress *bulkmoverpb.MoveProgress) {
 	c.t.Helper()
 	c.waitUntil(func() error {
 		move := c.getMove(id)
@@ -99,19 +104,22 @@ func (c *testCluster) waitForProgress(id uint64, description string, isReached f
 
 func (c *testCluster) waitForState(id uint64, state bulkmoverpb.MoveState) *bulkmoverpb.MoveProgress {
 	c.t.Helper()
-	return c.waitForProgress(id, state.String(), func(progress *bulkmoverpb.MoveProgress) bool { return progress.State == state })
+	return c.waitForProgress(id, state.String(),
+		func(progress *bulkmoverpb.MoveProgress) bool { return progress.State == state })
 }
 
 func (c *testCluster) waitForCopiedBytes(id, byteCount uint64) *bulkmoverpb.MoveProgress {
 	c.t.Helper()
-	return c.waitForProgress(id, strconv.FormatUint(byteCount, 10)+" copied bytes", func(progress *bulkmoverpb.MoveProgress) bool {
-		return progress.CopiedBytes >= byteCount
-	})
+	return c.waitForProgress(id, strconv.FormatUint(byteCount, 10)+" copied bytes",
+		func(progress *bulkmoverpb.MoveProgress) bool {
+			return progress.CopiedBytes >= byteCount
+		})
 }
 
 func (c *testCluster) waitForCompletion(id uint64) {
 	c.t.Helper()
-	if progress := c.waitForState(id, stateCompleted); progress.SourceDigest == "" || progress.SourceDigest != progress.DestinationDigest {
+	if progress := c.waitForState(id, stateCompleted); progress.SourceDigest == "" ||
+		progress.SourceDigest != progress.DestinationDigest {
 		c.t.Fatalf("move %d completed without equal digests: %v", id, progress)
 	}
 }
@@ -133,7 +141,8 @@ func (c *testCluster) waitForCleanUp(group uint64, storeCount int) {
 				return len(c.listFiles(id, "stores/"+filepath.Base(filepath.Dir(path)))) > 0
 			})
 			return checkCondition(len(stores) == storeCount && len(orphans) == 0,
-				"node %d has stores %v and %d staged files of other stores; expected %d stores", id, stores, len(orphans), storeCount)
+				"node %d has stores %v and %d staged files of other stores; expected %d stores",
+				id, stores, len(orphans), storeCount)
 		})
 	}
 }

@@ -16,7 +16,8 @@ func TestSmallScansAndBatchesAreMultiplexedAndLargeOnesStillSucceed(t *testing.T
 	const name = "graph"
 	c.createPartition(name, sourceGroup)
 	ctx, routed := c.newContext(), c.newClient()
-	smallKey, largeKey, largeValue := []byte("small"), []byte("large"), bytes.Repeat([]byte("v"), multiplex.MaxPayloadBytes+1)
+	smallKey, largeKey, largeValue :=
+		[]byte("small"), []byte("large"), bytes.Repeat([]byte("v"), multiplex.MaxPayloadBytes+1)
 	c.requireNoError(routed.Put(ctx, name, largeKey, largeValue))
 
 	stream, err := bulkmoverpb.NewKVClient(c.getConnection(c.getLeader(sourceGroup))).Multiplex(ctx)
@@ -26,7 +27,9 @@ func TestSmallScansAndBatchesAreMultiplexedAndLargeOnesStillSucceed(t *testing.T
 		t.Helper()
 		encoded, err := proto.Marshal(request)
 		c.requireNoError(err)
-		c.requireNoError(stream.Send(&bulkmoverpb.CallBatch{Calls: []*bulkmoverpb.CallBatch_Call{{Method: method, Request: encoded}}}))
+		c.requireNoError(stream.Send(&bulkmoverpb.CallBatch{
+			Calls: []*bulkmoverpb.CallBatch_Call{{Method: method, Request: encoded}},
+		}))
 		batch, err := stream.Recv()
 		c.requireNoError(err)
 		if len(batch.Results[0].Status) > 0 {
@@ -36,12 +39,15 @@ func TestSmallScansAndBatchesAreMultiplexedAndLargeOnesStillSucceed(t *testing.T
 		return !batch.Results[0].RequiresUnary
 	}
 
-	batch := &bulkmoverpb.BatchRequest{Partition: name, Mutations: []*bulkmoverpb.Mutation{{Key: smallKey, Value: []byte("value")}}}
+	batch := &bulkmoverpb.BatchRequest{
+		Partition: name, Mutations: []*bulkmoverpb.Mutation{{Key: smallKey, Value: []byte("value")}},
+	}
 	if !invoke(bulkmoverpb.CallBatch_Call_METHOD_BATCH, batch, &bulkmoverpb.WriteResponse{}) {
 		t.Fatal("a batch of one key was not multiplexed")
 	}
 	for keyIndex := range multiplex.MaxCallKeys {
-		batch.Mutations = append(batch.Mutations, &bulkmoverpb.Mutation{Key: fmt.Appendf(smallKey[:5:5], "%d", keyIndex)})
+		batch.Mutations = append(batch.Mutations,
+			&bulkmoverpb.Mutation{Key: fmt.Appendf(smallKey[:5:5], "%d", keyIndex)})
 	}
 	if invoke(bulkmoverpb.CallBatch_Call_METHOD_BATCH, batch, &bulkmoverpb.WriteResponse{}) {
 		t.Errorf("a batch of %d keys was multiplexed", len(batch.Mutations))
@@ -63,7 +69,8 @@ func TestSmallScansAndBatchesAreMultiplexedAndLargeOnesStillSucceed(t *testing.T
 		c.requireNoError(err)
 		results, err := routed.MultiGet(ctx, name, multiGet.Keys)
 		c.requireNoError(err)
-		if len(routedPage.Records) != 1 || !bytes.Equal(routedPage.Records[0].Value, read.value) || !bytes.Equal(results[0].Value, read.value) {
+		if len(routedPage.Records) != 1 || !bytes.Equal(routedPage.Records[0].Value, read.value) ||
+			!bytes.Equal(results[0].Value, read.value) {
 			t.Fatalf("the client read %d records or another value for key %q", len(routedPage.Records), read.key)
 		}
 		if read.isSmall && (!proto.Equal(page, routedPage) || !proto.Equal(values.Results[0], results[0])) {

@@ -232,7 +232,8 @@ func TestRestoredGroupIsFencedUntilAccepted(t *testing.T) {
 	moved.putRecord("key", "old")
 	resident.putRecord("key", "old")
 	restoreGroup := c.backUpGroup(sourceGroup)
-	if _, err := c.admin.AcceptRestore(c.newContext(), &bulkmoverpb.AcceptRestoreRequest{Group: sourceGroup}); err == nil {
+	if _, err := c.admin.AcceptRestore(c.newContext(),
+		&bulkmoverpb.AcceptRestoreRequest{Group: sourceGroup}); err == nil {
 		t.Fatal("the restore of a group that has a leader was accepted")
 	}
 	// No poll needs to follow the move.

@@ -31,7 +31,9 @@ func TestMoveCompletesUnderOverwrites(t *testing.T) {
 	var writer sync.WaitGroup
 	t.Cleanup(writer.Wait)
 	writer.Go(func() {
-		stream := workload.Stream{Store: c.client, Model: model, Seed: 2, IsWrite: true, IsUniform: true, Rate: overwritesPerSecond}
+		stream := workload.Stream{
+			Store: c.client, Model: model, Seed: 2, IsWrite: true, IsUniform: true, Rate: overwritesPerSecond,
+		}
 		if _, err := stream.Run(ctx); err != nil {
 			t.Error(err)
 		}
@@ -58,7 +60,8 @@ func TestMoveThroughTheLog(t *testing.T) {
 			id := c.startReadyMove("p", destinationGroup)
 			for _, nodeID := range listFounders(destinationGroup) {
 				if logBytes := c.getReplicaStatus(nodeID).Node.LogBytes; logBytes < partitionBytes*3/4 {
-					t.Errorf("the log of node %d has %d bytes, expected the %d of the partition", nodeID, logBytes, partitionBytes)
+					t.Errorf("the log of node %d has %d bytes, expected the %d of the partition",
+						nodeID, logBytes, partitionBytes)
 				}
 			}
 			// The replica has flushed nothing, so it replays the chunks.

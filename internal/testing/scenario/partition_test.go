@@ -45,7 +45,9 @@ func (c *testCluster) loadPartition(name string, group, byteCount uint64) *workl
 	return c.loadShapedPartition(name, group, workload.ShapeBlobs, byteCount)
 }
 
-func (c *testCluster) loadShapedPartition(name string, group uint64, shape workload.Shape, byteCount uint64) *workload.Model {
+func (c *testCluster) loadShapedPartition(
+	name string, group uint64, shape workload.Shape, byteCount uint64,
+) *workload.Model {
 	c.t.Helper()
 	c.createPartition(name, group)
 	dataset, err := workload.NewDataset(name, shape, xxh3.HashString(name), byteCount)
@@ -73,7 +75,8 @@ func (c *testCluster) startTraffic(model *workload.Model) (stopTraffic func() ti
 	})
 	workers.Go(func() {
 		recorded = history.Record(ctx, c.client, history.Config{
-			Partition: model.Partition, KeyPrefix: historyKeyPrefix + startedAt.Format("150405.000/"), Seed: seed, WorkerCount: 3,
+			Partition: model.Partition, KeyPrefix: historyKeyPrefix + startedAt.Format("150405.000/"),
+			Seed: seed, WorkerCount: 3,
 		})
 	})
 	writes.waitForWrite(c)
@@ -110,7 +113,8 @@ func (s *countingStore) waitForWrite(c *testCluster) {
 	c.t.Helper()
 	sentCount := s.sentCount.Load()
 	c.waitUntil(func() error {
-		return checkCondition(s.latestAcknowledged.Load() > sentCount, "no write after number %d was acknowledged", sentCount)
+		return checkCondition(s.latestAcknowledged.Load() > sentCount, "no write after number %d was acknowledged",
+			sentCount)
 	})
 }
 
@@ -200,7 +204,8 @@ func (s *recordSet) checkScan() {
 	for record, err := range c.client.ScanAll(c.newContext(), &bulkmoverpb.ScanRequest{Partition: s.partition}) {
 		c.requireNoError(err)
 		if len(keys) == 0 || string(record.Key) != keys[0] || string(record.Value) != s.values[keys[0]] {
-			c.t.Fatalf("partition %q returned key %.40q with value %.40q; expected key %.40q", s.partition, record.Key, record.Value, keys[:min(1, len(keys))])
+			c.t.Fatalf("partition %q returned key %.40q with value %.40q; expected key %.40q",
+				s.partition, record.Key, record.Value, keys[:min(1, len(keys))])
 		}
 		keys = keys[1:]
 	}
@@ -234,5 +239,7 @@ func (s *recordSet) putRandomRecords(start, end, stride int) {
 }
 
 func (s *recordSet) deleteRecords(start, end, stride int) {
-	s.applyToRange(start, end, stride, func(key []byte) *bulkmoverpb.Mutation { return &bulkmoverpb.Mutation{Key: key, Delete: true} })
+	s.applyToRange(start, end, stride, func(key []byte) *bulkmoverpb.Mutation {
+		return &bulkmoverpb.Mutation{Key: key, Delete: true}
+	})
 }

@@ -59,7 +59,8 @@ func TestNodeSurvivesClosedStandardErrorAndIsRestartedAfterCrash(t *testing.T) {
 		c.requireNoError(command.Process.Signal(signal))
 		exitError := command.Wait()
 		if actual := isRestartedByUnit(t, command.ProcessState.Sys().(syscall.WaitStatus)); actual != expected {
-			t.Errorf("after signal %q the node ended with %v; restarted is %v, expected %v", signal, exitError, actual, expected)
+			t.Errorf("after signal %q the node ended with %v; restarted is %v, expected %v",
+				signal, exitError, actual, expected)
 		}
 	}
 }

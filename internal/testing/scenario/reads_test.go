@@ -34,8 +34,10 @@ func TestNoReplicaServesHalfMovedPartition(t *testing.T) {
 	// checkNode returns an error unless node answers with the current records or refuses as retryable.
 	checkNode := func(node bulkmoverpb.KVClient, group uint64) error {
 		ctx, minCounter := newDirectContext(t.Context()), acknowledgedCounter.Load()
-		counter, getError := node.Get(ctx, &bulkmoverpb.GetRequest{Partition: records.partition, Key: []byte(counterKey)})
-		if actual, err := strconv.ParseInt(string(counter.GetValue()), 10, 64); getError == nil && (err != nil || actual < minCounter) {
+		counter, getError := node.Get(ctx,
+			&bulkmoverpb.GetRequest{Partition: records.partition, Key: []byte(counterKey)})
+		if actual, err := strconv.ParseInt(string(counter.GetValue()), 10, 64); getError == nil &&
+			(err != nil || actual < minCounter) {
 			return fmt.Errorf("the counter is %q after %d was acknowledged", counter.GetValue(), minCounter)
 		}
 		page, scanError := node.Scan(ctx, &bulkmoverpb.ScanRequest{Partition: records.partition})
@@ -71,7 +73,8 @@ func TestNoReplicaServesHalfMovedPartition(t *testing.T) {
 	workers.Go(func() {
 		for expected := int64(0); ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
 			// A swap with an unknown outcome cannot lower the counter later, as a put could.
-			_, err := c.client.CompareAndSwap(ctx, records.partition, []byte(counterKey), fmt.Append(nil, expected), fmt.Append(nil, expected+1))
+			_, err := c.client.CompareAndSwap(ctx, records.partition, []byte(counterKey), fmt.Append(nil, expected),
+				fmt.Append(nil, expected+1))
 			if err == nil {
 				expected++
 				acknowledgedCounter.Store(expected)
@@ -96,8 +99,10 @@ func TestNoReplicaServesHalfMovedPartition(t *testing.T) {
 	c.waitForCleanUp(destinationGroup, 0)
 	cancel()
 	workers.Wait()
-	if answerCounts[sourceGroup].Load() == 0 || refusalCount.Load() == 0 || c.getFaultStatus(delayed).StalledTransferCount == 0 {
-		t.Errorf("the source gave %d answers, all nodes %d refusals, and node %d has fault status %+v; expected some of each",
+	if answerCounts[sourceGroup].Load() == 0 || refusalCount.Load() == 0 ||
+		c.getFaultStatus(delayed).StalledTransferCount == 0 {
+		t.Errorf("the source gave %d answers, all nodes %d refusals, and node %d has fault status %+v; "+
+			"expected some of each",
 			answerCounts[sourceGroup].Load(), refusalCount.Load(), delayed, c.getFaultStatus(delayed))
 	}
 }
@@ -111,15 +116,18 @@ func TestDeposedLeaderGivesNoStaleRead(t *testing.T) {
 	checkDeposedLeader := func(group uint64, replaceValue func()) {
 		leader := c.getLeader(group)
 		node := bulkmoverpb.NewKVClient(c.getConnection(leader))
-		c.isolateNode(leader, slices.Concat(listFounders(controlGroup), listFounders(sourceGroup), listFounders(destinationGroup)))
+		c.isolateNode(leader,
+			slices.Concat(listFounders(controlGroup), listFounders(sourceGroup), listFounders(destinationGroup)))
 		c.applyToNodes(c.PauseNode, leader)
 		replaceValue()
 		ctx, results := newDirectContext(c.newContext()), make(chan error)
 		const readCount = 16
 		for range readCount {
 			go func() {
-				response, err := node.Get(ctx, &bulkmoverpb.GetRequest{Partition: records.partition, Key: []byte("key")})
-				results <- checkCondition(bulkmoverpb.GetRefusal(err).IsRetryable(), "deposed leader %d returned %v with error %v; expected a refusal", leader, response, err)
+				response, err := node.Get(ctx,
+					&bulkmoverpb.GetRequest{Partition: records.partition, Key: []byte("key")})
+				results <- checkCondition(bulkmoverpb.GetRefusal(err).IsRetryable(),
+					"deposed leader %d returned %v with error %v; expected a refusal", leader, response, err)
 			}()
 		}
 		time.Sleep(pollInterval) // Lets the requests reach the socket; a later one is checked all the same.

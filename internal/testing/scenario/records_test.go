@@ -21,7 +21,9 @@ func TestRecordsAtTheLimitsAreMoved(t *testing.T) {
 	records.putRecord("empty", "")
 	records.putRecord("largest", string(records.newRandomValue(bulkmoverpb.MaxValueBytes)))
 	neighbours := map[*recordSet]uint64{}
-	for name, group := range map[string]uint64{"o": sourceGroup, "p/": sourceGroup, "o\x7f": destinationGroup, "p0": destinationGroup} {
+	for name, group := range map[string]uint64{
+		"o": sourceGroup, "p/": sourceGroup, "o\x7f": destinationGroup, "p0": destinationGroup,
+	} {
 		neighbour := c.newRecordSet(name, group)
 		neighbour.putRecord("a", name)
 		neighbour.putRecord("only in a neighbour", name)

@@ -20,7 +20,8 @@ import (
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-var repairMegabytes = flag.Uint64("repair-megabytes", 20, "how much of a move the follower misses in TestFollowerReceivesOnlyWhatItMissed")
+var repairMegabytes = flag.Uint64("repair-megabytes", 20,
+	"how much of a move the follower misses in TestFollowerReceivesOnlyWhatItMissed")
 
 // The limits on a node's resources do not depend on the size of a repair.
 const (
@@ -37,7 +38,8 @@ const (
 type resourcePeaks struct{ logBytes, stagingBytes, rssBytes uint64 }
 
 func (p resourcePeaks) String() string {
-	return fmt.Sprintf("peak log %.1f MB, staging %.1f MB, RSS %.0f MB", float64(p.logBytes)/1e6, float64(p.stagingBytes)/1e6, float64(p.rssBytes)/1e6)
+	return fmt.Sprintf("peak log %.1f MB, staging %.1f MB, RSS %.0f MB",
+		float64(p.logBytes)/1e6, float64(p.stagingBytes)/1e6, float64(p.rssBytes)/1e6)
 }
 
 // readRSSBytes returns 0 if the process has exited or the system has no /proc.
@@ -58,11 +60,13 @@ func (c *testCluster) sampleResources(retentionBytes uint64) (checkPeaks func(ph
 		ctx, cancel := context.WithTimeout(c.t.Context(), statusTimeout)
 		defer cancel()
 		// A node that is down adds nothing.
-		status, _ := clustergrpc.NewPeerClient(c.getConnection(id)).ExchangeStatus(ctx, &clusterpb.ReplicaStatus{Group: destinationGroup})
+		status, _ := clustergrpc.NewPeerClient(c.getConnection(id)).ExchangeStatus(ctx,
+			&clusterpb.ReplicaStatus{Group: destinationGroup})
 		mutex.Lock()
 		defer mutex.Unlock()
 		peaks = resourcePeaks{
-			max(peaks.logBytes, status.GetNode().GetLogBytes()), max(peaks.stagingBytes, status.GetNode().GetStagingBytes()),
+			max(peaks.logBytes, status.GetNode().GetLogBytes()),
+			max(peaks.stagingBytes, status.GetNode().GetStagingBytes()),
 			max(peaks.rssBytes, readRSSBytes(c.getNode(id).PID)),
 		}
 	}
@@ -80,7 +84,8 @@ func (c *testCluster) sampleResources(retentionBytes uint64) (checkPeaks func(ph
 		defer mutex.Unlock()
 		c.t.Logf("%s: %v", phase, peaks)
 		limits := resourcePeaks{maxLogRetentionCount*retentionBytes + maxInFlightLogBytes, maxStagingBytes, maxRSSBytes}
-		if peaks.logBytes > limits.logBytes || peaks.stagingBytes > limits.stagingBytes || peaks.rssBytes > limits.rssBytes {
+		if peaks.logBytes > limits.logBytes || peaks.stagingBytes > limits.stagingBytes ||
+			peaks.rssBytes > limits.rssBytes {
 			c.t.Errorf("%s: the limits are %v", phase, limits)
 		}
 		peaks = resourcePeaks{}
@@ -106,7 +111,8 @@ func (c *testCluster) overflowLog(follower, retentionBytes uint64) *workload.Mod
 func (c *testCluster) requireSnapshot(id uint64) {
 	c.t.Helper()
 	c.waitUntil(func() error {
-		return checkCondition(strings.Contains(c.readNodeLog(id), "restored a catalog snapshot"), "the log was not truncated past node %d", id)
+		return checkCondition(strings.Contains(c.readNodeLog(id), "restored a catalog snapshot"),
+			"the log was not truncated past node %d", id)
 	})
 }
 
@@ -122,13 +128,15 @@ func TestFollowerReceivesOnlyWhatItMissed(t *testing.T) {
 				"--log-retention", strconv.FormatUint(retentionBytes, 10))
 			model := c.loadPartition("moving", sourceGroup, heldBytes+missedMoveBytes)
 			resident := c.loadPartition("resident", destinationGroup, min(heldBytes, 256<<20))
-			id := c.startMove(model.Partition, destinationGroup, &bulkmoverpb.MoveOptions{MaxRate: heldBytes, HoldCutover: true})
+			id := c.startMove(model.Partition, destinationGroup,
+				&bulkmoverpb.MoveOptions{MaxRate: heldBytes, HoldCutover: true})
 			c.waitForCopiedBytes(id, heldBytes*3/4)
 			c.updateMove(&bulkmoverpb.UpdateMoveRequest{Id: id, Paused: new(true)})
 			c.waitForState(id, statePaused)
 			c.waitUntilCurrent(destinationGroup)
 			follower := c.getFollower(destinationGroup)
-			report, err := clustergrpc.NewPeerClient(c.getConnection(follower)).WatchStore(c.newContext(), &clusterpb.WatchStoreRequest{Partition: model.Partition})
+			report, err := clustergrpc.NewPeerClient(c.getConnection(follower)).WatchStore(c.newContext(),
+				&clusterpb.WatchStoreRequest{Partition: model.Partition})
 			c.requireNoError(err)
 			c.applyToNodes(c.KillNode, follower)
 
@@ -140,20 +148,23 @@ func TestFollowerReceivesOnlyWhatItMissed(t *testing.T) {
 			created := c.overflowLog(follower, retentionBytes)
 			checkPeaks("follower down")
 			changedBytes := (c.getPartition(resident.Partition).Version - residentVersion) * valueBytes
-			missedBytes := c.getPartition(model.Partition).LogicalBytes - report.CopiedBytes + c.getPartition(created.Partition).LogicalBytes + changedBytes
+			missedBytes := c.getPartition(model.Partition).LogicalBytes - report.CopiedBytes +
+				c.getPartition(created.Partition).LogicalBytes + changedBytes
 
 			// earlierBytes were received by the follower's killed processes.
 			var earlierBytes uint64
 			waitForShare := func(quarterCount uint64) {
 				c.waitUntil(func() error {
 					receivedBytes := earlierBytes + c.getReceivedBytes(follower)
-					return checkCondition(receivedBytes >= missedMoveBytes*quarterCount/4, "node %d has received %d bytes", follower, receivedBytes)
+					return checkCondition(receivedBytes >= missedMoveBytes*quarterCount/4,
+						"node %d has received %d bytes", follower, receivedBytes)
 				})
 				checkPeaks(fmt.Sprintf("repair quarter %d", quarterCount))
 			}
 			requireUnfinished := func() {
 				if receivedBytes := earlierBytes + c.getReceivedBytes(follower); receivedBytes >= missedMoveBytes {
-					t.Fatalf("the interruption came after the repair: node %d had received %d bytes", follower, receivedBytes)
+					t.Fatalf("the interruption came after the repair: node %d had received %d bytes",
+						follower, receivedBytes)
 				}
 			}
 			if isInterrupted {
@@ -185,7 +196,8 @@ func TestFollowerReceivesOnlyWhatItMissed(t *testing.T) {
 			elapsed, receivedBytes := time.Since(startedAt), earlierBytes+c.getReceivedBytes(follower)
 			checkPeaks("repair quarter 4")
 			ratio := float64(receivedBytes) / float64(missedBytes)
-			t.Logf("missed %d bytes, received %d bytes (%.3f times) in %.1f s, %.0f MB/s", missedBytes, receivedBytes, ratio, elapsed.Seconds(), float64(receivedBytes)/1e6/elapsed.Seconds())
+			t.Logf("missed %d bytes, received %d bytes (%.3f times) in %.1f s, %.0f MB/s",
+				missedBytes, receivedBytes, ratio, elapsed.Seconds(), float64(receivedBytes)/1e6/elapsed.Seconds())
 			if ratio > maxRepairRatio {
 				t.Errorf("node %d received %.3f times what it missed; the limit is %v", follower, ratio, maxRepairRatio)
 			}
@@ -234,7 +246,9 @@ func TestStalledFollowerBlocksNoMoveAndPinsNoLog(t *testing.T) {
 		c.waitForCompletion(id)
 	}
 	checkPeaks("follower stuck")
-	if c.getFaultStatus(follower).SlowedDiskOperationCount == 0 || !slices.ContainsFunc(c.getGroupStatus(destinationGroup).Nodes, func(node *bulkmoverpb.NodeStatus) bool { return !node.Current }) {
+	if c.getFaultStatus(follower).SlowedDiskOperationCount == 0 ||
+		!slices.ContainsFunc(c.getGroupStatus(destinationGroup).Nodes,
+			func(node *bulkmoverpb.NodeStatus) bool { return !node.Current }) {
 		t.Fatalf("node %d kept up", follower)
 	}
 	c.setFaults(faultinject.Faults{}, follower)

@@ -56,7 +56,8 @@ func TestConcurrentLargeReadsStayWithinTheMemoryLimit(t *testing.T) {
 	}
 	calls.Wait()
 	if valueTotal.Load() == 0 || refusalTotal.Load() == 0 {
-		t.Errorf("%d Gets returned the value and %d refusals named the limit; expected both", valueTotal.Load(), refusalTotal.Load())
+		t.Errorf("%d Gets returned the value and %d refusals named the limit; expected both",
+			valueTotal.Load(), refusalTotal.Load())
 	}
 	process, err := procfs.NewProc(c.getNode(leader).PID)
 	c.requireNoError(err)
@@ -67,11 +68,13 @@ func TestConcurrentLargeReadsStayWithinTheMemoryLimit(t *testing.T) {
 	}
 }
 
-// restartWithOpenFileLimit runs a node outside the cluster's control until the test ends, and fails the test if it exits.
+// restartWithOpenFileLimit runs a node outside the cluster's control until the test ends, and fails the test if it
+// exits.
 func (c *testCluster) restartWithOpenFileLimit(id uint64, limit int) {
 	c.requireNoError(c.KillNode(id))
 	script := fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit)
-	command := exec.CommandContext(c.t.Context(), "sh", append([]string{"-c", script, "sh"}, c.getNode(id).Command...)...)
+	command := exec.CommandContext(c.t.Context(),
+		"sh", append([]string{"-c", script, "sh"}, c.getNode(id).Command...)...)
 	var waiter sync.WaitGroup
 	c.t.Cleanup(waiter.Wait)
 	waiter.Go(func() {
@@ -95,7 +98,8 @@ func TestWorkPastTheOpenFileLimitIsRefused(t *testing.T) {
 	var names []string
 	for {
 		name := fmt.Sprint("resident", len(names))
-		_, err := c.admin.CreatePartition(c.newContext(), &bulkmoverpb.CreatePartitionRequest{Name: name, Group: destinationGroup})
+		_, err := c.admin.CreatePartition(c.newContext(),
+			&bulkmoverpb.CreatePartitionRequest{Name: name, Group: destinationGroup})
 		if err != nil && len(names) > 0 && strings.Contains(err.Error(), "open file limit") {
 			break
 		}

@@ -48,11 +48,14 @@ func TestLeaderKillResendsAtMostOneWindow(t *testing.T) {
 			c.waitForCompletion(id)
 			stopTraffic()
 
-			for _, node := range slices.DeleteFunc(listFounders(destinationGroup), func(id uint64) bool { return id == leader }) {
+			for _, node := range slices.DeleteFunc(listFounders(destinationGroup),
+				func(id uint64) bool { return id == leader }) {
 				receivedBytes := c.getReceivedBytes(node)
-				t.Logf("node %d received %d bytes, %.1f chunks more than without a fault", node, receivedBytes, (float64(receivedBytes)-float64(baselineBytes))/chunkBytes)
+				t.Logf("node %d received %d bytes, %.1f chunks more than without a fault",
+					node, receivedBytes, (float64(receivedBytes)-float64(baselineBytes))/chunkBytes)
 				if receivedBytes > baselineBytes+windowBytes {
-					t.Errorf("node %d received %d bytes; the limit is %d and a window of %d", node, receivedBytes, baselineBytes, windowBytes)
+					t.Errorf("node %d received %d bytes; the limit is %d and a window of %d",
+						node, receivedBytes, baselineBytes, windowBytes)
 				}
 			}
 			c.applyToNodes(c.StartNode, leader)
@@ -65,7 +68,8 @@ func TestMoveCompletesThroughRepeatedLeaderKills(t *testing.T) {
 	c := startCluster(t)
 	model := c.loadPartition("moving", sourceGroup, partitionBytes)
 	stopTraffic := c.startTraffic(model)
-	id := c.startMove(model.Partition, destinationGroup, &bulkmoverpb.MoveOptions{MaxRate: partitionBytes / 8, HoldCutover: true})
+	id := c.startMove(model.Partition, destinationGroup,
+		&bulkmoverpb.MoveOptions{MaxRate: partitionBytes / 8, HoldCutover: true})
 	const killCount = 5
 	for step := uint64(1); step <= killCount; step++ {
 		c.waitForCopiedBytes(id, step*partitionBytes/(killCount+2))
@@ -76,7 +80,8 @@ func TestMoveCompletesThroughRepeatedLeaderKills(t *testing.T) {
 	c.finishMove(id)
 	stopTraffic()
 	c.checkPartition(model, destinationGroup)
-	if receivedBytes, limit := c.getReceivedBytes(c.getLeader(destinationGroup)), uint64(partitionBytes*11/10+killCount*windowBytes); receivedBytes > limit {
+	if receivedBytes, limit := c.getReceivedBytes(c.getLeader(destinationGroup)),
+		uint64(partitionBytes*11/10+killCount*windowBytes); receivedBytes > limit {
 		t.Errorf("the destination's leader received %d bytes; the limit is %d", receivedBytes, limit)
 	}
 }
@@ -87,7 +92,8 @@ func TestMovesInEveryStateSurviveRestartOfAllNodes(t *testing.T) {
 	for _, name := range []string{"copying", "paused", "ready", "retained", "cancelled"} {
 		models[name] = c.loadPartition(name, sourceGroup, partitionBytes/3)
 	}
-	retained := c.startMove("retained", destinationGroup, &bulkmoverpb.MoveOptions{KeepSourceMs: uint64(time.Hour.Milliseconds())})
+	retained := c.startMove("retained", destinationGroup,
+		&bulkmoverpb.MoveOptions{KeepSourceMs: uint64(time.Hour.Milliseconds())})
 	c.waitForCompletion(retained)
 	ready, paused := c.startReadyMove("ready", destinationGroup), c.startSlowMove("paused", destinationGroup)
 	c.runCommand("move pause %d", paused)
@@ -135,7 +141,8 @@ func TestResumedStaleMoverHasNoEffect(t *testing.T) {
 	c.isolateNode(staleLeader, listPeers(staleLeader))
 	c.applyToNodes(c.ResumeNode, staleLeader)
 	c.waitUntil(func() error {
-		return checkCondition(c.getReplicaStatus(staleLeader).LeaderNodeId != staleLeader, "node %d still leads", staleLeader)
+		return checkCondition(c.getReplicaStatus(staleLeader).LeaderNodeId != staleLeader, "node %d still leads",
+			staleLeader)
 	})
 	c.setFaults(faultinject.Faults{}, staleLeader)
 	stopTraffic()

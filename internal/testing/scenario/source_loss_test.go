@@ -22,7 +22,8 @@ func TestCopyRestartsAfterEverySourceDiskIsReplaced(t *testing.T) {
 	stopTraffic := c.startTraffic(model)
 	for _, nodeID := range listFounders(sourceGroup) {
 		c.waitUntil(func() error {
-			return checkCondition(c.getReplicaStatus(nodeID).TruncatedIndex > 0, "node %d has not truncated its log", nodeID)
+			return checkCondition(c.getReplicaStatus(nodeID).TruncatedIndex > 0, "node %d has not truncated its log",
+				nodeID)
 		})
 	}
 	for _, nodeID := range listFounders(sourceGroup) {
@@ -86,7 +87,8 @@ func TestCompleteCopyOutlastsRebuildOfItsSource(t *testing.T) {
 	c.waitForCleanUp(destinationGroup, 0)
 }
 
-// checkSalvagedCopy requires that the destination's leader, which it restarts, can export every record of a cancelled move.
+// checkSalvagedCopy requires that the destination's leader, which it restarts, can export every record of a cancelled
+// move.
 func (c *testCluster) checkSalvagedCopy(name string) {
 	c.t.Helper()
 	leader := c.getLeader(destinationGroup)
@@ -99,7 +101,8 @@ func (c *testCluster) checkSalvagedCopy(name string) {
 	}
 	c.requireNoError(directory.ReadPartition(c.newContext(), expected, func(view *partition.View) error {
 		state := view.GetState()
-		return checkCondition(state.Summary.KeyCount > 0 && state.Summary.HasSameRecords(state.Move.ExporterSummary), "the copy is {%v}", state)
+		return checkCondition(state.Summary.KeyCount > 0 && state.Summary.HasSameRecords(state.Move.ExporterSummary),
+			"the copy is {%v}", state)
 	}))
 	c.requireNoError(directory.Close())
 	c.applyToNodes(c.StartNode, leader)

@@ -19,7 +19,8 @@ func TestLeaderInWriteStallHandsOverAndExitsOnOneSignal(t *testing.T) {
 	c.createPartition("stalled", sourceGroup)
 	c.checkReplicas("stalled", sourceGroup)
 	leader := c.getLeader(sourceGroup)
-	storeDirectory, renamed := c.listFiles(leader, "stores/*")[0], filepath.Join(c.getNode(leader).DataDirectory, "renamed")
+	storeDirectory, renamed :=
+		c.listFiles(leader, "stores/*")[0], filepath.Join(c.getNode(leader).DataDirectory, "renamed")
 	c.requireNoError(os.Rename(storeDirectory, renamed))
 	for index := range valueCount {
 		c.waitUntil(func() error {

@@ -84,7 +84,8 @@ func (f *upgradeFixture) requireUnfinishedRepair(t *testing.T) {
 	for _, directory := range directories {
 		store, err := engine.Open(directory)
 		requireNoError(t, err)
-		if state := store.GetState(); state.Repair != nil && state.Summary.KeyCount > 0 && !keyrange.IsFull(state.Coverage) {
+		if state := store.GetState(); state.Repair != nil && state.Summary.KeyCount > 0 &&
+			!keyrange.IsFull(state.Coverage) {
 			return
 		}
 	}

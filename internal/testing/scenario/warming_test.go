@@ -42,7 +42,8 @@ func TestTheNextLeaderOfAPartitionHasAWarmCache(t *testing.T) {
 			return sourceGroup
 		},
 		"leader transfer": func(c *testCluster, _ string) uint64 {
-			_, err := c.admin.TransferLeader(c.newContext(), &bulkmoverpb.TransferLeaderRequest{Group: destinationGroup})
+			_, err := c.admin.TransferLeader(c.newContext(),
+				&bulkmoverpb.TransferLeaderRequest{Group: destinationGroup})
 			c.requireNoError(err)
 			return destinationGroup
 		},
