@@ -9,9 +9,10 @@ import (
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
-// A write reads the previous record of its key, so damage can stop a store below the index of the chunks that replace
-// it. The store then reaches that index from its own log: it replays each write, except for the keys whose chunk
-// already has it. The peers' change indexes are no substitute, because their own restores empty them.
+// A restored chunk can be newer than its store: a write reads its key's previous record, so damage can stop the store
+// from applying the log while its peers advance. The store then catches up from its own log. It replays each write,
+// and skips the keys whose chunk already includes that write. It cannot fetch the changes from a peer instead,
+// because a peer's own restore empties its change index.
 //
 // The store is under repair throughout. If the replay fails or is interrupted, an ordinary repair continues.
 
@@ -55,8 +56,9 @@ func (r *Restore) ReplayWrite(write IndexedWrite) error {
 	})
 }
 
-// isReplayedConditionMet assumes that a condition on a key whose chunk has the write was met. That decides no record,
-// and FinishReplay finds out if it has made a write result wrong.
+// isReplayedConditionMet evaluates the condition of a replayed write. If the key's chunk already includes the write,
+// the earlier value is lost, and the condition is assumed to be met. No record depends on that assumption, and
+// FinishReplay detects a write result that it has made wrong.
 func (r *Restore) isReplayedConditionMet(write IndexedWrite, hasOtherMutations bool) (bool, error) {
 	condition := write.Write.GetCondition()
 	switch {
