@@ -19,9 +19,10 @@ const maxMoveReportAge = 5 * time.Minute
 func newMoveWaitCommand() *cobra.Command {
 	var untilReady bool
 	cmd := newMoveIDCommand(&cobra.Command{
-		Use:     "wait ID",
-		Short:   "Show a move's progress until it ends",
-		Long:    "Show a move's progress until it ends. The exit code is 1 if it aborts. Ctrl-C does not stop the move.",
+		Use:   "wait ID",
+		Short: "Show a move's progress until it ends",
+		Long: `Show a move's progress until it ends.
+The exit code is 1 if it aborts. Ctrl-C does not stop the move.`,
 		Example: "  bulkmover move wait 7\n  bulkmover move wait 7 --ready",
 	}, func(in *invocation, id uint64) error {
 		move, err := in.client.Admin().GetMove(in.ctx, &bulkmoverpb.MoveRequest{Id: id})

@@ -23,8 +23,8 @@ Without PARTITION, list the partitions. The node's data is not changed.
 
 The export is as of the last entry in this node's log. It lacks any later write that the group
 acknowledged without this node, and can hold writes that were never acknowledged.`,
-		Example: "  bulkmover node export /var/lib/bulkmover/node-4\n  bulkmover node export " +
-			"/var/lib/bulkmover/node-4 users > users.jsonl",
+		Example: `  bulkmover node export /var/lib/bulkmover/node-4
+  bulkmover node export /var/lib/bulkmover/node-4 users > users.jsonl`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) (err error) {
 			in := newInvocation(cmd, arguments)
@@ -33,9 +33,8 @@ acknowledged without this node, and can hold writes that were never acknowledged
 				return err
 			}
 			defer func() { err = errors.Join(err, directory.Close()) }()
-			fmt.Fprintf(in.stderr, "The log ends at term %d, index %d, and is known to be committed through index "+
-				"%d. Later writes may be missing.\n",
-				directory.LastTerm, directory.LastIndex, directory.CommitIndex)
+			fmt.Fprintf(in.stderr, "The log ends at term %d, index %d, and is known to be committed through index %d. "+
+				"Later writes may be missing.\n", directory.LastTerm, directory.LastIndex, directory.CommitIndex)
 			if len(arguments) == 2 {
 				return exportSalvagedPartition(in, directory, arguments[1])
 			}

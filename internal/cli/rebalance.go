@@ -108,8 +108,8 @@ func newRebalanceApplyCommand() *cobra.Command {
 		Short: "Run the moves of a plan",
 		Long: `Check every move of the plan in FILE, or on standard input if FILE is -, then start them and wait.
 Ctrl-C only detaches. Applying a plan again starts no move twice. The exit code is 1 if a move aborts.`,
-		Example: "  bulkmover rebalance apply plan.json --max-rate 80MB/s\n  bulkmover rebalance plan --json | " +
-			"bulkmover rebalance apply -",
+		Example: `  bulkmover rebalance apply plan.json --max-rate 80MB/s
+  bulkmover rebalance plan --json | bulkmover rebalance apply -`,
 		Args: requireArguments("FILE"),
 	}, func(in *invocation) error {
 		options, err := flags.getOptions()

@@ -96,8 +96,8 @@ func newGetCommand() *cobra.Command {
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "get PARTITION KEY",
 		Short: "Print a key's value",
-		Long: "Print a key's value and a newline. On a terminal an unprintable value is escaped.\nThe exit code " +
-			"is 1 if the key does not exist.",
+		Long: `Print a key's value and a newline. On a terminal an unprintable value is escaped.
+The exit code is 1 if the key does not exist.`,
 		Example: "  bulkmover get users alice\n  bulkmover get photos alice --raw > alice.jpg",
 		Args:    requireArguments("PARTITION", "KEY"),
 	}, func(in *invocation) error {
