@@ -23,7 +23,7 @@ const (
 
 	nodesPerGroup = 3
 	maxGroupCount = 3000
-	// firstExtraNodeID is above the ID of any founder, so that groups can be added after AddNode.
+	// firstExtraNodeID is above the ID of any initial member, so that groups can be added after AddNode.
 	firstExtraNodeID = 10001
 
 	portsPerGroup  = 10
@@ -46,8 +46,8 @@ type layoutNode struct {
 	HTTPPort int    `json:"http_port"`
 }
 
-// isFounder reports whether the node was a member of its group from the start.
-func isFounder(id uint64) bool { return id < firstExtraNodeID }
+// isInitialMember reports whether the node was a member of its group from the start.
+func isInitialMember(id uint64) bool { return id < firstExtraNodeID }
 
 func (l *layout) listEndpoints() []string {
 	var addresses []string
@@ -59,11 +59,11 @@ func (l *layout) listEndpoints() []string {
 	return addresses
 }
 
-// formatPeers returns the --peers value of self: the founders, and the extra nodes up to self.
+// formatPeers returns the --peers value of self: the initial members, and the extra nodes up to self.
 func (l *layout) formatPeers(self layoutNode) string {
 	var peers []string
 	for _, node := range l.Nodes {
-		if node.Group == self.Group && (isFounder(node.ID) || node.ID <= self.ID) {
+		if node.Group == self.Group && (isInitialMember(node.ID) || node.ID <= self.ID) {
 			peers = append(peers, fmt.Sprintf("%d=%s", node.ID, formatAddress(node.Port)))
 		}
 	}
@@ -84,10 +84,10 @@ func (c *Cluster) prepareLayout() error {
 	return c.addGroupsThrough(c.config.GroupCount)
 }
 
-// countFounders returns nodesPerGroup times the number of groups, the control group included.
-func (l *layout) countFounders() (count int) {
+// countInitialMembers returns nodesPerGroup times the number of groups, the control group included.
+func (l *layout) countInitialMembers() (count int) {
 	for _, node := range l.Nodes {
-		if isFounder(node.ID) {
+		if isInitialMember(node.ID) {
 			count++
 		}
 	}
@@ -96,7 +96,7 @@ func (l *layout) countFounders() (count int) {
 
 // addGroupsThrough adds the missing groups up to lastGroup, reserves their ports and saves the layout.
 func (c *Cluster) addGroupsThrough(lastGroup int) error {
-	for index := c.layout.countFounders(); index < nodesPerGroup*(lastGroup+1); index++ {
+	for index := c.layout.countInitialMembers(); index < nodesPerGroup*(lastGroup+1); index++ {
 		group := index / nodesPerGroup
 		node := layoutNode{ID: uint64(index + 1), Group: uint64(group)}
 		if c.layout.BasePort != 0 {

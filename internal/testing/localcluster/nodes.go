@@ -80,7 +80,7 @@ func (c *Cluster) StartGroup() (group uint64, err error) {
 	if c.isStopped {
 		return 0, errStopped
 	}
-	group = uint64(c.layout.countFounders() / nodesPerGroup)
+	group = uint64(c.layout.countInitialMembers() / nodesPerGroup)
 	err = c.addGroupsThrough(int(group))
 	for _, node := range c.listNodesLocked() {
 		if node.Group == group && err == nil {

@@ -64,11 +64,11 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 // registerGroups requires nodes in order of ID. It returns those whose group has not been removed.
 func registerGroups(ctx context.Context, admin bulkmoverpb.AdminClient, nodes []Node) ([]Node, error) {
 	var mutex sync.Mutex // guards nodes
-	founders := slices.DeleteFunc(slices.Clone(nodes),
-		func(node Node) bool { return node.Group == 0 || !isFounder(node.ID) })
+	initialMembers := slices.DeleteFunc(slices.Clone(nodes),
+		func(node Node) bool { return node.Group == 0 || !isInitialMember(node.ID) })
 	registrations, ctx := errgroup.WithContext(ctx)
 	registrations.SetLimit(maxConcurrentRegistrations)
-	for members := range slices.Chunk(founders, nodesPerGroup) {
+	for members := range slices.Chunk(initialMembers, nodesPerGroup) {
 		request := &bulkmoverpb.AddGroupRequest{Id: members[0].Group}
 		for _, node := range members {
 			request.Nodes = append(request.Nodes, &bulkmoverpb.NodeAddress{Id: node.ID, Address: node.Address})

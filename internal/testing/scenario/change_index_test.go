@@ -153,8 +153,8 @@ func TestCancelledReverseMoveLeavesTheKeptCopy(t *testing.T) {
 		c.requireReverseEstimate(id, false, roundBytes, roundBytes+roundBytes/10)
 		c.cancelReverseMove(id)
 	}
-	c.applyToNodes(c.KillNode, listFounders(sourceGroup)...)
-	c.applyToNodes(c.StartNode, listFounders(sourceGroup)...)
+	c.applyToNodes(c.KillNode, listInitialMembers(sourceGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
 	c.waitUntilCurrent(sourceGroup)
 	records.writeLongKeys(4, roundBytes)
 	c.runCommand("move reverse %d", id)

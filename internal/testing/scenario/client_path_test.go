@@ -18,7 +18,7 @@ func TestFollowerForwardsCallsWhileNoClientReachesTheLeader(t *testing.T) {
 	records.putRandomRecords(0, 100, 1)
 	records.checkScan()
 	// This client has never been connected to the leader.
-	endpoints := []string{c.getNode(listFounders(controlGroup)[0]).Address}
+	endpoints := []string{c.getNode(listInitialMembers(controlGroup)[0]).Address}
 	fresh, err := client.New(endpoints)
 	c.requireNoError(err)
 	defer fresh.Close()

@@ -218,12 +218,14 @@ func (c *testCluster) getNode(id uint64) localcluster.Node {
 	return node
 }
 
-// listFounders returns the IDs of the three nodes that a group began with.
-func listFounders(group uint64) []uint64 { return []uint64{3*group + 1, 3*group + 2, 3*group + 3} }
+// listInitialMembers returns the IDs of the three nodes that a group began with.
+func listInitialMembers(group uint64) []uint64 {
+	return []uint64{3*group + 1, 3*group + 2, 3*group + 3}
+}
 
-// listPeers returns the other founders of a founder's group.
+// listPeers returns the other initial members of an initial member's group.
 func listPeers(id uint64) []uint64 {
-	return slices.DeleteFunc(listFounders((id-1)/3), func(other uint64) bool { return other == id })
+	return slices.DeleteFunc(listInitialMembers((id-1)/3), func(other uint64) bool { return other == id })
 }
 
 func (c *testCluster) getConnection(id uint64) *grpc.ClientConn {

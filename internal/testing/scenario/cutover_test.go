@@ -97,7 +97,7 @@ func TestCutoverSurvivesOneFailedNode(t *testing.T) {
 			c := startCluster(t)
 			model := c.loadPartition("moving", sourceGroup, partitionBytes/24)
 			c.setFaults(faultinject.Faults{SyncDelay: cutoverSyncDelay},
-				slices.Concat(listFounders(sourceGroup), listFounders(destinationGroup))...)
+				slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))...)
 			from, to := sourceGroup, destinationGroup
 			runCutover := func(step cutoverStep, fault string, failNode, recoverNode func(uint64) error) cutoverStep {
 				id := c.startReadyMove(model.Partition, to)
@@ -152,7 +152,7 @@ func TestCutoverWaitsForLeaderThatLacksThePartition(t *testing.T) {
 	stopTraffic := c.startTraffic(model)
 	id := c.startReadyMove(model.Partition, destinationGroup)
 	c.waitUntilCurrent(destinationGroup)
-	nodes := listFounders(destinationGroup)
+	nodes := listInitialMembers(destinationGroup)
 	absent, elected, holder := nodes[0], nodes[1], nodes[2]
 	// The write leaves the holder's log behind, so only the node without the files can be elected.
 	c.applyToNodes(c.KillNode, holder)
@@ -181,7 +181,7 @@ func TestWritesDuringFreezeAreAppliedOrRefused(t *testing.T) {
 	c := startCluster(t)
 	records, writer := c.newRecordSet("moving", sourceGroup), c.newClient(client.WithoutRetries())
 	c.setFaults(faultinject.Faults{SyncDelay: cutoverSyncDelay},
-		slices.Concat(listFounders(sourceGroup), listFounders(destinationGroup))...)
+		slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))...)
 	var mutex sync.Mutex
 	var unknownKeys []string
 	var keyCount, frozenRefusalCount atomic.Uint64
@@ -248,8 +248,8 @@ func TestManualCutoverAndReverseMove(t *testing.T) {
 	// 1% of the records change, spread over the whole key range.
 	records.putRandomRecords(0, recordCount, 200)
 	records.deleteRecords(100, recordCount, 200)
-	c.applyToNodes(c.KillNode, listFounders(sourceGroup)...)
-	c.applyToNodes(c.StartNode, listFounders(sourceGroup)...)
+	c.applyToNodes(c.KillNode, listInitialMembers(sourceGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
 	c.waitUntilCurrent(sourceGroup)
 	// A small change batch travels in the log, so the log's growth counts as sent.
 	countSentBytes := func(node uint64) int64 {

@@ -70,8 +70,8 @@ func (s *recordSet) moveAndReleaseSource() {
 
 // emptyDestinationCaches restarts the destination, because an ingest caches the first and last block of a table.
 func (c *testCluster) emptyDestinationCaches() {
-	c.applyToNodes(c.KillNode, listFounders(destinationGroup)...)
-	c.applyToNodes(c.StartNode, listFounders(destinationGroup)...)
+	c.applyToNodes(c.KillNode, listInitialMembers(destinationGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(destinationGroup)...)
 	c.waitUntilCurrent(destinationGroup)
 }
 
@@ -113,7 +113,7 @@ func TestSourceKeepsItsCopyUntilEveryReplicaHasReadBack(t *testing.T) {
 	moveID := c.startMove(records.partition, destinationGroup, nil)
 	c.waitForCompletion(moveID)
 	c.waitForSourceRelease(moveID)
-	for _, nodeID := range listFounders(destinationGroup) {
+	for _, nodeID := range listInitialMembers(destinationGroup) {
 		if status := c.getScrubStatus(nodeID); status.CheckedBytes < damageRecordCount*valueBytes {
 			t.Errorf("the source released its copy when node %d had the scrub status %v", nodeID, status)
 		}
@@ -126,21 +126,21 @@ func TestBlockDamagedInEveryReplicaIsRestoredFromTheSource(t *testing.T) {
 	c := startCluster(t, "--fixed-bulk-rate", "1MiB")
 	records := c.newDamageRecordSet()
 	moveID := c.startReadyMove(records.partition, destinationGroup)
-	for _, nodeID := range listFounders(destinationGroup) {
+	for _, nodeID := range listInitialMembers(destinationGroup) {
 		records.damageRecord(nodeID, damagedIndex)
 	}
 	c.finishMove(moveID)
-	c.applyToNodes(c.KillNode, listFounders(sourceGroup)...)
+	c.applyToNodes(c.KillNode, listInitialMembers(sourceGroup)...)
 	c.emptyDestinationCaches()
 
 	// The source's copy lacks these writes. Each is in the damaged table's range, or near it, but in another block.
 	records.putRandomRecords(damagedIndex-60, damagedIndex-20, 2)
 	records.deleteRecords(damagedIndex-59, damagedIndex-20, 4)
 	records.putRecord(formatRecordKey(damagedIndex-21)+"/inserted", "value")
-	c.applyToNodes(c.StartNode, listFounders(sourceGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
 	// This write needs the damaged record.
 	records.putRandomRecords(damagedIndex, damagedIndex+1, 1)
-	for _, nodeID := range listFounders(destinationGroup) {
+	for _, nodeID := range listInitialMembers(destinationGroup) {
 		c.waitForRestore(nodeID)
 	}
 	c.waitForSourceRelease(moveID)
@@ -152,10 +152,10 @@ func TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover(t *testing.T) {
 	const damagedIndex = damageRecordCount / 2
 	c := startCluster(t)
 	// The mover gives the replicas a minute to restore each other, and a new leader's mover would start it again.
-	c.requestLeader(listFounders(sourceGroup)[0])
+	c.requestLeader(listInitialMembers(sourceGroup)[0])
 	records := c.newDamageRecordSet()
 	moveID := c.startReadyMove(records.partition, destinationGroup)
-	for _, nodeID := range listFounders(destinationGroup) {
+	for _, nodeID := range listInitialMembers(destinationGroup) {
 		records.damageRecord(nodeID, damagedIndex)
 	}
 	c.emptyDestinationCaches()
@@ -176,16 +176,16 @@ func TestReplicasWithDifferentDamagedBlocksRestoreEachOther(t *testing.T) {
 			records := c.newDamageRecordSet()
 			records.moveAndReleaseSource()
 			const firstIndex = 500
-			for position, nodeID := range listFounders(destinationGroup) {
+			for position, nodeID := range listInitialMembers(destinationGroup) {
 				records.damageRecord(nodeID, firstIndex+position*stride)
 			}
 			c.emptyDestinationCaches()
 			// Each of these writes stops one replica, at another log index.
-			for position := range listFounders(destinationGroup) {
+			for position := range listInitialMembers(destinationGroup) {
 				index := firstIndex + position*stride
 				records.putRandomRecords(index, index+1, 1)
 			}
-			for _, nodeID := range listFounders(destinationGroup) {
+			for _, nodeID := range listInitialMembers(destinationGroup) {
 				c.waitForRestore(nodeID)
 			}
 			records.checkRecords(destinationGroup)
@@ -199,10 +199,10 @@ func TestScrubFindsAndRestoresDamageInColdData(t *testing.T) {
 	c := startCluster(t, "--scrub-interval", "1s")
 	records := c.newDamageRecordSet()
 	records.moveAndReleaseSource()
-	for position, nodeID := range listFounders(destinationGroup) {
+	for position, nodeID := range listInitialMembers(destinationGroup) {
 		records.damageRecord(nodeID, 500+position*17)
 	}
-	for _, nodeID := range listFounders(destinationGroup) {
+	for _, nodeID := range listInitialMembers(destinationGroup) {
 		c.waitForRestore(nodeID)
 	}
 	c.requirePartialRepairs()
@@ -213,7 +213,7 @@ func TestScrubFindsAndRestoresDamageInColdData(t *testing.T) {
 // requirePartialRepairs requires that no destination node has fetched a quarter of the partition.
 func (c *testCluster) requirePartialRepairs() {
 	c.t.Helper()
-	for _, nodeID := range listFounders(destinationGroup) {
+	for _, nodeID := range listInitialMembers(destinationGroup) {
 		if repairBytes := c.getReplicaStatus(
 			nodeID,
 		).Node.ReceivedRepairBytes; repairBytes > damageRecordCount*valueBytes/4 {

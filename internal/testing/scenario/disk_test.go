@@ -94,8 +94,8 @@ func TestMovePausesBeforeDiskFills(t *testing.T) {
 	}
 
 	// Cancelling works even once the disks are too full for writes, which are refused as retryable.
-	id := pauseMoveForSpace(listFounders(destinationGroup)...)
-	c.limitFreeSpace(freeBytesForNoWrites, listFounders(destinationGroup)...)
+	id := pauseMoveForSpace(listInitialMembers(destinationGroup)...)
+	c.limitFreeSpace(freeBytesForNoWrites, listInitialMembers(destinationGroup)...)
 	if err := c.newClient(client.WithoutRetries()).Put(c.newContext(), resident.Partition, []byte("refused"),
 		nil); !errors.Is(err, client.ErrRetryable) {
 		t.Fatalf("a write to a full disk returned %v; expected a retryable refusal", err)
@@ -103,7 +103,7 @@ func TestMovePausesBeforeDiskFills(t *testing.T) {
 	c.checkModel(resident, destinationGroup)
 	c.cancelMove(id)
 	c.waitForCleanUp(destinationGroup, 1)
-	c.setFaults(faultinject.Faults{}, listFounders(destinationGroup)...)
+	c.setFaults(faultinject.Faults{}, listInitialMembers(destinationGroup)...)
 	c.waitUntil(func() error {
 		_, err := c.admin.StartMove(c.newContext(), &bulkmoverpb.StartMoveRequest{
 			Partition: model.Partition, DestinationGroup: destinationGroup, DryRun: true,
@@ -118,7 +118,7 @@ func TestMovePausesBeforeDiskFills(t *testing.T) {
 	stopTraffic()
 	c.checkPartition(model, destinationGroup)
 	c.checkPartition(resident, destinationGroup)
-	for _, node := range listFounders(destinationGroup) {
+	for _, node := range listInitialMembers(destinationGroup) {
 		if count := c.getFaultStatus(node).RejectedWriteCount; count > 0 {
 			t.Errorf("%d file operations of node %d failed with ENOSPC", count, node)
 		}
@@ -153,11 +153,11 @@ func TestFailedStagingSyncIsRetried(t *testing.T) {
 	model := c.loadPartition("moving", sourceGroup, partitionBytes)
 	stopTraffic := c.startTraffic(model)
 	id := c.startSlowMove(model.Partition, destinationGroup)
-	c.setFaults(faultinject.Faults{FailNextSync: "staging"}, listFounders(destinationGroup)...)
+	c.setFaults(faultinject.Faults{FailNextSync: "staging"}, listInitialMembers(destinationGroup)...)
 	c.finishMove(id)
 	stopTraffic()
 	c.checkPartition(model, destinationGroup)
-	for _, node := range listFounders(destinationGroup) {
+	for _, node := range listInitialMembers(destinationGroup) {
 		if count := c.getFaultStatus(node).FailedSyncCount; count != 1 {
 			t.Errorf("%d syncs of node %d failed; expected 1", count, node)
 		}
@@ -255,7 +255,7 @@ func TestFollowerWithFullDiskRestartsAndStaysUp(t *testing.T) {
 	other := c.loadPartition("other", sourceGroup, partitionBytes)
 	requireFullDisk := func() {
 		c.waitUntil(func() error {
-			node := c.getGroupStatus(sourceGroup).Nodes[full-listFounders(sourceGroup)[0]]
+			node := c.getGroupStatus(sourceGroup).Nodes[full-listInitialMembers(sourceGroup)[0]]
 			return checkCondition(node.Live && node.FreeDiskBytes == 0, "the follower's status is {%v}", node)
 		})
 	}

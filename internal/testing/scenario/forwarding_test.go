@@ -44,7 +44,7 @@ func TestMoveCompletesWhenAForwarderFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			model := c.loadPartition("moving", sourceGroup, partitionBytes)
-			leader := listFounders(destinationGroup)[0]
+			leader := listInitialMembers(destinationGroup)[0]
 			c.requestLeader(leader)
 			stopTraffic := c.startTraffic(model)
 			id := c.startSlowMove(model.Partition, destinationGroup)

@@ -58,7 +58,7 @@ func TestLeaderThatCannotAppendIsDeposed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			model := c.loadPartition("p", sourceGroup, partitionBytes/24)
-			leader := listFounders(sourceGroup)[0]
+			leader := listInitialMembers(sourceGroup)[0]
 			c.requestLeader(leader)
 			stopTraffic := c.startTraffic(model)
 			c.setFaults(faultinject.Faults{MaxPeerWriteBytes: maxWriteBytes}, leader)
@@ -81,7 +81,7 @@ func TestLeaderWhoseReadsHangHandsOver(t *testing.T) {
 			// After a move the records are in tables, most of which are not cached.
 			model := c.loadPartition("p", destinationGroup, partitionBytes)
 			c.runMove(model.Partition, sourceGroup)
-			leader := listFounders(sourceGroup)[0]
+			leader := listInitialMembers(sourceGroup)[0]
 			c.requestLeader(leader)
 			c.setFaults(faultinject.Faults{ReadDelay: time.Hour}, leader)
 			ctx, stopTraffic := context.WithCancel(t.Context())
@@ -105,7 +105,7 @@ func TestLeaderWhoseReadsHangHandsOver(t *testing.T) {
 func TestLeaderWithSlowSyncsAndBlockedStandardErrorHandsOver(t *testing.T) {
 	c := startCluster(t)
 	model := c.loadPartition("p", sourceGroup, partitionBytes/24)
-	leader := listFounders(sourceGroup)[0]
+	leader := listInitialMembers(sourceGroup)[0]
 	reader, writer, err := os.Pipe()
 	c.requireNoError(err)
 	defer reader.Close()

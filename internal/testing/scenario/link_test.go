@@ -24,7 +24,7 @@ func TestMoveIsCancelledWhileControlCannotReachTheSourceLeader(t *testing.T) {
 	model := c.loadPartition("moving", sourceGroup, partitionBytes/24)
 	id := c.startReadyMove(model.Partition, destinationGroup)
 	sourceLeader := c.getLeader(sourceGroup)
-	c.isolateNode(sourceLeader, listFounders(controlGroup))
+	c.isolateNode(sourceLeader, listInitialMembers(controlGroup))
 	c.cancelMove(id)
 	c.waitForState(id, bulkmoverpb.MoveState_MOVE_STATE_ABORTED)
 	c.checkModel(model, sourceGroup)
@@ -45,7 +45,7 @@ func TestCommitReachesACutOffDestinationLeaderThroughAFollower(t *testing.T) {
 		id := c.startReadyMove(model.Partition, to)
 		sourceLeader, destinationLeader := c.getLeader(from), c.getLeader(to)
 		getStep := func() cutoverStep { return c.getCutoverStep(model.Partition, sourceLeader, destinationLeader) }
-		c.setFaults(faultinject.Faults{SyncDelay: sourceSyncDelay}, listFounders(from)...)
+		c.setFaults(faultinject.Faults{SyncDelay: sourceSyncDelay}, listInitialMembers(from)...)
 		var release sync.WaitGroup
 		defer release.Wait()
 		release.Go(func() {
@@ -56,11 +56,11 @@ func TestCommitReachesACutOffDestinationLeaderThroughAFollower(t *testing.T) {
 		})
 		c.waitForCutoverStep(stepPrepared, getStep)
 		time.Sleep(sourceSyncDelay / 4)
-		c.isolateNode(destinationLeader, listFounders(from))
+		c.isolateNode(destinationLeader, listInitialMembers(from))
 		wasCutBeforeCommit := getStep() == stepPrepared
 		c.waitForCompletion(id)
 		hasSameLeader := c.getLeader(to) == destinationLeader
-		c.setFaults(faultinject.Faults{}, append(listFounders(from), destinationLeader)...)
+		c.setFaults(faultinject.Faults{}, append(listInitialMembers(from), destinationLeader)...)
 		c.checkPartition(model, to)
 		from, to = to, from
 		return wasCutBeforeCommit && hasSameLeader

@@ -47,12 +47,12 @@ func TestNodeWithLostStateRejoins(t *testing.T) {
 				destinationGroup, partitionBytes/6)
 			restoreDisks := map[uint64]func(){}
 			for _, group := range allGroups {
-				restoreDisks[group] = c.backUpDisk(listFounders(group)[0])
+				restoreDisks[group] = c.backUpDisk(listInitialMembers(group)[0])
 			}
 			stopTraffic, stopResidentTraffic := c.startTraffic(model), c.startTraffic(resident)
 			id := c.startSlowMove(model.Partition, destinationGroup)
 			for _, group := range allGroups {
-				node := listFounders(group)[0]
+				node := listInitialMembers(group)[0]
 				c.waitUntilCurrent(group)
 				c.runCommand("leader transfer %d --to %d", group, node)
 				c.waitUntilWitnessed(node)
@@ -75,7 +75,7 @@ func TestNodeWithLostStateRejoins(t *testing.T) {
 			stopResidentTraffic()
 			c.checkModel(model, destinationGroup)
 			for _, group := range allGroups {
-				c.applyToNodes(c.StartNode, listFounders(group)[1])
+				c.applyToNodes(c.StartNode, listInitialMembers(group)[1])
 			}
 			c.checkReplicas(model.Partition, destinationGroup)
 			c.checkPartition(resident, destinationGroup)
@@ -92,7 +92,7 @@ func TestNodeWithLostStateFormsNoMajority(t *testing.T) {
 			c := startCluster(t)
 			records := c.newRecordSet("resident", sourceGroup)
 			records.putRecord("key", "old")
-			nodes := listFounders(sourceGroup)
+			nodes := listInitialMembers(sourceGroup)
 			holder, lagging, damaged := nodes[0], nodes[1], nodes[2]
 			restoreDisk := c.backUpDisk(damaged)
 			c.waitUntilCurrent(sourceGroup)

@@ -72,7 +72,7 @@ func TestLeaderAndDeadNodeAreReplacedDuringMove(t *testing.T) {
 func TestMoveCompletesAfterEveryDataNodeIsReplaced(t *testing.T) {
 	c := startCluster(t)
 	c.runDuringMove(func() {
-		for _, id := range slices.Concat(listFounders(destinationGroup), listFounders(sourceGroup)) {
+		for _, id := range slices.Concat(listInitialMembers(destinationGroup), listInitialMembers(sourceGroup)) {
 			c.replaceNode(c.getNode(id).Group, id)
 		}
 	})
@@ -95,7 +95,7 @@ func TestLeadershipIsTransferredDuringMove(t *testing.T) {
 	c := startCluster(t)
 	c.runDuringMove(func() {
 		for _, group := range allGroups {
-			for _, id := range listFounders(group) {
+			for _, id := range listInitialMembers(group) {
 				c.runCommand("leader transfer %d --to %d", group, id)
 				if leader := c.getLeader(group); leader != id {
 					t.Errorf("node %d leads group %d; expected node %d", leader, group, id)
@@ -109,7 +109,7 @@ func TestRollingRestartHandsOverLeadership(t *testing.T) {
 	c := startCluster(t)
 	c.runDuringMove(func() {
 		for _, group := range allGroups {
-			for range listFounders(group) {
+			for range listInitialMembers(group) {
 				leader := c.getLeader(group)
 				c.applyToNodes(c.TerminateNode, leader)
 				// Only a handover lets the former leader itself log its successor.
@@ -131,7 +131,7 @@ func TestGroupAddedDuringMoveReceivesPartition(t *testing.T) {
 		group, err := c.StartGroup()
 		c.requireNoError(err)
 		var peers []string
-		for _, id := range listFounders(group) {
+		for _, id := range listInitialMembers(group) {
 			peers = append(peers, fmt.Sprintf("%d=%s", id, c.getNode(id).Address))
 		}
 		c.waitUntilCurrent(group)
@@ -148,7 +148,7 @@ func TestTrafficAndMoveContinueWithoutControlGroup(t *testing.T) {
 	stopTraffic := c.startTraffic(model)
 	id := c.startMove(model.Partition, destinationGroup, &bulkmoverpb.MoveOptions{MaxRate: partitionBytes / 5})
 	c.waitForCopiedBytes(id, chunkBytes)
-	c.applyToNodes(c.KillNode, listFounders(controlGroup)...)
+	c.applyToNodes(c.KillNode, listInitialMembers(controlGroup)...)
 	checkActivated := func() error {
 		leader := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(destinationGroup)))
 		report, err := leader.WatchStore(c.newContext(), &clusterpb.WatchStoreRequest{Partition: model.Partition})
@@ -168,7 +168,7 @@ func TestTrafficAndMoveContinueWithoutControlGroup(t *testing.T) {
 	_, err := model.Verify(t.Context(), c.client)
 	c.requireNoError(err)
 
-	c.applyToNodes(c.StartNode, listFounders(controlGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(controlGroup)...)
 	c.waitForCompletion(id)
 	c.checkPartition(model, destinationGroup)
 }
@@ -199,7 +199,7 @@ func TestTwoGroupsSwapPartitions(t *testing.T) {
 	c.waitForCleanUp(sourceGroup, 2)
 	c.waitForCleanUp(destinationGroup, 2)
 	// Idle groups drain their staging areas.
-	for _, id := range slices.Concat(listFounders(sourceGroup), listFounders(destinationGroup)) {
+	for _, id := range slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup)) {
 		c.waitUntil(func() error {
 			staged := c.listFiles(id, "staging/*/*")
 			return checkCondition(len(staged) == 0, "node %d has %d staged files", id, len(staged))

@@ -131,10 +131,10 @@ func (c *testCluster) listFiles(id uint64, pattern string) []string {
 	return paths
 }
 
-// waitForCleanUp waits until each founder of group has storeCount stores, and no staged file of another.
+// waitForCleanUp waits until each initial member of group has storeCount stores, and no staged file of another.
 func (c *testCluster) waitForCleanUp(group uint64, storeCount int) {
 	c.t.Helper()
-	for _, id := range listFounders(group) {
+	for _, id := range listInitialMembers(group) {
 		c.waitUntil(func() error {
 			stores := c.listFiles(id, "stores/*")
 			orphans := slices.DeleteFunc(c.listFiles(id, "staging/*/*"), func(path string) bool {

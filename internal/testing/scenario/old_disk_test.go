@@ -24,7 +24,7 @@ const silenceDuration = 5 * time.Second
 
 // backUpGroup copies the data directories of a group, which it kills and starts again. restoreGroup leaves it down.
 func (c *testCluster) backUpGroup(group uint64) (restoreGroup func()) {
-	nodes, backups := listFounders(group), map[uint64]string{}
+	nodes, backups := listInitialMembers(group), map[uint64]string{}
 	c.applyToNodes(c.KillNode, nodes...)
 	for _, id := range nodes {
 		backups[id] = filepath.Join(c.t.TempDir(), "backup")
@@ -156,12 +156,12 @@ func TestControlGroupExposesOldDisk(t *testing.T) {
 	loseWrite()
 	// The record outlasts the control group's processes.
 	c.waitUntilStored()
-	c.applyToNodes(c.KillNode, listFounders(controlGroup)...)
+	c.applyToNodes(c.KillNode, listInitialMembers(controlGroup)...)
 
 	// Without the control group and the holder, neither node can know that its disk is current.
 	c.applyToNodes(c.StartNode, laggingID, restoredID)
 	c.requireSilence(records.partition, laggingID, restoredID)
-	c.applyToNodes(c.StartNode, listFounders(controlGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(controlGroup)...)
 	c.waitUntilFenced("the control group saw", restoredID)
 	c.requireSilence(records.partition, laggingID, restoredID)
 
@@ -175,15 +175,15 @@ func TestGroupRestartsWithoutControlGroup(t *testing.T) {
 	c := startCluster(t)
 	records := c.newRecordSet("resident", sourceGroup)
 	records.putRecord("key", "old")
-	nodes := listFounders(sourceGroup)
-	c.applyToNodes(c.KillNode, append(listFounders(controlGroup), nodes...)...)
+	nodes := listInitialMembers(sourceGroup)
+	c.applyToNodes(c.KillNode, append(listInitialMembers(controlGroup), nodes...)...)
 	c.applyToNodes(c.StartNode, nodes...)
 	c.waitUntilCurrent(sourceGroup)
 	records.putRecord("key", "new")
 	replicaID := c.getReplicaStatus(nodes[0]).ReplicaId
 
 	// The late check finds nothing, and control nodes need only a majority.
-	c.applyToNodes(c.StartNode, listFounders(controlGroup)[:2]...)
+	c.applyToNodes(c.StartNode, listInitialMembers(controlGroup)[:2]...)
 	c.waitUntilRecorded(nodes...)
 	records.checkRecords(sourceGroup)
 	if c.getReplicaStatus(nodes[0]).ReplicaId != replicaID {
@@ -197,12 +197,12 @@ func TestDivergentLogIsFenced(t *testing.T) {
 	records := c.newRecordSet("resident", sourceGroup)
 	// The control group sees nothing of the lost write.
 	loseWrite := c.writeOnTwoNodes(records, func() {
-		for _, id := range listFounders(controlGroup) {
-			c.isolateNode(id, listFounders(sourceGroup))
+		for _, id := range listInitialMembers(controlGroup) {
+			c.isolateNode(id, listInitialMembers(sourceGroup))
 		}
 	})
 	loseWrite()
-	c.setFaults(faultinject.Faults{}, listFounders(controlGroup)...)
+	c.setFaults(faultinject.Faults{}, listInitialMembers(controlGroup)...)
 	c.applyToNodes(c.StartNode, laggingID, restoredID)
 	// The log grows past the lost entries, so that no index shows their loss.
 	c.waitUntil(func() error {
@@ -227,7 +227,7 @@ func TestDivergentLogIsFenced(t *testing.T) {
 
 func TestRestoredGroupIsFencedUntilAccepted(t *testing.T) {
 	c := startCluster(t)
-	nodes := listFounders(sourceGroup)
+	nodes := listInitialMembers(sourceGroup)
 	moved, resident := c.newRecordSet("moved", sourceGroup), c.newRecordSet("resident", sourceGroup)
 	moved.putRecord("key", "old")
 	resident.putRecord("key", "old")
@@ -261,14 +261,14 @@ func TestRestoredGroupIsFencedUntilAccepted(t *testing.T) {
 
 func TestGroupRestoredWithoutControlGroupIsFencedLater(t *testing.T) {
 	c := startCluster(t)
-	nodes, records := listFounders(sourceGroup), c.newRecordSet("resident", sourceGroup)
+	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)
 	records.putRecord("key", "old")
 	restoreGroup := c.backUpGroup(sourceGroup)
 	records.putRecord("key", "new")
 	c.waitUntilCurrent(sourceGroup)
 	c.waitUntilRecorded(nodes...)
 	c.waitUntilStored()
-	c.applyToNodes(c.KillNode, listFounders(controlGroup)...)
+	c.applyToNodes(c.KillNode, listInitialMembers(controlGroup)...)
 	restoreGroup()
 
 	// Each restart adds a term and entries, until the logs are ahead of the record.
@@ -282,14 +282,14 @@ func TestGroupRestoredWithoutControlGroupIsFencedLater(t *testing.T) {
 	}
 	c.applyToNodes(c.StartNode, nodes...)
 	c.waitUntilCurrent(sourceGroup)
-	c.applyToNodes(c.StartNode, listFounders(controlGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(controlGroup)...)
 	c.waitUntilFenced("the control group saw", nodes...)
 	c.requireSilence(records.partition, nodes...)
 }
 
 func TestDisksFromBeforeRebuildAreFenced(t *testing.T) {
 	c := startCluster(t)
-	nodes, records := listFounders(sourceGroup), c.newRecordSet("resident", sourceGroup)
+	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)
 	records.putRecord("key", "old")
 	restoreGroup := c.backUpGroup(sourceGroup)
 	c.waitUntilRecorded(nodes...)
@@ -315,7 +315,7 @@ func TestDisksFromBeforeRebuildAreFenced(t *testing.T) {
 
 func TestTwoNodesRecoverFromPowerLossOfWholeGroup(t *testing.T) {
 	c := startCluster(t)
-	nodes := listFounders(sourceGroup)
+	nodes := listInitialMembers(sourceGroup)
 	c.applyToNodes(c.KillNode, nodes...)
 	c.setFaults(faultinject.Faults{VolatileDisk: true}, nodes...)
 	c.applyToNodes(c.StartNode, nodes...)

@@ -54,7 +54,7 @@ func testOutageBesideALaggingReplica(t *testing.T, isCutOverFirst bool) {
 	c.finishMove(id)
 	unblock()
 	c.waitUntilCurrent(destinationGroup)
-	for _, node := range listFounders(destinationGroup) {
+	for _, node := range listInitialMembers(destinationGroup) {
 		c.waitUntil(func() error {
 			logBytes := c.getReplicaStatus(node).Node.LogBytes
 			return checkCondition(logBytes < normalLogCapBytes, "the log of node %d is %d bytes", node, logBytes)

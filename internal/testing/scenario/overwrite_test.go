@@ -58,7 +58,7 @@ func TestMoveThroughTheLog(t *testing.T) {
 			model := c.loadPartition("p", sourceGroup, partitionBytes)
 			stopTraffic := c.startTraffic(model)
 			id := c.startReadyMove("p", destinationGroup)
-			for _, nodeID := range listFounders(destinationGroup) {
+			for _, nodeID := range listInitialMembers(destinationGroup) {
 				if logBytes := c.getReplicaStatus(nodeID).Node.LogBytes; logBytes < partitionBytes*3/4 {
 					t.Errorf("the log of node %d has %d bytes, expected the %d of the partition",
 						nodeID, logBytes, partitionBytes)

@@ -59,7 +59,7 @@ func TestNoReplicaServesHalfMovedPartition(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var workers sync.WaitGroup
 	t.Cleanup(workers.Wait)
-	for _, id := range slices.Concat(listFounders(sourceGroup), listFounders(destinationGroup)) {
+	for _, id := range slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup)) {
 		node, group := bulkmoverpb.NewKVClient(c.getConnection(id)), c.getNode(id).Group
 		workers.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
@@ -117,7 +117,8 @@ func TestDeposedLeaderGivesNoStaleRead(t *testing.T) {
 		leader := c.getLeader(group)
 		node := bulkmoverpb.NewKVClient(c.getConnection(leader))
 		c.isolateNode(leader,
-			slices.Concat(listFounders(controlGroup), listFounders(sourceGroup), listFounders(destinationGroup)))
+			slices.Concat(listInitialMembers(controlGroup), listInitialMembers(sourceGroup),
+				listInitialMembers(destinationGroup)))
 		c.applyToNodes(c.PauseNode, leader)
 		replaceValue()
 		ctx, results := newDirectContext(c.newContext()), make(chan error)
@@ -152,7 +153,7 @@ func TestNewLeaderServesTheLastWriteOfTheOldOne(t *testing.T) {
 	c := startCluster(t)
 	records := c.newRecordSet("resident", sourceGroup)
 	// The delay holds a new leader's first entry while the read is already waiting.
-	c.setFaults(faultinject.Faults{SyncDelay: 50 * time.Millisecond}, listFounders(sourceGroup)...)
+	c.setFaults(faultinject.Faults{SyncDelay: 50 * time.Millisecond}, listInitialMembers(sourceGroup)...)
 	for round := range 3 {
 		leader := c.getLeader(sourceGroup)
 		records.putRecord("key", strconv.Itoa(round))

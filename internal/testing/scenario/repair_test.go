@@ -70,7 +70,7 @@ func (c *testCluster) sampleResources(retentionBytes uint64) (checkPeaks func(ph
 			max(peaks.rssBytes, readRSSBytes(c.getNode(id).PID)),
 		}
 	}
-	for _, id := range listFounders(destinationGroup) {
+	for _, id := range listInitialMembers(destinationGroup) {
 		samplers.Go(func() {
 			for ; c.t.Context().Err() == nil; time.Sleep(2 * pollInterval) {
 				sampleNode(id)
@@ -79,7 +79,7 @@ func (c *testCluster) sampleResources(retentionBytes uint64) (checkPeaks func(ph
 	}
 	return func(phase string) {
 		c.t.Helper()
-		c.applyToNodes(func(id uint64) error { sampleNode(id); return nil }, listFounders(destinationGroup)...)
+		c.applyToNodes(func(id uint64) error { sampleNode(id); return nil }, listInitialMembers(destinationGroup)...)
 		mutex.Lock()
 		defer mutex.Unlock()
 		c.t.Logf("%s: %v", phase, peaks)
@@ -144,7 +144,7 @@ func TestFollowerReceivesOnlyWhatItMissed(t *testing.T) {
 			residentVersion := c.getPartition(resident.Partition).Version
 			stopTraffic := c.startTraffic(resident)
 			c.finishMove(id)
-			c.applyToNodes(c.destroyNode, listFounders(sourceGroup)...)
+			c.applyToNodes(c.destroyNode, listInitialMembers(sourceGroup)...)
 			created := c.overflowLog(follower, retentionBytes)
 			checkPeaks("follower down")
 			changedBytes := (c.getPartition(resident.Partition).Version - residentVersion) * valueBytes

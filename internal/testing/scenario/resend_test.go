@@ -143,7 +143,7 @@ func TestCountersEqualReportedSwapsThroughLeaderKillsAndMoves(t *testing.T) {
 func TestRepeatedPutNeverOverwritesALaterValue(t *testing.T) {
 	c := startCluster(t, "--log-retention", "256MiB")
 	records := c.newRecordSet("repeated", sourceGroup)
-	service := bulkmoverpb.NewKVClient(c.getConnection(listFounders(controlGroup)[0]))
+	service := bulkmoverpb.NewKVClient(c.getConnection(listInitialMembers(controlGroup)[0]))
 	request := &bulkmoverpb.PutRequest{
 		Partition: records.partition, Key: []byte("key"), Value: []byte("old"),
 		WriteId: &bulkmoverpb.WriteID{Nonce: []byte("short"), IsFirstAttempt: true},

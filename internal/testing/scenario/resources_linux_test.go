@@ -89,10 +89,10 @@ func (c *testCluster) restartWithOpenFileLimit(id uint64, limit int) {
 func TestWorkPastTheOpenFileLimitIsRefused(t *testing.T) {
 	const openFileLimit = 300
 	c := startCluster(t)
-	for _, id := range listFounders(destinationGroup) {
+	for _, id := range listInitialMembers(destinationGroup) {
 		c.restartWithOpenFileLimit(id, openFileLimit)
 	}
-	for _, id := range listFounders(destinationGroup) {
+	for _, id := range listInitialMembers(destinationGroup) {
 		c.waitUntil(func() error { return c.checkReadiness(id) })
 	}
 	var names []string
@@ -114,7 +114,7 @@ func TestWorkPastTheOpenFileLimitIsRefused(t *testing.T) {
 		t.Errorf("the move aborted with %q; expected the limit", aborted.AbortReason)
 	}
 
-	for _, id := range listFounders(destinationGroup) {
+	for _, id := range listInitialMembers(destinationGroup) {
 		for range openFileLimit {
 			socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", c.getNode(id).Address)
 			c.requireNoError(err)

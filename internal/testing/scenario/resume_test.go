@@ -34,7 +34,7 @@ func TestLeaderKillResendsAtMostOneWindow(t *testing.T) {
 			}
 			leader, observer := c.getLeader(group), c.getFollower(destinationGroup)
 			// Slow destination disks fill the window once the rate limit is lifted.
-			c.setFaults(faultinject.Faults{DiskBytesPerSecond: 1 << 20}, listFounders(destinationGroup)...)
+			c.setFaults(faultinject.Faults{DiskBytesPerSecond: 1 << 20}, listInitialMembers(destinationGroup)...)
 			c.releaseMove(id)
 			c.waitUntil(func() error {
 				downloads := c.listFiles(observer, "staging/*/*.partial")
@@ -44,11 +44,11 @@ func TestLeaderKillResendsAtMostOneWindow(t *testing.T) {
 			if receivedBytes := c.getReceivedBytes(observer); receivedBytes >= baselineBytes {
 				t.Fatalf("the kill came after the copy: %d of %d bytes were received", receivedBytes, baselineBytes)
 			}
-			c.setFaults(faultinject.Faults{}, listFounders(destinationGroup)...)
+			c.setFaults(faultinject.Faults{}, listInitialMembers(destinationGroup)...)
 			c.waitForCompletion(id)
 			stopTraffic()
 
-			for _, node := range slices.DeleteFunc(listFounders(destinationGroup),
+			for _, node := range slices.DeleteFunc(listInitialMembers(destinationGroup),
 				func(id uint64) bool { return id == leader }) {
 				receivedBytes := c.getReceivedBytes(node)
 				t.Logf("node %d received %d bytes, %.1f chunks more than without a fault",
@@ -99,9 +99,9 @@ func TestMovesInEveryStateSurviveRestartOfAllNodes(t *testing.T) {
 	c.runCommand("move pause %d", paused)
 	cancelled, copying := c.startSlowMove("cancelled", destinationGroup), c.startSlowMove("copying", destinationGroup)
 	// The source decides the abort while the destination cannot learn of it.
-	c.applyToNodes(c.KillNode, listFounders(destinationGroup)...)
+	c.applyToNodes(c.KillNode, listInitialMembers(destinationGroup)...)
 	c.cancelMove(cancelled)
-	c.applyToNodes(c.KillNode, slices.Concat(listFounders(controlGroup), listFounders(sourceGroup))...)
+	c.applyToNodes(c.KillNode, slices.Concat(listInitialMembers(controlGroup), listInitialMembers(sourceGroup))...)
 	for _, node := range c.GetNodes() {
 		c.applyToNodes(c.StartNode, node.ID)
 	}
@@ -128,12 +128,12 @@ func TestResumedStaleMoverHasNoEffect(t *testing.T) {
 	c := startCluster(t)
 	model := c.loadPartition("moving", sourceGroup, partitionBytes)
 	stopTraffic := c.startTraffic(model)
-	c.setFaults(faultinject.Faults{DiskBytesPerSecond: 2 << 20}, listFounders(destinationGroup)...)
+	c.setFaults(faultinject.Faults{DiskBytesPerSecond: 2 << 20}, listInitialMembers(destinationGroup)...)
 	id := c.startMove(model.Partition, destinationGroup, &bulkmoverpb.MoveOptions{HoldCutover: true})
 	c.waitForCopiedBytes(id, partitionBytes/8)
 	staleLeader := c.getLeader(sourceGroup)
 	c.applyToNodes(c.PauseNode, staleLeader)
-	c.setFaults(faultinject.Faults{}, listFounders(destinationGroup)...)
+	c.setFaults(faultinject.Faults{}, listInitialMembers(destinationGroup)...)
 	c.cancelMove(id)
 	c.runMove(model.Partition, destinationGroup)
 
@@ -155,7 +155,7 @@ func TestCancelledMovesLeaveNoFiles(t *testing.T) {
 	c := startCluster(t)
 	model := c.loadPartition("moving", sourceGroup, partitionBytes)
 	stopTraffic := c.startTraffic(model)
-	nodes := slices.Concat(listFounders(destinationGroup), listFounders(sourceGroup))
+	nodes := slices.Concat(listInitialMembers(destinationGroup), listInitialMembers(sourceGroup))
 	for _, node := range nodes {
 		id := c.startSlowMove(model.Partition, destinationGroup)
 		c.applyToNodes(c.KillNode, node)
@@ -179,7 +179,7 @@ func TestAcknowledgedMoveSurvivesLossOfSourceAndOneReplica(t *testing.T) {
 			destroyed := []uint64{c.getLeader(destinationGroup), c.getFollower(destinationGroup)}[index]
 			c.finishMove(id)
 			c.applyToNodes(c.KillNode, listPeers(destroyed)...)
-			c.applyToNodes(c.destroyNode, append(listFounders(sourceGroup), destroyed)...)
+			c.applyToNodes(c.destroyNode, append(listInitialMembers(sourceGroup), destroyed)...)
 
 			c.applyToNodes(c.StartNode, listPeers(destroyed)...)
 			stopTraffic()

@@ -20,13 +20,13 @@ func TestCopyRestartsAfterEverySourceDiskIsReplaced(t *testing.T) {
 	c.updateMove(&bulkmoverpb.UpdateMoveRequest{Id: id, Paused: new(true)})
 	c.waitForState(id, statePaused)
 	stopTraffic := c.startTraffic(model)
-	for _, nodeID := range listFounders(sourceGroup) {
+	for _, nodeID := range listInitialMembers(sourceGroup) {
 		c.waitUntil(func() error {
 			return checkCondition(c.getReplicaStatus(nodeID).TruncatedIndex > 0, "node %d has not truncated its log",
 				nodeID)
 		})
 	}
-	for _, nodeID := range listFounders(sourceGroup) {
+	for _, nodeID := range listInitialMembers(sourceGroup) {
 		c.applyToNodes(c.destroyNode, nodeID)
 		c.applyToNodes(c.StartNode, nodeID)
 		c.waitUntilCurrent(sourceGroup)
@@ -48,8 +48,8 @@ func TestDestinationDeletesItsCopyAfterTheSourceIsRebuilt(t *testing.T) {
 	c := startCluster(t)
 	c.loadPartition("p", sourceGroup, partitionBytes)
 	id := c.startSlowMove("p", destinationGroup)
-	c.applyToNodes(c.destroyNode, listFounders(sourceGroup)...)
-	c.applyToNodes(c.StartNode, listFounders(sourceGroup)...)
+	c.applyToNodes(c.destroyNode, listInitialMembers(sourceGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
 	c.waitForState(id, stateAborted)
 	c.waitForCleanUp(destinationGroup, 0)
 }
@@ -58,14 +58,14 @@ func TestMoveIsCancelledWhileItsSourceIsDown(t *testing.T) {
 	c := startCluster(t)
 	model := c.loadPartition("p", sourceGroup, partitionBytes/6)
 	id := c.startReadyMove(model.Partition, destinationGroup)
-	c.applyToNodes(c.KillNode, listFounders(sourceGroup)...)
+	c.applyToNodes(c.KillNode, listInitialMembers(sourceGroup)...)
 	c.waitForProgress(id, "the outage is named", func(progress *bulkmoverpb.MoveProgress) bool {
 		return strings.Contains(progress.LimitedBy, "is unavailable")
 	})
 	c.cancelMove(id)
 	c.checkSalvagedCopy(model.Partition)
 
-	c.applyToNodes(c.StartNode, listFounders(sourceGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
 	c.waitForCleanUp(destinationGroup, 0)
 	c.checkPartition(model, sourceGroup)
 	c.runMove(model.Partition, destinationGroup)
@@ -76,8 +76,8 @@ func TestCompleteCopyOutlastsRebuildOfItsSource(t *testing.T) {
 	c := startCluster(t)
 	c.loadPartition("p", sourceGroup, partitionBytes/6)
 	id := c.startReadyMove("p", destinationGroup)
-	c.applyToNodes(c.destroyNode, listFounders(sourceGroup)...)
-	c.applyToNodes(c.StartNode, listFounders(sourceGroup)...)
+	c.applyToNodes(c.destroyNode, listInitialMembers(sourceGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
 	c.waitForState(id, stateAborted)
 	time.Sleep(7 * time.Second) // The destination asks the source about the move every 5 s.
 	c.checkSalvagedCopy("p")
