@@ -24,7 +24,8 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
-const tinyBenchArguments = "bench --seed 1 --size 4MB --other-size 200kB --warmup 0s --baseline 1s --after 1s --cleanup-timeout 0s " +
+const tinyBenchArguments = "bench --seed 1 --size 4MB --other-size 200kB --warmup 0s --baseline 1s --after 1s " +
+	"--cleanup-timeout 0s " +
 	"--reads 100 --writes 50 --moving-reads 100 --moving-writes 50"
 
 var (
@@ -224,7 +225,8 @@ func TestTrafficShardsMerge(t *testing.T) {
 	t.Parallel()
 	endpoints, _ := startCluster(t)
 	directory := t.TempDir()
-	arguments := "bench traffic --seed 1 --groups 2 --size 200kB --skew 1 --reads 400 --writes 100 --warmup 0s --shard-count 2" + endpoints
+	arguments := "bench traffic --seed 1 --groups 2 --size 200kB --skew 1 --reads 400 --writes 100 " +
+		"--warmup 0s --shard-count 2" + endpoints
 	arguments += fmt.Sprintf(" --duration 2s --start-at %d", time.Now().Unix()+10)
 	var shards errgroup.Group
 	for index := range 2 {

@@ -49,7 +49,8 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 			return checkGroups(ctx, cluster.Admin(), nodes)
 		})
 	}
-	if cause := context.Cause(ctx); cause != ctx.Err() { //nolint:errorlint // identity: only a node's exit sets another cause
+	//nolint:errorlint // This compares identity: only a node's exit sets another cause.
+	if cause := context.Cause(ctx); cause != ctx.Err() {
 		return cause
 	}
 	if err != nil {
