@@ -19,7 +19,8 @@ func newKeyGate(bounds *pebble.IterOptions, admit func(storedKey []byte) bool) k
 		if !admit(storedKey) {
 			gate[0] = 0
 		}
-		return false
+		// Skipping a refused key reaches the limit at once. Pebble would first pass every version of a deleted one.
+		return !gate.isOpen()
 	}
 	return gate
 }

@@ -3,6 +3,8 @@ package partition
 import (
 	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // newStoreWithHotKeys has the keys "a" to "e", of which "b" and "d" have many versions. "d" is deleted.
@@ -62,5 +64,17 @@ func TestScanEndsAtAKeyWithManyVersionsThatItsVisitorRefuses(t *testing.T) {
 	}))
 	if lastKey != "b" {
 		t.Errorf("the scan ended at %q; expected %q", lastKey, "b")
+	}
+}
+
+func TestGateClosesBeforeTheVersionsOfADeletedKey(t *testing.T) {
+	store, bounds := newStoreWithHotKeys(t), newDataBounds([]byte("d"), nil)
+	gate := newKeyGate(bounds, func([]byte) bool { return false })
+	iterator, err := store.database.NewIter(bounds)
+	requireNoError(t, err)
+	defer iterator.Close()
+	iterator.SeekGEWithLimit(nil, gate)
+	if stepCount := iterator.Stats().ForwardStepCount[pebble.InternalIterCall]; stepCount > 1 {
+		t.Errorf("the iterator passed %d versions of a refused key; expected at most 1", stepCount)
 	}
 }
