@@ -123,8 +123,10 @@ type clientStream struct {
 	sentCount int
 	// latency is a moving average over the first call of each message received.
 	latency time.Duration
-	// unsent can include calls that have ended, which are never sent.
-	unsent queue[*Call]
+	// The unsent queues can include calls that have ended, which are never sent. Writes have their own, with up to
+	// half of each message. The caller limits how many are in progress, so they would get almost no throughput if they
+	// waited behind an overloaded node's backlog of reads.
+	unsentWrites, unsentReads queue[*Call]
 }
 
 func (s *clientStream) enqueueCall(call *Call) error {
@@ -144,7 +146,11 @@ func (s *clientStream) admitCallsLocked(calls iter.Seq[*Call]) {
 	for call := range calls {
 		s.lastID++
 		call.message.Id, s.pending[s.lastID] = s.lastID, call
-		s.unsent.push(call, len(call.message.Request))
+		unsent := &s.unsentWrites
+		if isRead(&call.message) {
+			unsent = &s.unsentReads
+		}
+		unsent.push(call, len(call.message.Request))
 	}
 }
 
@@ -187,9 +193,7 @@ func (s *clientStream) sendCalls(ctx context.Context) {
 		s.admitCallsLocked(s.incoming.PopAll())
 		calls = calls[:0]
 		if s.canSendLocked() {
-			previousBytes := s.unsent.byteCount
-			calls = s.unsent.popBatch(calls)
-			s.queuedBytes.Add(int64(s.unsent.byteCount - previousBytes))
+			calls = s.popBatchLocked(calls)
 		}
 		batch := s.markSentLocked(calls)
 		hasMore, interval := s.canSendLocked(), s.getSendIntervalLocked()
@@ -223,7 +227,15 @@ func (s *clientStream) getSendIntervalLocked() time.Duration {
 }
 
 func (s *clientStream) canSendLocked() bool {
-	return len(s.unsent.items) > 0 && s.sentCount < MaxSentCalls
+	return len(s.unsentWrites.items)+len(s.unsentReads.items) > 0 && s.sentCount < MaxSentCalls
+}
+
+// popBatchLocked appends the calls of the next message to calls.
+func (s *clientStream) popBatchLocked(calls []*Call) []*Call {
+	calls, writeBytes := s.unsentWrites.popBatch(calls, targetBatchBytes/2)
+	calls, readBytes := s.unsentReads.popBatch(calls, targetBatchBytes-writeBytes)
+	s.queuedBytes.Add(-int64(writeBytes + readBytes))
+	return calls
 }
 
 // markSentLocked returns the message for those of calls that have not ended. Its timeout is their longest.

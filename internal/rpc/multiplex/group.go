@@ -2,6 +2,7 @@ package multiplex
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -98,15 +99,34 @@ func (s *Server) runReads(reads task) {
 	if s.handler.PrepareReads != nil {
 		reads.ctx = s.handler.PrepareReads(reads.ctx)
 	}
-	var claimedCount atomic.Int64
+	shared := &sharedReads{server: s, task: reads}
+	// The timer starts only once handleTimeout can read the field.
+	shared.timer = time.AfterFunc(math.MaxInt64, shared.handleTimeout)
+	shared.timer.Reset(sharedWorkerTimeout)
+	defer shared.timer.Stop()
 	totalCount := int64(len(reads.calls))
-	timer := time.AfterFunc(sharedWorkerTimeout, func() {
-		s.startEachCall(task{reads.ctx, reads.group, reads.calls[min(claimedCount.Swap(totalCount), totalCount):]})
-	})
-	defer timer.Stop()
-	for count := claimedCount.Add(1); count <= totalCount; count = claimedCount.Add(1) {
+	for count := shared.claimedCount.Add(1); count <= totalCount; count = shared.claimedCount.Add(1) {
 		s.runTask(task{reads.ctx, reads.group, reads.calls[count-1 : count]})
 	}
+}
+
+// sharedReads is reads that run in turn on one worker.
+type sharedReads struct {
+	task
+	server *Server
+	timer  *time.Timer
+	// claimedCount is the number of calls, from the first, that a worker has taken. It can exceed their count.
+	claimedCount atomic.Int64
+}
+
+// handleTimeout gives each read that has not begun a worker of its own, in case the running one waits for the disk.
+func (r *sharedReads) handleTimeout() {
+	totalCount := int64(len(r.calls))
+	if isCPUBound := r.server.handler.IsCPUBound; r.claimedCount.Load() < totalCount && isCPUBound != nil && isCPUBound() {
+		r.timer.Reset(sharedWorkerTimeout)
+		return
+	}
+	r.server.startEachCall(task{r.ctx, r.group, r.calls[min(r.claimedCount.Swap(totalCount), totalCount):]})
 }
 
 func (g *callGroup) finishCall(call *bulkmoverpb.CallBatch_Call, result *bulkmoverpb.ResultBatch_Result) {

@@ -50,10 +50,10 @@ func (q *queue[T]) push(value T, payloadBytes int) {
 	q.byteCount += payloadBytes + itemOverheadBytes
 }
 
-// popBatch removes the items of one message, and appends them to batch.
-func (q *queue[T]) popBatch(batch []T) []T {
+// popBatch removes items until they amount to targetBytes, and appends them to batch.
+func (q *queue[T]) popBatch(batch []T, targetBytes int) (_ []T, batchBytes int) {
 	count := 0
-	for batchBytes := 0; count < len(q.items) && batchBytes < targetBatchBytes; count++ {
+	for ; count < len(q.items) && batchBytes < targetBytes; count++ {
 		batch = append(batch, q.items[count].value)
 		batchBytes += q.items[count].byteCount
 		q.byteCount -= q.items[count].byteCount
@@ -64,5 +64,5 @@ func (q *queue[T]) popBatch(batch []T) []T {
 	} else {
 		q.items = q.items[count:]
 	}
-	return batch
+	return batch, batchBytes
 }

@@ -27,9 +27,12 @@ type Handler struct {
 	Serve func(ctx context.Context, method Method, request []byte) (proto.Message, error)
 	// PrepareReads, if set, does the waiting that several reads can share, and returns the context to serve them with.
 	PrepareReads func(ctx context.Context) context.Context
+	// IsCPUBound, if set, reports that reads are waiting for a CPU, so that more workers would not end them sooner.
+	IsCPUBound func() bool
 }
 
-// Server runs the calls of its streams concurrently: none waits for another for more than sharedWorkerTimeout.
+// Server runs the calls of its streams concurrently: none waits for another for more than sharedWorkerTimeout,
+// unless it would wait for a CPU anyway.
 type Server struct {
 	handler Handler
 	workers *workerpool.Pool[task]
@@ -187,8 +190,8 @@ func (s *serverStream) sendResults() {
 		for len(s.unsent.items) == 0 && !s.isClosed {
 			s.hasResults.Wait()
 		}
-		results := s.unsent.popBatch(make([]*bulkmoverpb.ResultBatch_Result, 0,
-			min(len(s.unsent.items), bulkmoverpb.MaxMultiplexedCalls)))
+		results, _ := s.unsent.popBatch(make([]*bulkmoverpb.ResultBatch_Result, 0,
+			min(len(s.unsent.items), bulkmoverpb.MaxMultiplexedCalls)), targetBatchBytes)
 		s.updateBacklogLocked()
 		s.mutex.Unlock()
 		if len(results) == 0 {

@@ -40,7 +40,7 @@ func (s kvServer) recordRequest(name string, signal pacing.Signal, startedAt tim
 // readStore is a linearizable read; read returns the number of bytes that it found.
 func (s kvServer) readStore(ctx context.Context, name string, read func(*partition.Store) (int, error)) error {
 	start, byteCount := getReadStart(ctx), 0
-	err := s.replica.Read(ctx, name, start.hasReadIndex, func(store *partition.Store) (err error) {
+	err := s.replica.Read(ctx, name, start.readIndex, func(store *partition.Store) (err error) {
 		byteCount, err = read(store)
 		return err
 	})
@@ -51,11 +51,11 @@ func (s kvServer) readStore(ctx context.Context, name string, read func(*partiti
 func (s kvServer) readView(ctx context.Context, name string, read func(*partition.View) (int, error)) error {
 	return s.readStore(ctx, name, func(store *partition.Store) (int, error) {
 		// A view holds a block of each level, whose size is not known in advance.
-		if err := s.viewSlots.Acquire(ctx); err != nil {
+		if err := acquireSlot(ctx, s.viewSlots); err != nil {
 			return 0, err
 		}
 		defer s.viewSlots.Release()
-		if err := s.readSlots.Acquire(ctx); err != nil {
+		if err := acquireSlot(ctx, s.readSlots); err != nil {
 			return 0, err
 		}
 		defer s.readSlots.Release()
@@ -71,7 +71,7 @@ func (s kvServer) readView(ctx context.Context, name string, read func(*partitio
 func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
 	response := &bulkmoverpb.GetResponse{}
 	return response, s.readStore(ctx, request.Partition, func(store *partition.Store) (int, error) {
-		if err := s.readSlots.Acquire(ctx); err != nil {
+		if err := acquireSlot(ctx, s.readSlots); err != nil {
 			return 0, err
 		}
 		defer s.readSlots.Release()
@@ -162,7 +162,7 @@ func (s kvServer) GetWritePosition(
 	ctx context.Context, request *bulkmoverpb.GetWritePositionRequest,
 ) (*bulkmoverpb.GetWritePositionResponse, error) {
 	response := &bulkmoverpb.GetWritePositionResponse{}
-	return response, s.replica.Read(ctx, request.Partition, false, func(store *partition.Store) error {
+	return response, s.replica.Read(ctx, request.Partition, 0, func(store *partition.Store) error {
 		response.WritePosition = store.GetState().Summary.Results.GetEnd()
 		return nil
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/readlimit"
 )
 
 func (s kvServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
@@ -17,15 +18,19 @@ func (s kvServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
 }
 
 func (s kvServer) newMultiplexer() *multiplex.Server {
-	return multiplex.NewServer(multiplex.Handler{Serve: s.serveMultiplexedCall, PrepareReads: s.prepareReads},
-		s.resources)
+	return multiplex.NewServer(multiplex.Handler{
+		Serve:        s.serveMultiplexedCall,
+		PrepareReads: s.prepareReads,
+		IsCPUBound:   func() bool { return s.readSlots.HasWaiters() },
+	}, s.resources)
 }
 
 // readStart describes how a read began. The reads of one multiplexed message share it through their context.
 type readStart struct {
 	startedAt time.Time
-	// hasReadIndex is true if the leadership was confirmed after startedAt.
-	hasReadIndex bool
+	// readIndex was confirmed between startedAt and confirmedAt. It and confirmedAt are zero otherwise.
+	readIndex   uint64
+	confirmedAt time.Time
 }
 
 type readStartKey struct{}
@@ -33,7 +38,12 @@ type readStartKey struct{}
 // prepareReads confirms the leadership once for several reads. That wait counts in the latency of each.
 func (s kvServer) prepareReads(ctx context.Context) context.Context {
 	start := readStart{startedAt: time.Now()}
-	start.hasReadIndex = s.replica.ConfirmLeader(ctx) == nil
+	if s.replica.GetLeadership().IsLeader {
+		// After a failure, each read tries by itself and returns its own error.
+		if readIndex, err := s.replica.FetchReadIndex(ctx); err == nil {
+			start.readIndex, start.confirmedAt = readIndex, time.Now()
+		}
+	}
 	return context.WithValue(ctx, readStartKey{}, start)
 }
 
@@ -102,4 +112,13 @@ func serveEncodedRequest[Request, Response proto.Message](
 		n.requests.recordCall(method, startedAt, err)
 	}
 	return response, err
+}
+
+// acquireSlot queues the read that has ctx. Reads that share a worker take their slots one after another, and all of
+// them keep the position in the queue that their confirmation gave them.
+func acquireSlot(ctx context.Context, slots *readlimit.Limiter) error {
+	if confirmedAt := getReadStart(ctx).confirmedAt; !confirmedAt.IsZero() {
+		return slots.AcquireSince(ctx, confirmedAt)
+	}
+	return slots.Acquire(ctx)
 }

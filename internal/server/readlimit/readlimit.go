@@ -6,6 +6,8 @@ package readlimit
 
 import (
 	"context"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -31,15 +33,17 @@ type Limiter struct {
 
 	mutex        sync.Mutex
 	runningCount int
-	// waiters can include cancelled reads. Its length is bounded by the node's limits on calls in progress.
+	// waiters is in order of arrivedAt, and can include cancelled reads.
+	// Its length is bounded by the node's limits on calls in progress.
 	waiters []*waiter
 	// backlogSince is when waiters last became non-empty.
 	backlogSince time.Time
 }
 
 type waiter struct {
-	// arrivedAt is zero for a read that has begun, and is not refused any more.
 	arrivedAt time.Time
+	// hasBegun is true for a read that has yielded, which is not refused any more.
+	hasBegun bool
 	// result receives nil together with a slot, or a refusal. The limiter's mutex guards the send and isCancelled.
 	result      chan error
 	isCancelled bool
@@ -53,14 +57,17 @@ func New(slotCount int, countDiskReads func() int) *Limiter {
 
 // Acquire waits for a slot, which the caller must Release unless there is an error.
 // The error is a REASON_OVERLOADED refusal, or the status of ctx.
-func (l *Limiter) Acquire(ctx context.Context) error {
+func (l *Limiter) Acquire(ctx context.Context) error { return l.AcquireSince(ctx, time.Now()) }
+
+// AcquireSince is Acquire for a read that has been ready to run since arrivedAt.
+func (l *Limiter) AcquireSince(ctx context.Context, arrivedAt time.Time) error {
 	l.mutex.Lock()
 	if len(l.waiters) == 0 && l.hasFreeSlotLocked() {
 		l.runningCount++
 		l.mutex.Unlock()
 		return nil
 	}
-	queued := l.enqueueLocked(time.Now())
+	queued := l.enqueueLocked(&waiter{arrivedAt: arrivedAt})
 	l.mutex.Unlock()
 	select {
 	case err := <-queued.result:
@@ -92,21 +99,31 @@ func (l *Limiter) Yield() {
 		return
 	}
 	l.runningCount--
-	queued := l.enqueueLocked(time.Time{})
+	queued := l.enqueueLocked(&waiter{arrivedAt: time.Now(), hasBegun: true})
 	l.mutex.Unlock()
-	<-queued.result //nolint:errcheck // A waiter without arrivedAt is never refused.
+	<-queued.result //nolint:errcheck // A read that has begun is never refused.
+}
+
+// HasWaiters reports whether a further read would have to wait.
+func (l *Limiter) HasWaiters() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.waiters) > 0
 }
 
 func (l *Limiter) hasFreeSlotLocked() bool {
 	return l.runningCount < l.slotCount || l.runningCount < l.slotCount+l.countDiskReads()
 }
 
-func (l *Limiter) enqueueLocked(arrivedAt time.Time) *waiter {
+func (l *Limiter) enqueueLocked(queued *waiter) *waiter {
 	if len(l.waiters) == 0 {
 		l.backlogSince = time.Now()
 	}
-	queued := &waiter{arrivedAt: arrivedAt, result: make(chan error, 1)}
-	l.waiters = append(l.waiters, queued)
+	queued.result = make(chan error, 1)
+	index := sort.Search(len(l.waiters), func(index int) bool {
+		return l.waiters[index].arrivedAt.After(queued.arrivedAt)
+	})
+	l.waiters = slices.Insert(l.waiters, index, queued)
 	l.dispatchLocked()
 	return queued
 }
@@ -121,7 +138,7 @@ func (l *Limiter) dispatchLocked() {
 	for ; len(l.waiters) > 0; l.waiters[0], l.waiters = nil, l.waiters[1:] {
 		switch first := l.waiters[0]; {
 		case first.isCancelled:
-		case isOverloaded && !first.arrivedAt.IsZero() && now.Sub(first.arrivedAt) > overloadDelay:
+		case isOverloaded && !first.hasBegun && now.Sub(first.arrivedAt) > overloadDelay:
 			first.result <- errOverloaded
 		case l.hasFreeSlotLocked():
 			l.runningCount++

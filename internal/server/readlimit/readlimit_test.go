@@ -135,3 +135,31 @@ func TestLongReadsThatYieldDelayNoOther(t *testing.T) {
 		scans.Wait()
 	})
 }
+
+func TestEarlierArrivalRunsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(1, countNoDiskReads)
+		if err := limiter.Acquire(t.Context()); err != nil || limiter.HasWaiters() {
+			t.Fatalf("the first read got %v, or counts as waiting", err)
+		}
+		var ages []time.Duration
+		var reads sync.WaitGroup
+		for _, age := range []time.Duration{1, 3, 2} {
+			reads.Go(func() {
+				if limiter.AcquireSince(t.Context(), time.Now().Add(-age)) == nil {
+					ages = append(ages, age)
+					limiter.Release()
+				}
+			})
+			synctest.Wait()
+		}
+		if !limiter.HasWaiters() {
+			t.Error("the limiter reports no waiters while three reads wait")
+		}
+		limiter.Release()
+		reads.Wait()
+		if expected := []time.Duration{3, 2, 1}; !slices.Equal(ages, expected) {
+			t.Errorf("the reads ran in the order of ages %v; expected %v", ages, expected)
+		}
+	})
+}

@@ -56,6 +56,9 @@ func (l *loop) applyEntryLocked(entry decodedEntry, now time.Time) (isAccepted b
 	sizeBytes := len(entry.GetData())
 	l.appliedIndex, l.appliedTerm = entry.GetIndex(), entry.GetTerm()
 	l.appliedBytes += uint64(sizeBytes)
+	if entry.command.GetWrite() == nil {
+		l.lastNonWriteIndex = l.appliedIndex
+	}
 	if entry.header.term != entry.GetTerm() {
 		return false
 	}
@@ -122,6 +125,7 @@ func (r *Replica) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 	r.catalogMutex.Lock()
 	r.catalog, r.appliedIndex, r.appliedTerm =
 		restored, snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
+	r.lastNonWriteIndex = r.appliedIndex
 	r.peers.observeMembers(restored.GetMembers(), r.appliedIndex)
 	r.copies.Restore(restored.GetLastIndexes())
 	r.catalogMutex.Unlock()

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -74,49 +75,70 @@ func (q *readQueue) take() *readBatch {
 // WaitForReadIndex returns once the local catalog includes every command that was committed before
 // the call.
 func (r *Replica) WaitForReadIndex(ctx context.Context) error {
+	_, err := r.FetchReadIndex(ctx)
+	return err
+}
+
+// FetchReadIndex is WaitForReadIndex, and returns the index for Read. It is never 0 without an error.
+func (r *Replica) FetchReadIndex(ctx context.Context) (uint64, error) {
 	if !r.IsRunning() {
-		return r.NewNotLeaderError()
+		return 0, r.NewNotLeaderError()
 	}
 	done := make(chan struct{})
 	batch := r.reads.join(done)
 	select {
 	case <-done:
-		return batch.err
+		if batch.err != nil {
+			return 0, batch.err
+		}
+		return batch.index, nil
 	case <-r.stopped.GetChannel():
-		return r.NewNotLeaderError()
+		return 0, r.NewNotLeaderError()
 	case <-ctx.Done():
-		return ctx.Err()
+		return 0, ctx.Err()
 	}
 }
 
 // Read is a linearizable read of partition name. read must take all that it returns from one call
-// to the store or one view, and the caller must discard that unless Read returns nil. hasReadIndex is true if
-// the caller has completed a WaitForReadIndex that began after this read did, so that reads can share one.
-func (r *Replica) Read(ctx context.Context, name string, hasReadIndex bool, read func(*partition.Store) error) error {
-	if _, err := r.admitRequest(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead); err != nil {
+// to the store or one view, and the caller must discard that unless Read returns nil. readIndex is 0, or the result
+// of a FetchReadIndex that began after this read did, so that reads can share one.
+func (r *Replica) Read(ctx context.Context, name string, readIndex uint64, read func(*partition.Store) error) error {
+	_, err := r.admitRequest(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead)
+	if err == nil && readIndex == 0 {
+		readIndex, err = r.FetchReadIndex(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	if !hasReadIndex {
-		if err := r.WaitForReadIndex(ctx); err != nil {
-			return err
-		}
-	}
-	_, err := r.ReadLocally(ctx, name, read)
+	_, err = r.readAtIndex(ctx, name, readIndex, read)
 	return err
 }
 
-// ReadLocally is the part of Read that follows WaitForReadIndex.
+// ReadLocally reads partition name once its store has applied every command in the local catalog.
 func (r *Replica) ReadLocally(
 	ctx context.Context, name string, read func(*partition.Store) error,
 ) (catalog.Ownership, error) {
+	return r.readAtIndex(ctx, name, math.MaxUint64, read)
+}
+
+// getRequiredIndexLocked returns the index that a store must have applied for a read with readIndex. The writes after
+// readIndex are concurrent with the read, and a busy store is nearly always applying some, so the read does not wait
+// for them. It does wait for every other command, since one may have activated the partition.
+func (r *Replica) getRequiredIndexLocked(owned catalog.Ownership, readIndex uint64) uint64 {
+	return min(owned.LastIndex, max(readIndex, r.lastNonWriteIndex))
+}
+
+func (r *Replica) readAtIndex(
+	ctx context.Context, name string, readIndex uint64, read func(*partition.Store) error,
+) (catalog.Ownership, error) {
 	r.catalogMutex.RLock()
 	owned, err := r.catalog.ResolveRead(name)
-	local := r.copies.Get(owned.StoreID)
+	local, requiredIndex := r.copies.Get(owned.StoreID), r.getRequiredIndexLocked(owned, readIndex)
 	r.catalogMutex.RUnlock()
 	if err != nil {
 		return owned, err
 	}
-	readError := local.Read(ctx, owned.LastIndex, read)
+	readError := local.Read(ctx, requiredIndex, read)
 	// If the group still owns the partition at the same epoch, it did during the whole read.
 	r.catalogMutex.RLock()
 	ownedAfter, err := r.catalog.ResolveRead(name)

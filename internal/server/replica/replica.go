@@ -121,6 +121,8 @@ type Replica struct {
 	// appliedIndex and appliedTerm identify the catalog's last entry. Every store command through it
 	// has been enqueued. appliedBytes counts the bytes of all entries applied by this process.
 	appliedIndex, appliedTerm, appliedBytes uint64
+	// Every applied entry after lastNonWriteIndex is a client's write. A term's first entry is none.
+	lastNonWriteIndex uint64
 
 	// heartbeats holds the messages that keep or elect a leader, which the loop takes ahead of all other work.
 	heartbeats chan *raftpb.Message
