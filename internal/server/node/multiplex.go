@@ -100,10 +100,7 @@ func serveEncodedRequest[Request, Response proto.Message](
 	if err := proto.Unmarshal(encoded, request); err != nil {
 		return nil, bulkmoverpb.NewInvalid("decode the request of %s: %v", method, err)
 	}
-	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
-		return nil, err
-	}
-	if err := n.router.checkGroup(true); err != nil {
+	if err := n.router.checkRequest(request, true); err != nil {
 		return nil, err
 	}
 	startedAt := getReadStart(ctx).startedAt

@@ -58,10 +58,7 @@ func (r *router) intercept(
 	if !strings.HasPrefix(info.FullMethod, publicMethodPrefix) {
 		return handler(ctx, request)
 	}
-	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
-		return nil, err
-	}
-	if err = r.checkGroup(strings.HasPrefix(info.FullMethod, kvMethodPrefix)); err == nil {
+	if err = r.checkRequest(request, strings.HasPrefix(info.FullMethod, kvMethodPrefix)); err == nil {
 		if response, err = handler(ctx, request); err == nil {
 			return response, nil
 		}
@@ -75,9 +72,12 @@ func (r *router) intercept(
 	return r.forward(ctx, info.FullMethod, request)
 }
 
-// checkGroup returns a redirect if a KV call has reached the control group, or another call a data group.
-func (r *router) checkGroup(isKV bool) error {
-	switch {
+// checkRequest returns a final refusal if request is invalid. It returns a redirect if a KV call has reached the
+// control group, or another call a data group.
+func (r *router) checkRequest(request any, isKV bool) error {
+	switch _, err := bulkmoverpb.ValidateRequest(request); {
+	case err != nil:
+		return err
 	case isKV && r.group == controlGroupID:
 		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil,
 			"node %d is in the control group, which owns no partition", r.nodeID)
