@@ -12,8 +12,16 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer scrapes."}
 
+      # A group whose nodes are all down has no series of its own, so the control leader reports every group. While
+      # there is no control leader, its list of the last day stands in for that report.
       - alert: BulkmoverGroupHasNoLeader
-        expr: max by (cluster_id, group) (bulkmover_raft_is_leader) == 0
+        expr: |
+          max by (cluster_id, group) (
+            bulkmover_raft_is_leader or label_replace(
+              bulkmover_registered_group_has_leader
+                or on (cluster_id) 0 * last_over_time(bulkmover_registered_group_has_leader[1d]),
+              "group", "$1", "registered_group", "(.*)")
+          ) == 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} has no leader and serves no request."}

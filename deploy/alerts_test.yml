@@ -32,6 +32,32 @@ tests:
           - exp_labels: {severity: warning, group: "1"}
             exp_annotations: {summary: Group 1 had more than 10 elections in 15 minutes.}
 
+  # Every node of group 1 stops after 2 minutes, and every control node after 10. Group 2 is only cut off from the control
+  # group. Cluster b removes its group 3 after 2 minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'bulkmover_raft_is_leader{group="0", node="1"}', values: 1x9 stale}
+      - {series: 'bulkmover_raft_is_leader{group="1", node="4"}', values: 1 1 stale}
+      - {series: 'bulkmover_raft_is_leader{group="2", node="7"}', values: 1x130}
+      - {series: 'bulkmover_registered_group_has_leader{cluster_id="b", group="0", registered_group="0"}', values: 1x130}
+      - {series: 'bulkmover_registered_group_has_leader{cluster_id="b", group="0", registered_group="3"}', values: 1 1 stale}
+      - {series: 'bulkmover_registered_group_has_leader{group="0", registered_group="0"}', values: 1x9 stale}
+      - {series: 'bulkmover_registered_group_has_leader{group="0", registered_group="1"}', values: 1 1 0x7 stale}
+      - {series: 'bulkmover_registered_group_has_leader{group="0", registered_group="2"}', values: 1 1 0x7 stale}
+    alert_rule_test:
+      - alertname: BulkmoverGroupHasNoLeader
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: "1"}
+            exp_annotations: {summary: Group 1 has no leader and serves no request.}
+      - alertname: BulkmoverGroupHasNoLeader
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: "0"}
+            exp_annotations: {summary: Group 0 has no leader and serves no request.}
+          - exp_labels: {severity: critical, group: "1"}
+            exp_annotations: {summary: Group 1 has no leader and serves no request.}
+
   - interval: 1m
     input_series:
       - {series: 'bulkmover_group_members{group="1", health="lagging"}', values: 1x10 0x30}

@@ -33,7 +33,7 @@ func (d *deployment) getEndpoints() string {
 
 // getListenHost selects every interface, since a host's name may resolve to another address on the host itself.
 func (n plannedNode) getListenHost() string {
-	if n.isOnLoopback() {
+	if n.host == "localhost" || net.ParseIP(n.host).IsLoopback() {
 		return n.host
 	}
 	return ""

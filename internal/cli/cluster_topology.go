@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/porchester-graph/bulkmover/internal/base/statustext"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 )
 
@@ -77,8 +78,8 @@ func (t *topology) addGroup(id uint64, addresses []string) error {
 		}
 	}
 	t.groups = append(t.groups, members)
-	if isNew {
-		return checkHostFailureTolerance(members)
+	if host := statustext.FindCriticalHost(mapSlice(members, plannedNode.getAddress)); isNew && host != "" {
+		return fmt.Errorf("group %d would lose its majority if host %s failed; put its nodes on more hosts", id, host)
 	}
 	return nil
 }
@@ -92,24 +93,6 @@ func (t *topology) checkExistingNode(id, group uint64, address string) error {
 	}
 	return fmt.Errorf("%s has node %d at %s in group %d, but these arguments give %s in group %d; %w",
 		path, id, node.getAddress(), node.group, address, group, errPlacementChanged)
-}
-
-// checkHostFailureTolerance refuses replicas that would lose their majority together with one host. It accepts a
-// group on loopback, which can only be a test.
-func checkHostFailureTolerance(group []plannedNode) error {
-	nodeCounts := map[string]int{}
-	for _, node := range group {
-		nodeCounts[node.host]++
-		if count := nodeCounts[node.host]; count > 1 && 2*count >= len(group) && !node.isOnLoopback() {
-			return fmt.Errorf("group %d has %d of its %d nodes on host %s, so it would stop if that host failed",
-				node.group, count, len(group), node.host)
-		}
-	}
-	return nil
-}
-
-func (n plannedNode) isOnLoopback() bool {
-	return n.host == "localhost" || net.ParseIP(n.host).IsLoopback()
 }
 
 func (t *topology) assignPort(address string) (host string, port int, err error) {

@@ -17,7 +17,7 @@ func newGroupDrainCommand() *cobra.Command {
 		Short: "Move every partition out of a group",
 		Long: `Spread a group's partitions over the other groups by load, and wait until it has none.
 Ctrl-C only detaches, and repeating the command waits for the same moves.
-The group can receive partitions again until 'group remove' unregisters it.`,
+From then on, drains and rebalancing plans move nothing into the group, until 'group undrain'.`,
 		Example: "  bulkmover group drain 3 --dry-run\n  bulkmover group drain 3 --max-rate 80MB/s",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation) error {
@@ -49,6 +49,9 @@ The group can receive partitions again until 'group remove' unregisters it.`,
 		if isDryRun {
 			return in.printPlan(plan)
 		}
+		if _, err := in.setGroupDraining(id, true); err != nil {
+			return err
+		}
 		if err := in.applyPlan(plan, options, flags.isDetached); err != nil || flags.isDetached ||
 			options.HoldCutover || in.ctx.Err() != nil {
 			return err
@@ -57,6 +60,27 @@ The group can receive partitions again until 'group remove' unregisters it.`,
 	})
 	cmd.Flags().BoolVar(&isDryRun, "dry-run", false, "show the moves and the projected load, but change nothing")
 	return flags.addFlags(planning.addFlags(cmd))
+}
+
+func newGroupUndrainCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:     "undrain GROUP",
+		Short:   "Let drains and rebalancing plans move partitions into a drained group again",
+		Long:    "Let drains and rebalancing plans move partitions into a drained group again. It cancels no move.",
+		Example: "  bulkmover group undrain 3",
+		Args:    requireArguments("GROUP"),
+	}, func(in *invocation) error {
+		id, err := parseID("group", in.arguments[0])
+		if err != nil {
+			return err
+		}
+		return in.printGroup(in.setGroupDraining(id, false))
+	})
+}
+
+func (in *invocation) setGroupDraining(id uint64, isDraining bool) (*bulkmoverpb.GroupStatus, error) {
+	request := &bulkmoverpb.SetGroupDrainingRequest{Group: id, Draining: isDraining}
+	return in.client.Admin().SetGroupDraining(in.ctx, request)
 }
 
 // waitUntilDrained waits for the other moves out of the group with id, and fails unless it is then empty.
@@ -72,7 +96,7 @@ func (in *invocation) waitUntilDrained(id uint64) error {
 			}
 		}
 	}
-	listed, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{})
+	listed, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true})
 	if err != nil {
 		return err
 	}

@@ -101,7 +101,8 @@ func newGroupCommand() *cobra.Command {
 	add.Flags().StringSliceVar(&peers, "peers", nil, "the group's nodes, as `ID=HOST:PORT,...`")
 	requireFlags(add, "peers")
 	cmd := &cobra.Command{Use: "group", Short: "Manage Raft groups"}
-	cmd.AddCommand(add, newGroupDrainCommand(), newGroupRemoveCommand(), newGroupAcceptRestoreCommand())
+	cmd.AddCommand(add, newGroupDrainCommand(), newGroupUndrainCommand(),
+		newGroupRemoveCommand(), newGroupAcceptRestoreCommand())
 	return cmd
 }
 
@@ -163,5 +164,5 @@ func (in *invocation) printGroup(group *bulkmoverpb.GroupStatus, err error) erro
 		return err
 	}
 	view := newGroupView(group)
-	return in.printResult(view, func(table *textTable) { writeNodeTable(table, view) })
+	return in.printResult(view, func(table *textTable) { writeNodeTable(table, group) })
 }

@@ -22,6 +22,8 @@ type partitionView struct {
 	Digest       string   `json:"digest"`
 	StoredBytes  uint64   `json:"stored_bytes"`
 	Load         loadView `json:"load"`
+	// UnavailableReason is set in a list if only the name, creation ID, group and epoch are known.
+	UnavailableReason string `json:"unavailable_reason,omitempty"`
 }
 
 func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
@@ -30,6 +32,7 @@ func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
 		Version: partition.Version, KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes,
 		Digest:      partition.Digest,
 		StoredBytes: partition.StoredBytes, Load: newLoadView(partition.Load),
+		UnavailableReason: partition.UnavailableReason,
 	}
 }
 
@@ -99,7 +102,7 @@ func newPartitionCreateCommand() *cobra.Command {
 }
 
 func runPartitionList(in *invocation) error {
-	response, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{})
+	response, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true})
 	if err != nil {
 		return err
 	}
@@ -107,6 +110,10 @@ func runPartitionList(in *invocation) error {
 	return in.printResult(views, func(table *textTable) {
 		table.addRow("NAME", "GROUP", "EPOCH", "VERSION", "KEYS", "SIZE", "DIGEST")
 		for _, view := range views {
+			if view.UnavailableReason != "" {
+				table.addRow(view.Name, view.Group, view.Epoch, "-", "-", "-", "unavailable: "+view.UnavailableReason)
+				continue
+			}
 			table.addRow(view.Name, view.Group, view.Epoch, view.Version, view.KeyCount,
 				formatByteCount(view.LogicalBytes), view.Digest)
 		}

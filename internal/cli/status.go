@@ -2,10 +2,14 @@ package cli
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/statustext"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
@@ -15,12 +19,14 @@ type clusterView struct {
 	ClusterID string      `json:"cluster_id"`
 	Groups    []groupView `json:"groups"`
 	Moves     []moveView  `json:"moves"`
+	Problems  []string    `json:"problems"`
 }
 
 type groupView struct {
 	ID             uint64     `json:"id"`
 	LeaderNodeID   uint64     `json:"leader_node_id"`
 	Nodes          []nodeView `json:"nodes"`
+	Draining       bool       `json:"draining"`
 	PartitionCount uint64     `json:"partition_count"`
 	LogicalBytes   uint64     `json:"logical_bytes"`
 	Load           loadView   `json:"load"`
@@ -32,6 +38,8 @@ type nodeView struct {
 	Voter                 bool   `json:"voter"`
 	Live                  bool   `json:"live"`
 	Current               bool   `json:"current"`
+	Ready                 bool   `json:"ready"`
+	Version               string `json:"version"`
 	FenceReason           string `json:"fence_reason,omitempty"`
 	AppliedIndex          uint64 `json:"applied_index"`
 	LaggingPartitionCount uint64 `json:"lagging_partition_count"`
@@ -59,7 +67,8 @@ type loadView struct {
 
 func newGroupView(group *bulkmoverpb.GroupStatus) groupView {
 	return groupView{
-		ID: group.Id, LeaderNodeID: group.LeaderNodeId, Nodes: mapSlice(group.Nodes, newNodeView),
+		ID: group.Id, Draining: group.Draining,
+		LeaderNodeID: group.LeaderNodeId, Nodes: mapSlice(group.Nodes, newNodeView),
 		PartitionCount: group.PartitionCount, LogicalBytes: group.LogicalBytes, Load: newLoadView(group.Load),
 	}
 }
@@ -67,7 +76,7 @@ func newGroupView(group *bulkmoverpb.GroupStatus) groupView {
 func newNodeView(node *bulkmoverpb.NodeStatus) nodeView {
 	return nodeView{
 		ID: node.Id, Address: node.Address, Voter: node.Voter, Live: node.Live, Current: node.Current,
-		FenceReason:  node.FenceReason,
+		Ready: node.Ready, Version: node.Version, FenceReason: node.FenceReason,
 		AppliedIndex: node.AppliedIndex, LaggingPartitionCount: node.LaggingPartitionCount,
 		FreeDiskBytes: node.FreeDiskBytes, AvailableDiskBytes: node.AvailableDiskBytes,
 		LogBytes: node.LogBytes, StagingBytes: node.StagingBytes,
@@ -99,82 +108,79 @@ func runStatus(in *invocation) error {
 	if err != nil {
 		return err
 	}
-	view := clusterView{ClusterID: cluster.ClusterId, Groups: mapSlice(cluster.Groups,
-		newGroupView), Moves: mapSlice(cluster.Moves, newMoveView)}
+	view := clusterView{
+		ClusterID: cluster.ClusterId, Groups: mapSlice(cluster.Groups, newGroupView),
+		Moves:    mapSlice(cluster.Moves, newMoveView),
+		Problems: append([]string{}, statustext.ListProblems(cluster.Groups)...),
+	}
 	return in.printResult(view, func(table *textTable) {
 		table.addLine("Cluster %s", textformat.EscapeText(view.ClusterID))
+		writeVersions(table, cluster.Groups)
 		table.addRow()
-		table.addRow("GROUP", "LEADER", "PARTITIONS", "SIZE", "READS/S", "WRITES/S", "READ P99", "WRITE P99")
-		for _, group := range view.Groups {
-			leader := "none"
-			if group.LeaderNodeID != 0 {
-				leader = fmt.Sprint(group.LeaderNodeID)
-			}
-			table.addRow(group.ID, leader, group.PartitionCount, formatByteCount(group.LogicalBytes),
-				uint64(group.Load.ReadsPerSecond), uint64(group.Load.WritesPerSecond),
-				textformat.FormatLatency(group.Load.ReadP99Ms), textformat.FormatLatency(group.Load.WriteP99Ms))
-		}
+		writeGroupTable(table, view.Groups)
 		table.addRow()
-		writeNodeTable(table, view.Groups...)
-		writeFenceReasons(table, view.Groups)
+		writeNodeTable(table, cluster.Groups...)
 		if len(view.Moves) > 0 {
 			table.addRow()
 			writeMoveTable(table, view.Moves)
 		}
+		// The problems come last, where they stay on the screen.
+		if len(view.Problems) > 0 {
+			table.addRow()
+		}
+		for _, problem := range view.Problems {
+			table.addRow(problem)
+		}
 	})
 }
 
-func writeNodeTable(table *textTable, groups ...groupView) {
+// writeVersions lists the nodes of each version only if the live nodes differ.
+func writeVersions(table *textTable, groups []*bulkmoverpb.GroupStatus) {
+	nodeIDs := map[string][]string{}
+	for _, group := range groups {
+		for _, node := range group.Nodes {
+			if node.Live {
+				nodeIDs[node.Version] = append(nodeIDs[node.Version], fmt.Sprint(node.Id))
+			}
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(nodeIDs)) {
+		if len(nodeIDs) == 1 {
+			table.addLine("Version %s", version)
+		} else {
+			table.addLine("Version %s on nodes %s", version, strings.Join(nodeIDs[version], ", "))
+		}
+	}
+}
+
+func writeGroupTable(table *textTable, groups []groupView) {
+	table.addRow("GROUP", "LEADER", "PARTITIONS", "SIZE", "READS/S", "WRITES/S", "READ P99", "WRITE P99")
+	for _, group := range groups {
+		name, load := fmt.Sprint(group.ID), group.Load
+		if group.Draining {
+			name += " (draining)"
+		}
+		if group.LeaderNodeID == 0 {
+			table.addRow(name, "none", group.PartitionCount, "-", "-", "-", "-", "-")
+			continue
+		}
+		table.addRow(name, group.LeaderNodeID, group.PartitionCount, formatByteCount(group.LogicalBytes),
+			uint64(load.ReadsPerSecond), uint64(load.WritesPerSecond),
+			textformat.FormatLatency(load.ReadP99Ms), textformat.FormatLatency(load.WriteP99Ms))
+	}
+}
+
+func writeNodeTable(table *textTable, groups ...*bulkmoverpb.GroupStatus) {
 	table.addRow("NODE", "GROUP", "ADDRESS", "ROLE", "HEALTH", "APPLIED", "FREE DISK", "SCRUB")
 	for _, group := range groups {
 		for _, node := range group.Nodes {
-			role, health := describeNode(group, node)
-			if node.FenceReason != "" {
-				health = "fenced"
+			role, health := statustext.DescribeRole(group, node), statustext.DescribeHealth(group, node)
+			if !node.Live {
+				table.addRow(node.Id, group.Id, node.Address, role, health, "-", "-", "-")
+				continue
 			}
-			table.addRow(node.ID, group.ID, node.Address, role, health, node.AppliedIndex,
-				formatByteCount(node.FreeDiskBytes), node.Scrub.formatSummary())
+			table.addRow(node.Id, group.Id, node.Address, role, health, node.AppliedIndex,
+				formatByteCount(node.FreeDiskBytes), newScrubView(node.Scrub).formatSummary())
 		}
 	}
-}
-
-func writeFenceReasons(table *textTable, groups []groupView) {
-	for _, group := range groups {
-		isFenced := false
-		for _, node := range group.Nodes {
-			if node.FenceReason != "" {
-				isFenced = true
-				table.addLine("Node %d is fenced: %s.", node.ID, textformat.EscapeText(node.FenceReason))
-			}
-		}
-		if isFenced && group.LeaderNodeID == 0 {
-			table.addLine(
-				"Group %d serves nothing. Start its other nodes, or see 'bulkmover group accept-restore --help'.",
-				group.ID)
-		}
-	}
-}
-
-func describeNode(group groupView, node nodeView) (role, health string) {
-	switch {
-	case group.LeaderNodeID == 0:
-		return "unknown", "unknown" // only a leader reports on its replicas
-	case node.ID == group.LeaderNodeID:
-		role = "leader"
-	case node.Voter:
-		role = "follower"
-	default:
-		role = "learner"
-	}
-	switch {
-	case !node.Live:
-		return role, "down"
-	case node.LaggingPartitionCount > 0:
-		return role, fmt.Sprintf("lagging (%d partitions)", node.LaggingPartitionCount)
-	case node.SlowReason != "":
-		return role, fmt.Sprintf("slow (%s)", textformat.EscapeText(node.SlowReason))
-	case !node.Current:
-		return role, "lagging"
-	}
-	return role, "current"
 }

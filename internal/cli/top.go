@@ -90,11 +90,13 @@ func (in *invocation) fetchTopView(metric rebalance.Metric, limit int) (topView,
 		clusterLoad += groupLoads[group.Id]
 	}
 	if metric == rebalance.Size {
-		listed, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{})
+		listed, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true})
 		if err != nil {
 			return topView{}, err
 		}
-		partitions = listed.Partitions
+		partitions = slices.DeleteFunc(listed.Partitions, func(partition *bulkmoverpb.Partition) bool {
+			return partition.UnavailableReason != ""
+		})
 	}
 	moveIDs := map[string]uint64{}
 	for _, move := range cluster.Moves {

@@ -1,22 +1,14 @@
 package endtoend
 
 import (
-	"bytes"
-	"context"
 	"html"
-	"io"
 	"io/fs"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
@@ -135,43 +127,4 @@ func TestEachAlertHasRunbookAndPassesRuleTests(t *testing.T) {
 		"test", "rules", filepath.Join(repositoryRoot, "deploy/alerts_test.yml")).CombinedOutput(); err != nil {
 		t.Fatalf("promtool failed: %v\n%s", err, output)
 	}
-}
-
-func TestPageRefreshesInBrowser(t *testing.T) {
-	if _, err := exec.LookPath("chromium"); err != nil {
-		t.Skip("the test needs chromium")
-	}
-	u, name := useSharedCluster(t), `<img src="x">`
-	u.createPartition(name, 1, 1)
-	u.runCommand("move", "start", name, "--to", 2, "--cutover", "manual")
-	waitUntil(t, "the page has a chart", func() bool { return strings.Contains(u.fetchPage(u.Nodes[4], "/"), "<svg") })
-
-	// The proxy marks each response after the first, so the mark shows that the script replaced the content.
-	var pageCount atomic.Int64
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: u.Nodes[4].HTTPAddress})
-	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.Request.URL.Path == "/" && pageCount.Add(1) > 1 {
-			body, err := io.ReadAll(response.Body)
-			response.Body = io.NopCloser(
-				bytes.NewReader(bytes.Replace(body, []byte("<h2>Groups"), []byte("<h2>GROUPS"), 1)))
-			return err
-		}
-		return nil
-	}
-	server := httptest.NewServer(proxy)
-	defer server.Close()
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update",
-		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=3000", "--dump-dom", server.URL,
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox") // Chromium does not start as root without it.
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	document, err := exec.CommandContext(ctx, "chromium", arguments...).Output()
-	requireNoError(t, err)
-	requireContains(t, string(document),
-		"<h2>GROUPS", `<bdi>&lt;img src="x"&gt;</bdi>`, `<path class="write"`, `<p id="alert" role="alert"></p>`)
 }

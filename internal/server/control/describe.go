@@ -3,11 +3,8 @@ package control
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
@@ -15,9 +12,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
-
-// listConcurrency bounds the groups that ListPartitions reads at once.
-const listConcurrency = 32
 
 // GetPartition returns a linearizable summary from the partition's owner.
 func (s *Service) GetPartition(
@@ -99,78 +93,6 @@ func (s *session) callOwner(
 			return convertReadError(owner.id, err)
 		}
 	}
-}
-
-// ListPartitions returns every partition with its owner's summary. It fails if an owner is unavailable.
-func (s *Service) ListPartitions(
-	ctx context.Context, _ *bulkmoverpb.ListPartitionsRequest,
-) (*bulkmoverpb.ListPartitionsResponse, error) {
-	current, err := s.getConfirmedSession(ctx)
-	if err != nil {
-		return nil, err
-	}
-	entriesByOwner := map[*group][]*clusterpb.DirectoryEntry{}
-	current.mutex.RLock()
-	for _, entry := range current.entries {
-		if entry.State != clusterpb.DirectoryEntry_STATE_CREATING {
-			owner := current.groups[entry.Group]
-			entriesByOwner[owner] = append(entriesByOwner[owner], entry)
-		}
-	}
-	current.mutex.RUnlock()
-
-	response := &bulkmoverpb.ListPartitionsResponse{}
-	var responseMutex sync.Mutex
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(listConcurrency)
-	for owner, entries := range entriesByOwner {
-		calls.Go(func() error {
-			partitions, err := current.describeGroupPartitions(ctx, owner, entries)
-			responseMutex.Lock()
-			defer responseMutex.Unlock()
-			response.Partitions = append(response.Partitions, partitions...)
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		return nil, err
-	}
-	slices.SortFunc(response.Partitions, func(a, b *bulkmoverpb.Partition) int { return cmp.Compare(a.Name, b.Name) })
-	return response, nil
-}
-
-// describeGroupPartitions describes the partitions that the directory assigns to owner. It omits those
-// dropped meanwhile.
-func (s *session) describeGroupPartitions(
-	ctx context.Context, owner *group, entries []*clusterpb.DirectoryEntry,
-) ([]*bulkmoverpb.Partition, error) {
-	callContext, cancel := s.newCallContext(ctx, callTimeout)
-	defer cancel()
-	response, err := owner.leader.DescribePartitions(callContext, &clusterpb.DescribePartitionsRequest{})
-	if err != nil {
-		return nil, convertReadError(owner.id, err)
-	}
-	owned := make(map[string]*bulkmoverpb.Partition, len(response.Partitions))
-	for _, partition := range response.Partitions {
-		partition.Group = owner.id
-		owned[partition.Name] = partition
-	}
-	partitions := make([]*bulkmoverpb.Partition, 0, len(entries))
-	for _, entry := range entries {
-		partition := owned[entry.Name]
-		if partition == nil {
-			partition, err = s.describePartition(ctx, entry.Name)
-			if getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
-				continue
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-		partition.CreationId = entry.OperationId
-		partitions = append(partitions, partition)
-	}
-	return partitions, nil
 }
 
 // VerifyPartition rescans every member's copy at one log index. The rescans have no timeout but ctx's.

@@ -36,6 +36,7 @@ type group struct {
 	wakeup chan struct{}
 	// record is guarded by session.mutex. That of the control group is not stored.
 	record *clusterpb.GroupRecord
+	probe  nodeProbe
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex

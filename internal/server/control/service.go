@@ -124,6 +124,7 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 	s.session.Store(current)
 	current.workers.Go(current.recordHistory)
 	current.workers.Go(current.watchOutages)
+	current.workers.Go(current.balanceLeaders)
 	<-current.ctx.Done()
 }
 

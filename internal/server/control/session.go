@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -37,7 +38,8 @@ type session struct {
 	removedGroupIDs map[uint64]bool
 	entries         map[string]*clusterpb.DirectoryEntry
 	moves           map[uint64]*clusterpb.MoveRecord
-	// openMoveIDs lists the queued and running moves, and endedMoveIDs the others, in ascending order.
+	// openMoveIDs lists the queued and running moves, in ascending order. endedMoveIDs lists the others
+	// in the order in which they ended.
 	openMoveIDs  []uint64
 	endedMoveIDs []uint64
 	// openMoveIDByPartition indexes openMoveIDs; a partition has at most one open move.
@@ -192,7 +194,7 @@ func (s *session) applyMove(id uint64, record *clusterpb.MoveRecord) {
 		delete(s.moves, id)
 		delete(s.moveIDByRequestID, previous.RequestId)
 		if hasEnded(previous) {
-			s.endedMoveIDs = removeSorted(s.endedMoveIDs, id)
+			s.endedMoveIDs = slices.DeleteFunc(s.endedMoveIDs, func(other uint64) bool { return other == id })
 		} else {
 			s.openMoveIDs = removeSorted(s.openMoveIDs, id)
 			delete(s.openMoveIDByPartition, previous.Move.Partition)
@@ -204,7 +206,10 @@ func (s *session) applyMove(id uint64, record *clusterpb.MoveRecord) {
 			s.moveIDByRequestID[record.RequestId] = id
 		}
 		if hasEnded(record) {
-			s.endedMoveIDs = insertSorted(s.endedMoveIDs, id)
+			index, _ := slices.BinarySearchFunc(s.endedMoveIDs, record.Move, func(otherID uint64, move *bulkmoverpb.Move) int {
+				return cmp.Or(cmp.Compare(s.moves[otherID].Move.EndedUnixMs, move.EndedUnixMs), cmp.Compare(otherID, move.Id))
+			})
+			s.endedMoveIDs = slices.Insert(s.endedMoveIDs, index, id)
 		} else {
 			s.openMoveIDs = insertSorted(s.openMoveIDs, id)
 			s.openMoveIDByPartition[record.Move.Partition] = id

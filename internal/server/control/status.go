@@ -26,26 +26,56 @@ func getMaxStatusAge(groupCount int) time.Duration {
 	return max(maxPollAge, time.Duration(groupCount)*time.Second/maxStatusPollsPerSecond)
 }
 
-// buildGroupStatus returns the answer to poll, or else the last known status with no leader and no
-// live node.
+// buildGroupStatus returns the answer to poll, or else what the group's nodes say about themselves.
 func (s *session) buildGroupStatus(target *group, poll groupPoll) *bulkmoverpb.GroupStatus {
-	if poll.isAnswered {
+	s.mutex.RLock()
+	record, groupCount := target.record, len(s.groups)
+	s.mutex.RUnlock()
+	if poll.isAnswered && !record.Draining {
 		return poll.status
 	}
-	status := &bulkmoverpb.GroupStatus{Id: target.id}
-	if poll.status == nil {
-		for _, node := range s.getNodes(target) {
-			status.Nodes = append(status.Nodes, &bulkmoverpb.NodeStatus{Id: node.Id, Address: node.Address})
+	status := proto.CloneOf(poll.status)
+	if !poll.isAnswered {
+		status = &bulkmoverpb.GroupStatus{
+			Id: target.id, PartitionCount: s.countPartitions(target.id), LogicalBytes: poll.status.GetLogicalBytes(),
 		}
-		return status
+		answers := s.probeNodes(target, time.Now().Add(-getMaxStatusAge(groupCount)))
+		for _, address := range record.Nodes {
+			status.Nodes = append(status.Nodes, describeLeaderlessNode(address, answers[address.Id], poll.status))
+		}
 	}
-	status.PartitionCount, status.LogicalBytes = poll.status.PartitionCount, poll.status.LogicalBytes
-	for _, node := range poll.status.Nodes {
-		node = proto.CloneOf(node)
-		node.Live, node.Current = false, false
-		status.Nodes = append(status.Nodes, node)
-	}
+	status.Draining = record.Draining
 	return status
+}
+
+// describeLeaderlessNode uses the node's own answer. If that is nil, the node is down and keeps the role that it had
+// in lastKnown. No node is current without a leader to compare it with.
+func describeLeaderlessNode(
+	address *bulkmoverpb.NodeAddress, answer *bulkmoverpb.NodeStatus, lastKnown *bulkmoverpb.GroupStatus,
+) *bulkmoverpb.NodeStatus {
+	node := &bulkmoverpb.NodeStatus{}
+	if answer != nil {
+		node = proto.CloneOf(answer)
+	}
+	for _, known := range lastKnown.GetNodes() {
+		if known.Id == address.Id && answer == nil {
+			node.Voter, node.ReplicaId = known.Voter, known.ReplicaId
+		}
+	}
+	node.Id, node.Address, node.Live, node.Current, node.Ready = address.Id, address.Address, answer != nil, false, false
+	return node
+}
+
+// countPartitions returns the number of partitions that the directory assigns to a group.
+func (s *session) countPartitions(groupID uint64) (count uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, entry := range s.entries {
+		if entry.Group == groupID {
+			count++
+		}
+	}
+	return count
 }
 
 // GetStatus reports every group from a poll at most getMaxStatusAge old. A group that does not answer

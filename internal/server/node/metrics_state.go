@@ -32,10 +32,12 @@ func (stateCollector) Describe(chan<- *prometheus.Desc) {}
 func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectReplica(output)
 	c.collectPartitions(output)
+	c.collectStores(output)
 	if c.replica.GetLeadership().IsLeader {
 		c.collectMembers(output)
 		c.collectOutgoingMoves(output)
 		if c.control != nil {
+			c.collectGroups(output)
 			c.collectMoveHistory(output)
 		}
 	}
@@ -70,6 +72,7 @@ func convertFlag(isSet bool) float64 {
 func (c stateCollector) collectReplica(w sampleWriter) {
 	leadership, status := c.replica.GetLeadership(), c.replica.GetStatus()
 	w.add("ready", "1 if the node is a current voter, as /readyz reports.", convertFlag(c.replica.CheckReady() == nil))
+	w.add("build_info", "1 for the version of the node's binary.", 1, "version", status.Node.Version)
 	w.add("raft_is_leader", "1 if the node leads its group.", convertFlag(leadership.IsLeader))
 	w.add("raft_term", "The Raft term.", float64(leadership.Term))
 	w.add("raft_last_log_index", "The index of the log's last entry.", float64(status.LastLogIndex))
@@ -129,11 +132,7 @@ func (c stateCollector) collectPartitions(w sampleWriter) {
 }
 
 func (c stateCollector) collectMembers(w sampleWriter) {
-	counts := map[string]float64{"current": 0, "lagging": 0, "down": 0}
-	for _, member := range c.replica.ListNodeStatuses() {
-		counts[member.FormatHealth()]++
-	}
-	for health, count := range counts {
+	for health, count := range countByHealth(c.replica.ListNodeStatuses()) {
 		w.add("group_members", "The group's members as its leader sees them.", count, "health", health)
 	}
 }
@@ -161,6 +160,8 @@ func (c stateCollector) collectOutgoingMoves(w sampleWriter) {
 			"The logical bytes at a move's destination.", float64(progress.CopiedBytes), labels...)
 		w.add("move_size_bytes", "The logical bytes at a move's source.", float64(progress.TotalBytes), labels...)
 		w.add("move_bytes_per_second", "A move's logical rate over the last 5 seconds.", progress.Rate, labels...)
+		w.add("move_time_left_seconds", "The time to copy the rest at the present rate; 0 if it is unknown.",
+			float64(progress.EstimateTimeLeftMs())/1000, labels...)
 		w.add("move_lag_writes",
 			"The writes that a move's destination has not applied.", float64(progress.LagWrites), labels...)
 		w.add("move_pause_allowance_seconds",

@@ -47,7 +47,7 @@ func (c *Cluster) PlanBalance(maxMoveCount int) *Plan {
 func (c *Cluster) listOverloadedGroups() []*group {
 	totalLoad, groupCount := 0.0, 0
 	for _, each := range c.groups {
-		if each.isDestination || len(each.partitions) > 0 {
+		if each.exclusion == "" || slices.ContainsFunc(each.partitions, (*partition).isAvailable) {
 			totalLoad, groupCount = totalLoad+each.load, groupCount+1
 		}
 	}

@@ -28,8 +28,8 @@ type Cluster struct {
 
 type group struct {
 	id uint64
-	// isDestination is false for a group that is excluded, or lacks a leader or a live node.
-	isDestination bool
+	// exclusion says why the group may receive no partition, as in "has no leader"; "" if it may.
+	exclusion string
 	// coreCount is that of the leader.
 	coreCount  uint32
 	partitions []*partition
@@ -47,6 +47,8 @@ type partition struct {
 	isMoving bool
 }
 
+func (p *partition) isAvailable() bool { return p.UnavailableReason == "" }
+
 func (p *partition) getRequiredBytes() uint64 {
 	return bulkmoverpb.GetRequiredDiskBytes(p.StoredBytes, p.LogicalBytes, p.KeyCount)
 }
@@ -60,10 +62,7 @@ func newCluster(
 		if reported.Id == 0 {
 			continue
 		}
-		added := &group{id: reported.Id, isDestination: reported.LeaderNodeId != 0, coreCount: reported.LeaderCoreCount}
-		for _, node := range reported.Nodes {
-			added.isDestination = added.isDestination && node.Live
-		}
+		added := &group{id: reported.Id, exclusion: findExclusion(reported), coreCount: reported.LeaderCoreCount}
 		groups[added.id], c.groups = added, append(c.groups, added)
 	}
 	destinations := map[string]uint64{}
@@ -85,6 +84,21 @@ func newCluster(
 		each.initial = each.getState()
 	}
 	return c
+}
+
+func findExclusion(reported *bulkmoverpb.GroupStatus) string {
+	if reported.Draining {
+		return fmt.Sprintf("is draining (see 'bulkmover group undrain %d')", reported.Id)
+	}
+	if reported.LeaderNodeId == 0 {
+		return "has no leader"
+	}
+	for _, node := range reported.Nodes {
+		if !node.Live {
+			return fmt.Sprintf("has node %d down", node.Id)
+		}
+	}
+	return ""
 }
 
 func (c *Cluster) hasSpaceFor(moved *partition, destination *group) bool {
@@ -113,7 +127,7 @@ func (c *Cluster) findGroup(id uint64) (*group, error) {
 func (c *Cluster) ExcludeGroup(id uint64) error {
 	excluded, err := c.findGroup(id)
 	if err == nil {
-		excluded.isDestination = false
+		excluded.exclusion = "is excluded"
 	}
 	return err
 }
@@ -121,7 +135,7 @@ func (c *Cluster) ExcludeGroup(id uint64) error {
 // selectDestination returns the group with the lowest getCost that has space for moved, or nil.
 func (c *Cluster) selectDestination(moved *partition, getCost func(*group) float64) (selected *group) {
 	for _, candidate := range c.groups {
-		if candidate.id != moved.Group && candidate.isDestination &&
+		if candidate.id != moved.Group && candidate.exclusion == "" &&
 			(selected == nil || getCost(candidate) < getCost(selected)) && c.hasSpaceFor(moved, candidate) {
 			selected = candidate
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 )
@@ -26,6 +27,9 @@ func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 		return cmp.Or(cmp.Compare(b.load, a.load), cmp.Compare(b.LogicalBytes, a.LogicalBytes))
 	})
 	for _, moved := range partitions {
+		if !moved.isAvailable() {
+			return nil, fmt.Errorf("group %d cannot be drained: %s", id, moved.UnavailableReason)
+		}
 		getCost := getLoad
 		if moved.load == 0 {
 			// The count spreads empty partitions.
@@ -33,9 +37,8 @@ func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 		}
 		destination := c.selectDestination(moved, getCost)
 		if destination == nil {
-			return nil, fmt.Errorf("group %d cannot be drained: no other group that is healthy and not excluded has "+
-				"%s of disk space for partition %q",
-				id, humanize.Bytes(moved.getRequiredBytes()), moved.Name)
+			return nil, fmt.Errorf("group %d cannot be drained: no other group can take partition %q%s",
+				id, moved.Name, c.describeRefusals(moved))
 		}
 		c.addMove(moved, source, destination)
 	}
@@ -46,4 +49,21 @@ func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 func (c *Cluster) CheckGroup(id uint64) error {
 	_, err := c.findGroup(id)
 	return err
+}
+
+// describeRefusals says why each of the first other groups cannot take moved.
+func (c *Cluster) describeRefusals(moved *partition) string {
+	const maxDescribedCount = 8
+	var text strings.Builder
+	others := slices.DeleteFunc(slices.Clone(c.groups), func(each *group) bool { return each.id == moved.Group })
+	for _, other := range others[:min(len(others), maxDescribedCount)] {
+		space, _ := c.space.GetSpace(other.id)
+		shortage := fmt.Sprintf("needs %s of disk space and has %s",
+			humanize.Bytes(moved.getRequiredBytes()), humanize.Bytes(space.AvailableBytes))
+		fmt.Fprintf(&text, "; group %d %s", other.id, cmp.Or(other.exclusion, shortage))
+	}
+	if len(others) > maxDescribedCount {
+		fmt.Fprintf(&text, "; see 'bulkmover status' for %d more groups", len(others)-maxDescribedCount)
+	}
+	return text.String()
 }

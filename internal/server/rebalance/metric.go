@@ -70,7 +70,7 @@ func (m Metric) FormatValue(value float64) string {
 }
 
 // Measure samples every partition for window, and returns the cluster at its end with each partition's
-// mean load. It fails if a group that owns a partition is unavailable.
+// mean load. The partitions of an unavailable group count as empty and idle.
 func Measure(
 	ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, window time.Duration,
 ) (*Cluster, error) {
@@ -82,7 +82,7 @@ func Measure(
 		if err != nil {
 			return nil, err
 		}
-		listed, err := admin.ListPartitions(ctx, &bulkmoverpb.ListPartitionsRequest{})
+		listed, err := admin.ListPartitions(ctx, &bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true})
 		if err != nil {
 			return nil, err
 		}

@@ -251,3 +251,30 @@ func TestVersion1PlanWithByteOrderMarkIsRead(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestDrainNamesWhyEachGroupIsNoDestination(t *testing.T) {
+	l := newLayout([]float64{1}, nil, nil, nil, nil)
+	l.status.Groups[2].Draining = true
+	l.status.Groups[3].Nodes[0] = &bulkmoverpb.NodeStatus{Id: 11}
+	l.status.Groups[4].LeaderNodeId = 0
+	cluster := l.buildCluster()
+	if err := cluster.ExcludeGroup(5); err != nil {
+		t.Fatal(err)
+	}
+	const expected = `group 1 cannot be drained: no other group can take partition "1.0"; group 2 is draining ` +
+		`(see 'bulkmover group undrain 2'); group 3 has node 11 down; group 4 has no leader; group 5 is excluded`
+	if _, err := cluster.PlanDrain(1); err == nil || err.Error() != expected {
+		t.Fatalf("the drain returned %v; expected %s", err, expected)
+	}
+}
+
+func TestUnavailableGroupIsLeftOutOfPlans(t *testing.T) {
+	l := newLayout([]float64{100, 100}, nil, []float64{0})
+	l.status.Groups[3].LeaderNodeId, l.partitions[2].UnavailableReason = 0, "group 3 has no leader"
+	if moves := formatMoves(l.buildCluster().PlanBalance(10)); moves != "1.0>2" {
+		t.Errorf("the plan is %q; expected 1.0>2", moves)
+	}
+	if _, err := l.buildCluster().PlanDrain(3); err == nil || !strings.Contains(err.Error(), "has no leader") {
+		t.Errorf("the drain of the unavailable group returned %v", err)
+	}
+}

@@ -12,12 +12,15 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/base/statustext"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
@@ -26,6 +29,8 @@ const (
 	// The page lists at most this many open moves, and ended ones.
 	maxOpenMoves  = 200
 	maxEndedMoves = 10
+	// partitionsPerPage bounds the calls to the data groups that one refresh causes.
+	partitionsPerPage = 50
 
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src " +
 		"data:; frame-ancestors 'none'"
@@ -35,6 +40,11 @@ const (
 var files embed.FS
 
 var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
+	"describeHealth":     statustext.DescribeHealth,
+	"describeLimit":      statustext.DescribeLimit,
+	"describeRole":       statustext.DescribeRole,
+	"listProblems":       statustext.ListProblems,
+	"formatInteger":      func(value uint64) string { return humanize.Comma(int64(value)) },
 	"escapeText":         textformat.EscapeText,
 	"formatBytes":        humanize.Bytes,
 	"formatByteRate":     textformat.FormatByteRate,
@@ -51,7 +61,12 @@ type page struct {
 	// Error is set in place of the other fields if the control group did not answer.
 	Error                 error
 	Cluster               *bulkmoverpb.ClusterStatus
+	UpdatedUnixMs         int64
 	OpenMoves, EndedMoves []*bulkmoverpb.Move
+	// Partitions begins at StartName. NextStartName is "" on the last page.
+	Partitions               []*bulkmoverpb.Partition
+	StartName, NextStartName string
+	PartitionError           error
 	// Chart is nil until the group has two samples.
 	ChartGroupID uint64
 	Chart        *chart
@@ -66,7 +81,7 @@ func Register(mux *http.ServeMux, admin bulkmoverpb.AdminClient) {
 			http.Error(writer, "the group parameter is not a group ID", http.StatusBadRequest)
 			return
 		}
-		content, err := fetchPage(request.Context(), admin, groupID)
+		content, err := fetchPage(request.Context(), admin, groupID, request.FormValue("from"))
 		statusCode := http.StatusOK
 		if err != nil {
 			content, statusCode = &page{Error: err}, http.StatusServiceUnavailable
@@ -85,14 +100,17 @@ func Register(mux *http.ServeMux, admin bulkmoverpb.AdminClient) {
 }
 
 // fetchPage charts the group with groupID or, if that is 0, the destination of the first move on the page.
-func fetchPage(ctx context.Context, admin bulkmoverpb.AdminClient, groupID uint64) (*page, error) {
+func fetchPage(ctx context.Context, admin bulkmoverpb.AdminClient, groupID uint64, startName string) (*page, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	listed, err := admin.ListMoves(ctx, &bulkmoverpb.ListMovesRequest{MaxEndedCount: maxEndedMoves})
 	if err != nil {
 		return nil, err
 	}
-	content := &page{}
+	content := &page{StartName: startName, UpdatedUnixMs: time.Now().UnixMilli()}
+	var listing sync.WaitGroup
+	defer listing.Wait()
+	listing.Go(func() { content.fetchPartitions(ctx, admin) })
 	for _, move := range listed.Moves {
 		if client.HasEnded(move) {
 			content.EndedMoves = append(content.EndedMoves, move)
@@ -101,6 +119,9 @@ func fetchPage(ctx context.Context, admin bulkmoverpb.AdminClient, groupID uint6
 		}
 	}
 	slices.Reverse(content.EndedMoves)
+	slices.SortStableFunc(content.EndedMoves, func(a, b *bulkmoverpb.Move) int {
+		return cmp.Compare(b.EndedUnixMs, a.EndedUnixMs)
+	})
 	for _, move := range slices.Concat(content.OpenMoves, content.EndedMoves) {
 		groupID = cmp.Or(groupID, move.DestinationGroup)
 	}
@@ -111,4 +132,15 @@ func fetchPage(ctx context.Context, admin bulkmoverpb.AdminClient, groupID uint6
 	}
 	content.Chart = newChart(content.Cluster.LoadHistory)
 	return content, nil
+}
+
+// fetchPartitions records a failure in the page, so that a slow group does not hide the rest of the status.
+func (p *page) fetchPartitions(ctx context.Context, admin bulkmoverpb.AdminClient) {
+	listed, err := admin.ListPartitions(ctx, &bulkmoverpb.ListPartitionsRequest{
+		AllowUnavailable: true, StartName: strings.ToValidUTF8(p.StartName, ""), MaxCount: partitionsPerPage + 1,
+	})
+	p.Partitions, p.PartitionError = listed.GetPartitions(), err
+	if len(p.Partitions) > partitionsPerPage {
+		p.Partitions, p.NextStartName = p.Partitions[:partitionsPerPage], p.Partitions[partitionsPerPage].Name
+	}
 }

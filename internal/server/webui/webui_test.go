@@ -25,6 +25,7 @@ func (a fakeAdmin) ListMoves(
 	context.Context, *bulkmoverpb.ListMovesRequest, ...grpc.CallOption,
 ) (*bulkmoverpb.ListMovesResponse, error) {
 	return &bulkmoverpb.ListMovesResponse{Moves: []*bulkmoverpb.Move{
+		{Id: 1, EndedUnixMs: 2000, Progress: &bulkmoverpb.MoveProgress{State: bulkmoverpb.MoveState_MOVE_STATE_COMPLETED}},
 		{Partition: markup, DestinationGroup: 1, Progress: &bulkmoverpb.MoveProgress{
 			State: bulkmoverpb.MoveState_MOVE_STATE_ABORTED, AbortReason: markup,
 		}},
@@ -33,6 +34,7 @@ func (a fakeAdmin) ListMoves(
 			TotalBytes: 4e9, Rate: 200e6,
 			Replicas: []*bulkmoverpb.MoveProgress_Replica{{NodeId: 7, CopiedBytes: 2e9}},
 		}},
+		{Id: 4, Progress: &bulkmoverpb.MoveProgress{State: bulkmoverpb.MoveState_MOVE_STATE_QUEUED}},
 	}}, a.err
 }
 
@@ -48,6 +50,27 @@ func (a fakeAdmin) GetStatus(
 	}}, nil
 }
 
+// ListPartitions returns a full page from the start, and fails for any later one.
+func (a fakeAdmin) ListPartitions(
+	_ context.Context, request *bulkmoverpb.ListPartitionsRequest, _ ...grpc.CallOption,
+) (*bulkmoverpb.ListPartitionsResponse, error) {
+	if request.StartName != "" {
+		return nil, errors.New(request.StartName)
+	}
+	partitions := []*bulkmoverpb.Partition{{Name: markup, UnavailableReason: markup}}
+	for len(partitions) < int(request.MaxCount) {
+		partitions = append(partitions, &bulkmoverpb.Partition{Name: "a&b" + markup, KeyCount: 1234})
+	}
+	return &bulkmoverpb.ListPartitionsResponse{Partitions: partitions}, nil
+}
+
+func TestLatestEndedMoveIsFirst(t *testing.T) {
+	content, err := fetchPage(t.Context(), fakeAdmin{}, 0, "")
+	if err != nil || content.EndedMoves[0].Id != 1 {
+		t.Fatalf("the page is %+v, %v; expected move 1 first", content, err)
+	}
+}
+
 func TestPageResponses(t *testing.T) {
 	for _, test := range []struct {
 		method, path  string
@@ -57,7 +80,10 @@ func TestPageResponses(t *testing.T) {
 	}{
 		{"GET", "/", nil, http.StatusOK, []string{
 			"Group 2: move rate", "15s", "7: 50% down", "no leader", "&lt;script&gt;&#34;",
+			"the limit on running moves", "Node 7 of group 2 does not answer", "Updated 2",
+			"1,234", ">unavailable<", "from=a%26b%3cscript%3e%22#partitions",
 		}},
+		{"GET", "/?from=%3Cscript%3E", nil, http.StatusOK, []string{"The list is unavailable", "7: 50% down", ">First<"}},
 		{"GET", "/?group=1", nil, http.StatusOK, []string{"Group 1: move rate", "no samples"}},
 		{"GET", "/", errors.New(markup), http.StatusServiceUnavailable, []string{"The control group does not answer"}},
 		{"GET", "/?group=%3Cscript%3E", nil, http.StatusBadRequest, nil},

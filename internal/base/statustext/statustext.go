@@ -1,0 +1,131 @@
+// Package statustext words a cluster's status, in the same way on the terminal and on the web page. The results can
+// hold users' text, which the caller must escape.
+package statustext
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// DescribeRole returns "leader", "follower", "learner" or, in a group without a leader, "voter" or "unknown".
+func DescribeRole(group *bulkmoverpb.GroupStatus, node *bulkmoverpb.NodeStatus) string {
+	switch {
+	case node.Id == group.LeaderNodeId:
+		return "leader"
+	case node.ReplicaId == 0 && group.LeaderNodeId == 0:
+		return "unknown" // The control leader has had no answer about this node's membership.
+	case !node.Voter:
+		return "learner"
+	case group.LeaderNodeId == 0:
+		return "voter"
+	}
+	return "follower"
+}
+
+// Health is the state of a node.
+type Health struct {
+	// Name is "fenced", "down", "up" (in a group without a leader), "lagging", "slow" or "current".
+	Name, Detail string
+}
+
+func (h Health) String() string {
+	if h.Detail == "" {
+		return h.Name
+	}
+	return fmt.Sprintf("%s (%s)", h.Name, h.Detail)
+}
+
+// DescribeHealth returns the most urgent state of node.
+func DescribeHealth(group *bulkmoverpb.GroupStatus, node *bulkmoverpb.NodeStatus) Health {
+	name := node.FormatHealth()
+	switch {
+	case node.FenceReason != "":
+		return Health{Name: "fenced"}
+	case !node.Live:
+		return Health{Name: name}
+	case group.LeaderNodeId == 0:
+		return Health{Name: "up"}
+	case name == "lagging" && node.LaggingPartitionCount > 0:
+		return Health{Name: name, Detail: fmt.Sprintf("%d partitions", node.LaggingPartitionCount)}
+	case node.SlowReason != "":
+		return Health{Name: "slow", Detail: node.SlowReason}
+	}
+	return Health{Name: name}
+}
+
+// ListProblems returns a sentence for each outage and risk, those of unavailable groups first.
+func ListProblems(groups []*bulkmoverpb.GroupStatus) []string {
+	var outages, risks []string
+	for _, group := range groups {
+		if group.LeaderNodeId == 0 {
+			outages = append(outages, describeOutage(group))
+		}
+		var voterAddresses []string
+		for _, node := range group.Nodes {
+			if node.FenceReason != "" {
+				risks = append(risks, fmt.Sprintf("Node %d is fenced: %s.", node.Id, node.FenceReason))
+			} else if !node.Live && group.LeaderNodeId != 0 {
+				risks = append(risks, fmt.Sprintf("Node %d of group %d does not answer at %s.", node.Id, group.Id, node.Address))
+			}
+			if node.Voter {
+				voterAddresses = append(voterAddresses, node.Address)
+			}
+		}
+		if host := FindCriticalHost(voterAddresses); host != "" {
+			risks = append(risks, fmt.Sprintf("Group %d loses its majority if host %s fails.", group.Id, host))
+		}
+	}
+	return append(outages, risks...)
+}
+
+func describeOutage(group *bulkmoverpb.GroupStatus) string {
+	liveCount := 0
+	for _, node := range group.Nodes {
+		if node.Live {
+			liveCount++
+		}
+	}
+	switch {
+	case slices.ContainsFunc(group.Nodes, func(node *bulkmoverpb.NodeStatus) bool { return node.FenceReason != "" }):
+		return fmt.Sprintf(
+			"Group %d serves nothing. Start its other nodes, or see 'bulkmover group accept-restore --help'.", group.Id)
+	case 2*liveCount > len(group.Nodes):
+		return fmt.Sprintf("Group %d has no leader, although %d of its %d nodes are up. "+
+			"If that lasts, check their logs and the network between them.", group.Id, liveCount, len(group.Nodes))
+	}
+	return fmt.Sprintf("Group %d is unavailable: the control group reaches %d of its %d nodes, and a leader needs %d.",
+		group.Id, liveCount, len(group.Nodes), len(group.Nodes)/2+1)
+}
+
+// FindCriticalHost returns a host that has several of a group's voters and without which the others are no majority,
+// or "". It ignores loopback, where a group can only be a test.
+func FindCriticalHost(voterAddresses []string) string {
+	voterCounts := map[string]int{}
+	for _, address := range voterAddresses {
+		host, _, _ := net.SplitHostPort(address)
+		voterCounts[host]++
+		isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
+		if count := voterCounts[host]; count > 1 && 2*count >= len(voterAddresses) && !isLoopback {
+			return host
+		}
+	}
+	return ""
+}
+
+// DescribeLimit returns what keeps a move that has not ended from going faster.
+func DescribeLimit(move *bulkmoverpb.Move) string {
+	progress := move.GetProgress()
+	switch state := cmp.Or(progress.GetState(), bulkmoverpb.MoveState_MOVE_STATE_QUEUED); {
+	case progress.GetLimitedBy() != "":
+		return progress.LimitedBy
+	case move.GetOptions().GetPaused():
+		return fmt.Sprintf("the pause; run 'bulkmover move resume %d'", move.Id)
+	case state == bulkmoverpb.MoveState_MOVE_STATE_QUEUED:
+		return "the limit on running moves"
+	}
+	return "no pacing signal"
+}

@@ -1,0 +1,144 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+const (
+	// listConcurrency bounds the groups that ListPartitions reads at once.
+	listConcurrency = 32
+	// ownerTimeout is how long a list that allows unavailable groups waits for a group's leader. It is two elections.
+	ownerTimeout = 1500 * time.Millisecond
+)
+
+// ListPartitions returns the selected partitions with their owners' summaries.
+func (s *Service) ListPartitions(
+	ctx context.Context, request *bulkmoverpb.ListPartitionsRequest,
+) (*bulkmoverpb.ListPartitionsResponse, error) {
+	current, err := s.getConfirmedSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &bulkmoverpb.ListPartitionsResponse{}
+	var responseMutex sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(listConcurrency)
+	for owner, entries := range current.selectEntries(request) {
+		calls.Go(func() error {
+			partitions, err := current.describeGroupPartitions(ctx, owner, entries, request)
+			if err != nil && request.GetAllowUnavailable() {
+				partitions, err = describeUnavailablePartitions(entries, err), nil
+			}
+			responseMutex.Lock()
+			defer responseMutex.Unlock()
+			response.Partitions = append(response.Partitions, partitions...)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	if current.ctx.Err() != nil {
+		return nil, current.newEndedRefusal()
+	}
+	slices.SortFunc(response.Partitions, func(a, b *bulkmoverpb.Partition) int { return cmp.Compare(a.Name, b.Name) })
+	return response, nil
+}
+
+// selectEntries returns the directory entries that request selects, by owner.
+func (s *session) selectEntries(request *bulkmoverpb.ListPartitionsRequest) map[*group][]*clusterpb.DirectoryEntry {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var selected []*clusterpb.DirectoryEntry
+	for _, entry := range s.entries {
+		if entry.State != clusterpb.DirectoryEntry_STATE_CREATING && entry.Name >= request.GetStartName() {
+			selected = append(selected, entry)
+		}
+	}
+	if maxCount := int(request.GetMaxCount()); maxCount > 0 && len(selected) > maxCount {
+		slices.SortFunc(selected, func(a, b *clusterpb.DirectoryEntry) int { return cmp.Compare(a.Name, b.Name) })
+		selected = selected[:maxCount]
+	}
+	entriesByOwner := map[*group][]*clusterpb.DirectoryEntry{}
+	for _, entry := range selected {
+		owner := s.groups[entry.Group]
+		entriesByOwner[owner] = append(entriesByOwner[owner], entry)
+	}
+	return entriesByOwner
+}
+
+// describeGroupPartitions describes the partitions that the directory assigns to owner. It omits those
+// dropped meanwhile.
+func (s *session) describeGroupPartitions(
+	ctx context.Context, owner *group, entries []*clusterpb.DirectoryEntry, request *bulkmoverpb.ListPartitionsRequest,
+) ([]*bulkmoverpb.Partition, error) {
+	if request.GetAllowUnavailable() && !s.hasLeader(ctx, owner) {
+		return nil, bulkmoverpb.NewUnavailable("group %d has no leader", owner.id)
+	}
+	owned := map[string]*bulkmoverpb.Partition{}
+	// A limited list asks for each partition by name, since the group may own thousands of others.
+	if request.GetMaxCount() == 0 {
+		callContext, cancel := s.newCallContext(ctx, callTimeout)
+		defer cancel()
+		response, err := owner.leader.DescribePartitions(callContext, &clusterpb.DescribePartitionsRequest{})
+		if err != nil {
+			return nil, convertReadError(owner.id, err)
+		}
+		for _, partition := range response.Partitions {
+			partition.Group = owner.id
+			owned[partition.Name] = partition
+		}
+	}
+	partitions := make([]*bulkmoverpb.Partition, 0, len(entries))
+	for _, entry := range entries {
+		partition := owned[entry.Name]
+		if partition == nil {
+			var err error
+			partition, err = s.describePartition(ctx, entry.Name)
+			if getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+				continue
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		partition.CreationId = entry.OperationId
+		partitions = append(partitions, partition)
+	}
+	return partitions, nil
+}
+
+// hasLeader reports whether target has answered a recent poll. It waits for one, unless the group has an outage.
+func (s *session) hasLeader(ctx context.Context, target *group) bool {
+	poll, _ := target.requestPoll(time.Time{})
+	if !poll.isAnswered && s.getOutages().includes(target.id) {
+		return false
+	}
+	ctx, cancel := s.newCallContext(ctx, ownerTimeout)
+	defer cancel()
+	poll = target.waitForPoll(ctx, time.Now().Add(-maxPollAge))
+	for !poll.isAnswered && ctx.Err() == nil {
+		poll = target.waitForPoll(ctx, time.Now())
+	}
+	return poll.isAnswered
+}
+
+func describeUnavailablePartitions(entries []*clusterpb.DirectoryEntry, cause error) []*bulkmoverpb.Partition {
+	partitions := make([]*bulkmoverpb.Partition, len(entries))
+	for index, entry := range entries {
+		partitions[index] = &bulkmoverpb.Partition{
+			Name: entry.Name, Group: entry.Group, Epoch: entry.Epoch, CreationId: entry.OperationId,
+			UnavailableReason: getMessage(cause),
+		}
+	}
+	return partitions
+}
