@@ -246,7 +246,8 @@ func BenchmarkPlanQuality(b *testing.B) {
 }
 
 func TestVersion1PlanWithByteOrderMarkIsRead(t *testing.T) {
-	const plan = `{"format_version": 1, "id": "a", "moves": [{"partition": "p", "source_group": 1, "destination_group": 2}]}`
+	const plan = `{"format_version": 1, "id": "a", ` +
+		`"moves": [{"partition": "p", "source_group": 1, "destination_group": 2}]}`
 	if _, err := ReadPlan(strings.NewReader("\uFEFF" + plan)); err != nil {
 		t.Error(err)
 	}

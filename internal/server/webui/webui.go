@@ -32,8 +32,8 @@ const (
 	// partitionsPerPage bounds the calls to the data groups that one refresh causes.
 	partitionsPerPage = 50
 
-	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src " +
-		"data:; frame-ancestors 'none'"
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
+		"img-src data:; frame-ancestors 'none'"
 )
 
 //go:embed page.html static
