@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -16,12 +17,16 @@ const (
 	minKeysPerCopyWorker = 1024
 	// minScanKeys is the key count from which a scan that finds them sparse adds little to the reads.
 	minScanKeys = 64
+	// A scan that resolves fewer than minDenseRunKeys is followed by sparseRunKeys point reads.
+	minDenseRunKeys, sparseRunKeys = 16, 512
 	// minAbsentRunKeys is the number of consecutive absent keys after which the next one is expected to be absent.
 	minAbsentRunKeys = 4
 	// A scan may skip scanBytesPerKey for each key that it resolves, which costs about as much as a
 	// point read. A skipped record or tombstone counts as its size plus skippedRecordOverheadBytes.
 	scanBytesPerKey            = 4 << 10
 	skippedRecordOverheadBytes = 64
+	// maxScanGapBytes bounds what a scan skips between two of its keys, as at the end of a dense run.
+	maxScanGapBytes = 8 * scanBytesPerKey
 )
 
 // trackedRecord is the latest content of a key that a batch reads or writes.
@@ -48,14 +53,8 @@ func mergeEqualKeys(keys [][]byte) (distinct []trackedRecord, byPosition []*trac
 // prefetchRecords reads sorted records. isComplete tells whether the store covers every key.
 func (s *Store) prefetchRecords(records []trackedRecord, isComplete bool) error {
 	candidates := s.loadFilter.listCandidates(records)
-	sparseRecords, skippedBytes := candidates, 0
-	if len(candidates) >= minScanKeys {
-		var err error
-		if sparseRecords, skippedBytes, err = s.scanDenseRecords(candidates); err != nil {
-			return err
-		}
-	}
-	if err := s.readRecordsInParallel(sparseRecords, isComplete); err != nil {
+	costBytes, err := s.readRecordsInParallel(candidates, isComplete)
+	if err != nil {
 		return err
 	}
 	if len(records) >= minLoadKeys && isComplete {
@@ -65,26 +64,54 @@ func (s *Store) prefetchRecords(records []trackedRecord, isComplete bool) error 
 				absentCount++
 			}
 		}
-		costBytes := skippedBytes + len(sparseRecords)*scanBytesPerKey
 		s.advanceLoadFilter(len(records), uint64(costBytes*absentCount/max(len(candidates), 1)))
 	}
 	return nil
 }
 
-// readRecordsInParallel gives each worker one contiguous key range of sorted records.
-func (s *Store) readRecordsInParallel(records []*trackedRecord, isComplete bool) error {
+// readRecordsInParallel is readSortedRecords with one contiguous key range for each worker.
+func (s *Store) readRecordsInParallel(records []*trackedRecord, isComplete bool) (costBytes int, _ error) {
 	keysPerWorker := max((len(records)+maxPrefetchWorkers-1)/maxPrefetchWorkers, minKeysPerPrefetchWorker)
 	if !isComplete {
 		keysPerWorker = max(keysPerWorker, minKeysPerCopyWorker)
 	}
 	if len(records) <= keysPerWorker {
-		return s.readRecords(records)
+		return s.readSortedRecords(records)
 	}
 	var workers errgroup.Group
+	var totalCostBytes atomic.Int64
 	for share := range slices.Chunk(records, keysPerWorker) {
-		workers.Go(func() error { return s.readRecords(share) })
+		workers.Go(func() error {
+			costBytes, err := s.readSortedRecords(share)
+			totalCostBytes.Add(int64(costBytes))
+			return err
+		})
 	}
-	return workers.Wait()
+	err := workers.Wait()
+	return int(totalCostBytes.Load()), err
+}
+
+// readSortedRecords scans where records are dense, and uses point reads elsewhere. One batch can have several dense
+// runs, because it combines the writes of concurrent clients. The result is the cost, as the bytes of an equal scan.
+func (s *Store) readSortedRecords(records []*trackedRecord) (costBytes int, _ error) {
+	for len(records) > 0 {
+		if len(records) >= minScanKeys {
+			remaining, skippedBytes, err := s.scanDenseRecords(records)
+			if err != nil {
+				return 0, err
+			}
+			isDense := len(records)-len(remaining) >= minDenseRunKeys
+			if records, costBytes = remaining, costBytes+skippedBytes; isDense {
+				continue
+			}
+		}
+		sparseCount := min(len(records), sparseRunKeys)
+		if err := s.readRecords(records[:sparseCount]); err != nil {
+			return 0, err
+		}
+		records, costBytes = records[sparseCount:], costBytes+sparseCount*scanBytesPerKey
+	}
+	return costBytes, nil
 }
 
 // scanDenseRecords reads sorted records with one iterator while few records or tombstones lie between them,
@@ -99,9 +126,12 @@ func (s *Store) scanDenseRecords(records []*trackedRecord) (_ []*trackedRecord, 
 	hasher := hasherPool.Get().(*recordHasher)
 	defer hasherPool.Put(hasher)
 	budgetBytes := scanBytesPerKey
+	resolveFirstRecord := func() {
+		records, budgetBytes = records[1:], min(budgetBytes+scanBytesPerKey, skippedBytes+maxScanGapBytes)
+	}
 	admitKey := func(key []byte) bool {
 		for bytes.Compare(records[0].key, key) < 0 {
-			records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
+			resolveFirstRecord()
 		}
 		if !bytes.Equal(records[0].key, key) {
 			skippedBytes += len(key) + skippedRecordOverheadBytes
@@ -113,7 +143,7 @@ func (s *Store) scanDenseRecords(records []*trackedRecord) (_ []*trackedRecord, 
 		func(key, value []byte) bool {
 			if bytes.Equal(records[0].key, key) {
 				records[0].setStoredValue(hasher, value)
-				records, budgetBytes = records[1:], budgetBytes+scanBytesPerKey
+				resolveFirstRecord()
 			} else {
 				skippedBytes += len(value)
 			}

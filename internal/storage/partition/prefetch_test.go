@@ -31,3 +31,28 @@ func TestBatchesOfAnyDensityKeepTheDigest(t *testing.T) {
 		store.requireContent(store.model)
 	}
 }
+
+func TestEachDenseRunOfABatchIsScanned(t *testing.T) {
+	const runCount, runKeyCount, runDistance = 4, 200, 10_000
+	store := newSource(t)
+	var initial []*bulkmoverpb.Mutation
+	for keyIndex := range runCount * runDistance {
+		initial = append(initial, newPut(formatKey(keyIndex), nil))
+	}
+	store.write(initial...)
+	var records []*trackedRecord
+	for position := range runCount * runKeyCount {
+		keyIndex := position/runKeyCount*runDistance + position%runKeyCount
+		records = append(records, &trackedRecord{key: []byte(formatKey(keyIndex))})
+	}
+	costBytes, err := store.readSortedRecords(records)
+	requireNoError(t, err)
+	if maxCostBytes := runCount * maxScanGapBytes; costBytes > maxCostBytes {
+		t.Errorf("the reads cost %d bytes, expected at most %d", costBytes, maxCostBytes)
+	}
+	for _, record := range records {
+		if record.digest.keyCount == 0 {
+			t.Fatalf("key %s was not found", record.key)
+		}
+	}
+}
