@@ -40,7 +40,7 @@ func newResourceBudget(config Config) (*resources.Budget, error) {
 	})
 	config.Logger.Info("resource budget", "memory_bytes", budget.MemoryBytes, "cache_bytes", budget.CacheBytes,
 		"open_files", budget.DescriptorCount, "max_partitions", budget.StoreCount,
-		"max_open_tables", budget.OpenTableCount,
+		"max_cached_tables", budget.CachedTableCount, "max_open_tables", budget.OpenTableCount,
 		"max_client_connections", budget.ClientConnectionCount)
 	if budget.MemoryBytes > availableBytes {
 		config.Logger.Warn(

@@ -19,6 +19,8 @@ const (
 	MinDescriptorCount = 256
 
 	minCacheBytes = 96 << 20
+	// cachedTableBytes is the heap that one entry of the table cache takes.
+	cachedTableBytes = 1280
 	// descriptorsPerStore is the 10 that an open Pebble database holds apart from its tables, the output of a
 	// flush, and a read of the Raft log.
 	descriptorsPerStore = 12
@@ -65,7 +67,9 @@ type Budget struct {
 	// StreamCount bounds the streams of clients, each of which has buffers in both directions.
 	StreamCount int
 
-	// StoreCount bounds the open stores, and OpenTableCount their open tables.
+	// CachedTableCount bounds the tables whose footers and properties are in memory.
+	CachedTableCount int
+	// StoreCount bounds the open stores, and OpenTableCount the descriptors of their tables.
 	StoreCount, OpenTableCount int
 	// ClientConnectionCount bounds the connections that serve clients. PendingConnectionCount bounds those
 	// that have not been admitted as a client's or a peer's.
@@ -105,6 +109,7 @@ func (b *Budget) divideMemory() {
 	b.GarbageBytes = max(192<<20, b.MemoryBytes/32)
 	b.ReadCount = int(b.MemoryBytes / (256 << 20))
 	b.CompactionCount = int(b.MemoryBytes / (512 << 20))
+	b.CachedTableCount = int(b.MemoryBytes / 32 / cachedTableBytes)
 	b.StreamCount = int(b.MemoryBytes / (32 << 20))
 }
 

@@ -11,6 +11,7 @@ func TestMemorySharesFitTheLimit(t *testing.T) {
 		b := NewBudget(Limits{MemoryBytes: limitBytes})
 		totalBytes := b.CacheBytes + b.MemtableBytes + b.BulkBytes + b.LogCacheBytes + b.ApplyQueueBytes +
 			b.RequestBytes + b.ResponseBytes + b.CallBytes + b.ResultBytes +
+			int64(b.CachedTableCount)*cachedTableBytes +
 			int64(b.ReadCount)*2*bulkmoverpb.MaxValueBytes + int64(b.StreamCount)<<21
 		if totalBytes > limitBytes*7/8 {
 			t.Errorf("the shares of a limit of %d bytes sum to %d", limitBytes, totalBytes)
@@ -36,9 +37,9 @@ func TestDescriptorSharesFitTheLimit(t *testing.T) {
 }
 
 func TestLargeNodeCachesTheIndexOfTwoTerabytes(t *testing.T) {
-	b := NewBudget(Limits{MemoryBytes: 16 << 30, DescriptorCount: 524288})
-	if b.OpenTableCount < 65536 || b.CacheBytes < 2*2.4e9 {
-		t.Errorf("the node caches %d tables and %d bytes of blocks", b.OpenTableCount, b.CacheBytes)
+	b := NewBudget(Limits{MemoryBytes: 16 << 30, DescriptorCount: 1024})
+	if b.CachedTableCount < 131072 || b.CacheBytes < 2*2.4e9 {
+		t.Errorf("the node caches %d tables and %d bytes of blocks", b.CachedTableCount, b.CacheBytes)
 	}
 }
 

@@ -21,10 +21,11 @@ import (
 )
 
 const (
-	defaultCacheBytes     = 256 << 20
-	defaultMemtableBytes  = 512 << 20
-	defaultOpenTableCount = 8192
-	defaultReadCount      = 64
+	defaultCacheBytes       = 256 << 20
+	defaultMemtableBytes    = 512 << 20
+	defaultOpenTableCount   = 8192
+	defaultCachedTableCount = 1 << 17
+	defaultReadCount        = 64
 )
 
 // EngineConfig configures an Engine. A zero field selects its default.
@@ -34,8 +35,8 @@ type EngineConfig struct {
 	CacheBytes int64
 	// MemtableBytes is the target for the memtables of all stores; see memtables.go.
 	MemtableBytes int64
-	// OpenTableCount sizes the table cache, each entry of which holds a descriptor.
-	OpenTableCount int
+	// CachedTableCount sizes the table cache, and OpenTableCount bounds the descriptors of those tables.
+	CachedTableCount, OpenTableCount int
 	// ReadCount bounds the blocks that are being read from tables; further reads wait.
 	ReadCount int
 	// CompactionCount lowers the number of concurrent compactions, which otherwise follows the cores.
@@ -58,6 +59,7 @@ type Engine struct {
 	blockCache         *pebble.Cache
 	recordCache        *recordCache
 	fileCache          *pebble.FileCache
+	descriptors        *descriptorPool
 	blockReads         *fifo.Semaphore
 	// storeSlots has a unit for each store that is open or opening. Pebble panics if it runs out of descriptors.
 	storeSlots    *semaphore.Weighted
@@ -101,10 +103,11 @@ func NewEngine(config EngineConfig) *Engine {
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
 		deferralPolicy:     deferralPolicy{decayTime: defaultDeferralDecayTime},
 		fileCache: pebble.NewFileCache(min(coreCount, 8),
-			cmp.Or(config.OpenTableCount, defaultOpenTableCount)),
-		blockReads: newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
-		storeSlots: semaphore.NewWeighted(int64(cmp.Or(config.StoreCount, math.MaxInt))),
-		storeLimit: config.StoreCount,
+			cmp.Or(config.CachedTableCount, defaultCachedTableCount)),
+		descriptors: &descriptorPool{limit: cmp.Or(config.OpenTableCount, defaultOpenTableCount)},
+		blockReads:  newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
+		storeSlots:  semaphore.NewWeighted(int64(cmp.Or(config.StoreCount, math.MaxInt))),
+		storeLimit:  config.StoreCount,
 		compactions: newCompactionLimiter(min(max(coreCount/2, 2), 8,
 			cmp.Or(config.CompactionCount, math.MaxInt)), compactionPacer),
 		stores:             make(map[*Store]struct{}),

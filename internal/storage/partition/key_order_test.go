@@ -25,7 +25,8 @@ func TestSortPositionsByKeyMatchesComparisonSort(t *testing.T) {
 		}
 		expected := slices.SortedFunc(slices.Values(keys), bytes.Compare)
 		if len(isListed) != len(keys) || !slices.EqualFunc(actual, expected, bytes.Equal) {
-			t.Fatalf("seed %d: %d distinct positions give the order %x, expected %x", seed, len(isListed), actual, expected)
+			t.Fatalf("seed %d: %d distinct positions give the order %x, expected %x",
+				seed, len(isListed), actual, expected)
 		}
 	}
 }

@@ -16,7 +16,10 @@ const (
 	pebbleFormat = pebble.FormatValueSeparation
 	bottomLevel  = 6
 
-	tableBlockBytes  = 16 << 10
+	tableBlockBytes = 16 << 10
+	// indexBlockBytes divides a table's index, so that a store whose indexes exceed the block cache reads only one part
+	// after a miss. See journal/many-tables.md.
+	indexBlockBytes  = 8 << 10
 	maxMemtableBytes = 32 << 20
 	// maxStoreCompactions bounds the concurrent compactions of one store.
 	maxStoreCompactions = 4
@@ -48,7 +51,7 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      tableBlockBytes,
-			IndexBlockSize: 256 << 10,
+			IndexBlockSize: indexBlockBytes,
 			Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 			FilterPolicy:   bloom.FilterPolicy(10),
 		}

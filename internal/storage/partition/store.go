@@ -96,7 +96,8 @@ func (s *Store) openDatabase() error {
 		return err
 	}
 	scheduler := s.engine.compactions.newScheduler(&s.deferral)
-	fileSystem := &retryFS{FS: outputFS{FS: s.engine.fs, scheduler: scheduler}}
+	tables := &pooledFS{FS: s.engine.fs, pool: s.engine.descriptors}
+	fileSystem := &retryFS{FS: outputFS{FS: tables, scheduler: scheduler}}
 	options := s.engine.baseOptions.Clone()
 	options.FS = fileSystem
 	options.Logger = pebbleLogger{s.logger}
