@@ -9,11 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
-
-// assumedMoveRate estimates a move's duration in a cluster that has measured no move.
-const assumedMoveRate = 80_000_000
 
 // moveOptionFlags are the flags of every command that starts moves.
 type moveOptionFlags struct {
@@ -126,7 +122,7 @@ type dryRunView struct {
 	EstimatedTransferBytes uint64   `json:"estimated_transfer_bytes"`
 	IsFullCopy             bool     `json:"full_copy"`
 	EstimatedRate          float64  `json:"estimated_rate"`
-	EstimatedDurationMs    uint64   `json:"estimated_duration_ms"`
+	EstimatedDurationMs    uint64   `json:"estimated_duration_ms"` // 0 if the move would not end
 	ConcurrentMoveIDs      []uint64 `json:"concurrent_move_ids"`
 	WouldQueue             bool     `json:"would_queue"`
 
@@ -140,15 +136,14 @@ func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
 	if err != nil {
 		return err
 	}
-	rate, basis := estimateMoveRate(history.Moves, move.Options.GetMaxRate())
+	estimate := estimateMove(move, history.Moves)
 	view := dryRunView{
 		moveView: newMoveView(move), DryRun: true, EstimatedTransferBytes: move.EstimatedTransferBytes, IsFullCopy: move.IsFullCopy,
-		EstimatedRate: rate, EstimatedDurationMs: uint64(float64(move.EstimatedTransferBytes) / rate * 1000),
+		EstimatedRate: estimate.rate, EstimatedDurationMs: estimate.getDurationMs(move.EstimatedTransferBytes),
 		ConcurrentMoveIDs: append([]uint64{}, move.ConcurrentMoveIds...), WouldQueue: move.WouldQueue,
 		ProjectedDestinationCores: move.ProjectedDestinationCores, DestinationCoreCount: move.DestinationCoreCount,
 		WouldOverloadDestination: bulkmoverpb.ExceedsCPUCapacity(move.ProjectedDestinationCores, move.DestinationCoreCount),
 	}
-	estimate := fmt.Sprintf("%s at %s (%s)", textformat.FormatMilliseconds(view.EstimatedDurationMs), textformat.FormatByteRate(rate), basis)
 	return in.printResult(view, func(table *textTable) {
 		if view.WouldOverloadDestination {
 			table.addLine("Dry run: the move can start, but group %d may lack the CPU capacity for the partition's traffic. "+
@@ -167,7 +162,7 @@ func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
 		table.addRow("CPU:", fmt.Sprintf("the destination's leader would use about %.1f of its %d cores",
 			view.ProjectedDestinationCores, view.DestinationCoreCount))
 		table.addRow("Conflicts:", view.describeConflicts())
-		table.addRow("Estimated time:", estimate)
+		table.addRow("Estimated time:", estimate.formatDuration(move.EstimatedTransferBytes))
 	})
 }
 
@@ -188,19 +183,4 @@ func (v dryRunView) describeConflicts() string {
 		conflicts = append(conflicts, "it would be queued until a running move ends")
 	}
 	return cmp.Or(strings.Join(conflicts, "; "), "none")
-}
-
-// estimateMoveRate returns the rate of the latest measured move in history, capped at maxRate, and a
-// description of where the rate comes from.
-func estimateMoveRate(history []*bulkmoverpb.Move, maxRate uint64) (rate float64, basis string) {
-	rate, basis = assumedMoveRate, "assumed"
-	for _, move := range history {
-		if move.UnlimitedCopyRate > 0 {
-			rate, basis = move.UnlimitedCopyRate, fmt.Sprintf("as in move %d", move.Id)
-		}
-	}
-	if maxRate > 0 && float64(maxRate) < rate {
-		return float64(maxRate), "--max-rate"
-	}
-	return rate, basis
 }

@@ -25,6 +25,7 @@ type moveView struct {
 	State             string            `json:"state"`
 	CopiedBytes       uint64            `json:"copied_bytes"`
 	TotalBytes        uint64            `json:"total_bytes"`
+	SendsOnlyChanges  bool              `json:"sends_only_changes"`
 	Rate              float64           `json:"rate"`
 	TimeLeftMs        uint64            `json:"time_left_ms"` // 0 if unknown
 	LagWrites         uint64            `json:"lag_writes"`
@@ -70,7 +71,7 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 		CopiedBytes: progress.GetCopiedBytes(), TotalBytes: progress.GetTotalBytes(), Rate: progress.GetRate(),
 		LagWrites: progress.GetLagWrites(), LimitedBy: progress.GetLimitedBy(), CutoverMs: progress.GetCutoverMs(),
 		SourceDigest: progress.GetSourceDigest(), DestinationDigest: progress.GetDestinationDigest(),
-		AbortReason: progress.GetAbortReason(),
+		AbortReason: progress.GetAbortReason(), SendsOnlyChanges: progress.GetSendsOnlyChanges(),
 		Replicas: mapSlice(progress.GetReplicas(), func(replica *bulkmoverpb.MoveProgress_Replica) moveReplicaView {
 			return moveReplicaView{NodeID: replica.NodeId, Live: replica.Live, Current: replica.Current, CopiedBytes: replica.CopiedBytes}
 		}),
@@ -88,19 +89,25 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 }
 
 func (v moveView) formatCopied(copiedBytes uint64) string {
-	return fmt.Sprintf("%d%% (%s of %s)", int(100*v.progress.GetFraction(copiedBytes)), formatByteCount(copiedBytes), formatByteCount(v.TotalBytes))
+	total := formatByteCount(v.TotalBytes)
+	if v.SendsOnlyChanges {
+		total += " of changes"
+	}
+	return fmt.Sprintf("%d%% (%s of %s)",
+		int(100*v.progress.GetFraction(copiedBytes)), formatByteCount(copiedBytes), total)
 }
 
 // formatProgress returns the state of a running move on one line.
 func (v moveView) formatProgress() string {
 	parts := []string{v.State + " " + v.formatCopied(v.CopiedBytes)}
-	switch v.state {
-	case bulkmoverpb.MoveState_MOVE_STATE_COPYING:
+	isCatchingUp := v.state == bulkmoverpb.MoveState_MOVE_STATE_CATCHING_UP
+	switch {
+	case v.state == bulkmoverpb.MoveState_MOVE_STATE_COPYING, isCatchingUp && v.SendsOnlyChanges:
 		parts = append(parts, textformat.FormatByteRate(v.Rate))
 		if v.TimeLeftMs > 0 {
 			parts = append(parts, textformat.FormatMilliseconds(v.TimeLeftMs)+" left")
 		}
-	case bulkmoverpb.MoveState_MOVE_STATE_CATCHING_UP, bulkmoverpb.MoveState_MOVE_STATE_READY:
+	case isCatchingUp, v.state == bulkmoverpb.MoveState_MOVE_STATE_READY:
 		parts = append(parts, fmt.Sprintf("%d writes behind", v.LagWrites))
 	}
 	if v.LimitedBy != "" {

@@ -134,19 +134,6 @@ func TestMoveProgressShowsRateAndTimeLeft(t *testing.T) {
 	}
 }
 
-func TestEstimateMoveRate(t *testing.T) {
-	history := []*bulkmoverpb.Move{{UnlimitedCopyRate: 100e6}, {UnlimitedCopyRate: 300e6}, {}}
-	for _, test := range []struct {
-		history  []*bulkmoverpb.Move
-		maxRate  uint64
-		expected float64
-	}{{nil, 0, assumedMoveRate}, {history, 0, 300e6}, {history, 10e6, 10e6}} {
-		if actual, basis := estimateMoveRate(test.history, test.maxRate); actual != test.expected {
-			t.Errorf("rate is %v (%s), expected %v", actual, basis, test.expected)
-		}
-	}
-}
-
 func TestSignalEndsAReadOfStandardInput(t *testing.T) {
 	t.Setenv(endpointsVariable, reserveSilentAddress(t))
 	for _, commandLine := range []string{"put users key --value-file -", "rebalance apply -"} {

@@ -46,6 +46,7 @@ type copyState struct {
 
 	lastChangesAt      time.Time
 	rateLimit          rateLimit
+	changeEstimate     changeEstimate
 	repairPauseStartAt time.Time
 	// allBlockedSince is zero unless a majority is live and no replica can apply.
 	allBlockedSince time.Time
@@ -64,6 +65,7 @@ func (m *Mover) stepCopy() {
 		m.recoverFromMismatch(state.Move.ExporterSummary, state.Summary)
 		return
 	}
+	m.refreshChangeEstimate()
 	if m.move.Spec.Options.GetPaused() {
 		m.stepPaused()
 		return
@@ -172,8 +174,10 @@ func (m *Mover) proposeStagedItems() {
 		MoveId: m.move.Spec.Id, Partition: m.move.Spec.Partition, StoreId: m.session.GetConfig().ReceiverStoreID, Transfer: &clusterpb.Transfer{},
 	}
 	var items []*transfer.Item
-	if item := m.session.GetNextChanges(); item != nil && item.Phase == transfer.Staging && m.isProposable(item) {
+	if item := m.session.GetNextChanges(); item != nil && item.Phase == transfer.Staging &&
+		m.isProposable(item) && !m.isAheadOfRateLimit(item) {
 		items, ingest.Transfer = append(items, item), item.Transfer
+		item.Transfer.Changes.MoveId = m.move.Spec.Id
 		ingest.PrepareAttempt, ingest.MinBytesPerSecond = m.cutover.getAttemptPreparedBy(item.Transfer.Changes), item.MinBytesPerSecond
 	} else {
 		for _, item := range m.session.Items {

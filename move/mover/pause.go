@@ -36,10 +36,11 @@ func (m *Mover) isBacklogOverThreshold() bool {
 }
 
 // getPauseAllowanceMs returns the time until the source's change index loses an unsent change, if it grows by
-// indexBytesPerSecond. It returns 0, for no limit, unless the destination is unable to receive changes.
+// indexBytesPerSecond. It returns 0, for no limit, unless the destination is unable to receive changes or the
+// rate limit is below the write rate. Changes that are still sent make the true time longer.
 func (m *Mover) getPauseAllowanceMs(indexBytesPerSecond float64) uint64 {
 	backlogBytes, limitBytes := m.getBacklog()
-	if indexBytesPerSecond == 0 || m.findCopyWaitReason() == "" {
+	if indexBytesPerSecond == 0 || m.findCopyWaitReason() == "" && !m.isRateLimitBelowWriteRate() {
 		return 0
 	}
 	return max(1, uint64(float64(getIncrease(backlogBytes, limitBytes/4*3))/indexBytesPerSecond*1000))

@@ -22,9 +22,10 @@ const (
 )
 
 type sample struct {
-	at                            time.Time
-	copiedBytes, changeIndexBytes uint64
-	sourceIndex, sourceVersion    uint64
+	at                         time.Time
+	copiedBytes, totalBytes    uint64
+	changeIndexBytes           uint64
+	sourceIndex, sourceVersion uint64
 }
 
 // meter derives rates from the recent states of both ends.
@@ -49,20 +50,33 @@ func (t *meter) recordSample(m *Mover) {
 	if callAdvancedAt := m.calls.GetLatestProgressTime(); callAdvancedAt.After(t.advancedAt) {
 		t.advancedAt = callAdvancedAt
 	}
-	source := m.sources.Find(m.config.Address.GetNodeID()).GetState()
-	if source != nil && (len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval) {
-		t.appendSample(sample{now, m.getCopiedBytes(), source.ChangeIndexAddedBytes, source.AppliedIndex, source.Summary.GetVersion()})
+	source := cmp.Or(m.sources.Find(m.config.Address.GetNodeID()).GetState(), m.sources.GetNewestReport().GetState())
+	if source == nil || m.sendsOnlyChanges() && !m.copy.changeEstimate.isKnown {
+		return
+	}
+	if len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval {
+		copiedBytes, totalBytes := m.getCopiedAndTotalBytes()
+		t.appendSample(sample{
+			at: now, copiedBytes: copiedBytes, totalBytes: totalBytes, changeIndexBytes: source.ChangeIndexAddedBytes,
+			sourceIndex: source.AppliedIndex, sourceVersion: source.Summary.GetVersion(),
+		})
 	}
 }
 
-// getRates returns the bytes per second that the destination and the source's change index gain.
-func (t *meter) getRates() (copyRate, changeIndexRate float64) {
+// rates are the changes per second of a sample's byte counts. Only that of totalBytes can be negative.
+type rates struct{ copied, total, changeIndex float64 }
+
+func (t *meter) getRates() rates {
 	if len(t.samples) < 2 {
-		return 0, 0
+		return rates{}
 	}
 	first, last := t.samples[0], t.samples[len(t.samples)-1]
-	getRate := func(from, to uint64) float64 { return float64(getIncrease(from, to)) / last.at.Sub(first.at).Seconds() }
-	return getRate(first.copiedBytes, last.copiedBytes), getRate(first.changeIndexBytes, last.changeIndexBytes)
+	seconds := last.at.Sub(first.at).Seconds()
+	return rates{
+		copied:      float64(getIncrease(first.copiedBytes, last.copiedBytes)) / seconds,
+		total:       (float64(last.totalBytes) - float64(first.totalBytes)) / seconds,
+		changeIndex: float64(getIncrease(first.changeIndexBytes, last.changeIndexBytes)) / seconds,
+	}
 }
 
 func (t *meter) appendSample(last sample) {
@@ -84,41 +98,51 @@ func estimateLagWrites(source, destination *clusterpb.StoreState, writesPerEntry
 	return max(lagWrites, uint64(writesPerEntry*float64(getIncrease(destination.Move.GetChangesThrough(), source.GetAppliedIndex()))))
 }
 
-// getCopiedBytes returns the logical bytes that the destination has applied, and those of further chunks that
-// have arrived at a majority of it.
-func (m *Mover) getCopiedBytes() uint64 {
-	state, replicas := m.destination.state, m.destination.watcher.Replicas
-	if m.session == nil || len(replicas) == 0 {
-		return state.GetSummary().GetLogicalBytes()
+// getCopiedAndTotalBytes counts the partition's logical bytes, or those of the changes if the move sends nothing else.
+// The copied bytes are those that the destination has applied, and those that have arrived at a majority of it.
+func (m *Mover) getCopiedAndTotalBytes() (copiedBytes, totalBytes uint64) {
+	state := m.destination.state
+	copiedBytes = state.GetSummary().GetLogicalBytes()
+	totalBytes = m.sources.GetNewestReport().GetState().GetSummary().GetLogicalBytes()
+	getArrivedBytes := func(address clusterpb.PeerAddress) uint64 {
+		return m.session.GetArrivedBytes(address, state.GetCoverage())
 	}
-	var arrivedBytes []uint64
-	for _, replica := range replicas {
-		arrivedBytes = append(arrivedBytes, m.session.GetArrivedBytes(replica.Address, state.GetCoverage()))
+	if m.sendsOnlyChanges() {
+		copiedBytes, totalBytes = m.getAppliedChangeBytes(state), m.copy.changeEstimate.totalBytes
+		getArrivedBytes = func(address clusterpb.PeerAddress) uint64 {
+			return m.session.GetArrivedChangeBytes(address, state.GetMove().GetChangesThrough())
+		}
 	}
-	slices.Sort(arrivedBytes)
-	return state.GetSummary().GetLogicalBytes() + arrivedBytes[(len(arrivedBytes)-1)/2]
+	if replicas := m.destination.watcher.Replicas; m.session != nil && len(replicas) > 0 {
+		var arrivedBytes []uint64
+		for _, replica := range replicas {
+			arrivedBytes = append(arrivedBytes, getArrivedBytes(replica.Address))
+		}
+		slices.Sort(arrivedBytes)
+		copiedBytes += arrivedBytes[(len(arrivedBytes)-1)/2]
+	}
+	return copiedBytes, max(totalBytes, copiedBytes)
 }
 
 // GetProgress reports the state of the copy. DescribeMove adds what the catalog has decided.
 func (m *Mover) GetProgress() *messagepb.MoveProgress {
-	source, state := m.sources.GetNewestReport().GetState().GetSummary(), m.destination.state
-	copiedBytes := m.getCopiedBytes()
+	state, rates := m.destination.state, m.meter.getRates()
 	progress := &messagepb.MoveProgress{
-		State:       messagepb.MoveState_MOVE_STATE_COPYING,
-		CopiedBytes: copiedBytes,
-		TotalBytes:  max(source.GetLogicalBytes(), copiedBytes),
-		LimitedBy:   m.findLimit(),
+		State:            messagepb.MoveState_MOVE_STATE_COPYING,
+		SendsOnlyChanges: m.sendsOnlyChanges(),
+		Rate:             rates.copied,
+		TotalGrowthRate:  rates.total,
+		LimitedBy:        m.findLimit(),
+		PauseAllowanceMs: m.getPauseAllowanceMs(rates.changeIndex),
 	}
+	progress.CopiedBytes, progress.TotalBytes = m.getCopiedAndTotalBytes()
 	if state.GetSummary().GetVersion() > 0 {
 		progress.LagWrites = estimateLagWrites(m.sources.GetNewestReport().GetState(), state, m.meter.writesPerEntry)
 	}
-	var changeIndexRate float64
-	progress.Rate, changeIndexRate = m.meter.getRates()
-	progress.PauseAllowanceMs = m.getPauseAllowanceMs(changeIndexRate)
 	switch {
 	case m.findLowDisk() != nil:
 		progress.State = messagepb.MoveState_MOVE_STATE_PAUSED
-	case m.isCaughtUp() && m.move.Spec.Options.GetHoldCutover():
+	case m.isCaughtUp() && m.hasRecentChanges() && m.move.Spec.Options.GetHoldCutover():
 		progress.State = messagepb.MoveState_MOVE_STATE_READY
 	case keyrange.IsFull(state.GetCoverage()):
 		progress.State = messagepb.MoveState_MOVE_STATE_CATCHING_UP
@@ -130,12 +154,23 @@ func (m *Mover) GetProgress() *messagepb.MoveProgress {
 	currentIndex := cmp.Or(m.destination.latest.GetPartition().GetIncoming().GetActivatedIndex(), state.GetAppliedIndex())
 	for _, member := range m.destination.latest.GetMembers() {
 		replica := m.destination.watcher.Find(member.NodeId)
+		copiedBytes := replica.Report.GetCopiedBytes()
+		if progress.SendsOnlyChanges {
+			copiedBytes = m.getAppliedChangeBytes(replica.Report.GetState())
+		}
 		progress.Replicas = append(progress.Replicas, &messagepb.MoveProgress_Replica{
-			NodeId: member.NodeId, Live: replica.IsLive, CopiedBytes: replica.Report.GetCopiedBytes(),
+			NodeId: member.NodeId, Live: replica.IsLive, CopiedBytes: copiedBytes,
 			Current: m.destination.hasApplied(replica, currentIndex),
 		})
 	}
 	return progress
+}
+
+// hasRecentChanges reports whether the checkpoint has reached the source's position in the oldest sample. The
+// checkpoint of a resumed move, or of a kept copy, can match a state of the source that is hours old.
+func (m *Mover) hasRecentChanges() bool {
+	samples := m.meter.samples
+	return len(samples) > 0 && m.destination.state.GetMove().GetChangesThrough() >= samples[0].sourceIndex
 }
 
 func (m *Mover) findLimit() string {
@@ -177,7 +212,7 @@ func DescribeMove(move *clusterpb.OutgoingMove, report *messagepb.MoveProgress) 
 	case move.Decision == catalog.Aborted:
 		return &messagepb.MoveProgress{
 			State: messagepb.MoveState_MOVE_STATE_ABORTED, AbortReason: move.AbortReason,
-			CopiedBytes: progress.CopiedBytes, TotalBytes: progress.TotalBytes,
+			CopiedBytes: progress.CopiedBytes, TotalBytes: progress.TotalBytes, SendsOnlyChanges: progress.SendsOnlyChanges,
 		}
 	case move.Decision == catalog.Committed:
 		size := move.Summary.GetLogicalBytes()

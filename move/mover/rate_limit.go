@@ -18,12 +18,14 @@ const (
 	// A limited move has minLimitedChunks in flight, and as many more as it sends in a second. Others would
 	// only occupy their exporter's memory.
 	minLimitedChunks = 2
+	// inlineBurstSeconds lets a small inline batch be proposed in the step that has received it.
+	inlineBurstSeconds = 0.05
 )
 
 // rateLimit holds a move to the operator's max-rate. The receivers pace staged files. Inline files bypass them,
-// so the mover starts no further one until the previous ones are within the rate.
+// so the mover holds each one until it is within the rate, and starts no further one meanwhile.
 type rateLimit struct {
-	// inlineDebtBytes is the size of the inline files that were sent ahead of the rate, as of repaidAt.
+	// inlineDebtBytes is the size of the inline files that were exported ahead of the rate, as of repaidAt.
 	inlineDebtBytes float64
 	repaidAt        time.Time
 }
@@ -45,6 +47,17 @@ func (m *Mover) stepRateLimit() {
 }
 
 func (m *Mover) hasInlineDebt() bool { return m.copy.rateLimit.inlineDebtBytes > 0 }
+
+// isAheadOfRateLimit reports whether the proposal of a change batch must wait. None waits during a freeze.
+func (m *Mover) isAheadOfRateLimit(batch *transfer.Item) bool {
+	return m.cutover.attempt == nil && len(batch.Transfer.ListStagedFiles()) == 0 &&
+		m.copy.rateLimit.inlineDebtBytes > inlineBurstSeconds*float64(m.move.Spec.Options.GetMaxRate())
+}
+
+func (m *Mover) isRateLimitBelowWriteRate() bool {
+	maxRate := m.move.Spec.Options.GetMaxRate()
+	return maxRate > 0 && maxRate < m.sources.GetNewestReport().GetWrittenBytesPerSecond()
+}
 
 func (m *Mover) chargeRateLimit(item *transfer.Item) {
 	if m.move.Spec.Options.GetMaxRate() > 0 && len(item.Transfer.ListStagedFiles()) == 0 {
@@ -68,13 +81,12 @@ func (m *Mover) startChunks() {
 // describeRateLimit returns "" unless the operator's limit is what sets the move's rate.
 func (m *Mover) describeRateLimit() string {
 	maxRate, writeRate := m.move.Spec.Options.GetMaxRate(), m.sources.GetNewestReport().GetWrittenBytesPerSecond()
-	copyRate, _ := m.meter.getRates()
 	switch {
 	case maxRate == 0:
 		return ""
-	case maxRate < writeRate:
+	case m.isRateLimitBelowWriteRate():
 		return fmt.Sprintf("%s, which is below the partition's write rate of %s", rateLimitReason, textformat.FormatByteRate(float64(writeRate)))
-	case m.hasInlineDebt() || copyRate+float64(writeRate) >= limitedRateShare*float64(maxRate):
+	case m.hasInlineDebt() || m.meter.getRates().copied+float64(writeRate) >= limitedRateShare*float64(maxRate):
 		return rateLimitReason
 	}
 	return ""

@@ -49,8 +49,8 @@ func NewChunk(state *clusterpb.StoreState, keyRange *clusterpb.KeyRange) (*clust
 type ChangeScanner func(from, through uint64, visit func(index uint64, key []byte, valueBytes int) bool) error
 
 // ChangeFileBuilder sets batch.File to a file with the snapshot's value, or a deletion, for each of keys, which are
-// sorted. It returns ErrValuesGrew, and keeps no file, once those records exceed maxBytes. Each counts as its key,
-// its value and RecordOverheadBytes.
+// sorted, and batch.LogicalBytes to the size of those keys and values. It returns ErrValuesGrew, and keeps no file,
+// once those records exceed maxBytes. Each counts as its key, its value and RecordOverheadBytes.
 type ChangeFileBuilder func(batch *clusterpb.ChangeBatch, keys []string, maxBytes int) error
 
 // BuildChangeBatch returns the change batch that starts after request.From, for a snapshot in state. It ends at

@@ -34,6 +34,8 @@ func advanceByChunk(
 		MaxExportIndex:  max(checkpoint.MaxExportIndex, chunk.SnapshotIndex),
 		ExporterSummary: checkpoint.ExporterSummary,
 		SnapshotBounds:  getBoundsAfterChunk(coverage, checkpoint, chunk),
+		MoveId:          checkpoint.MoveId,
+		ChangeBytes:     checkpoint.ChangeBytes,
 	}
 }
 
@@ -43,6 +45,12 @@ func advanceByChanges(checkpoint *clusterpb.Checkpoint, batch *clusterpb.ChangeB
 		ChangesThrough: batch.Through,
 		MaxExportIndex: max(checkpoint.MaxExportIndex, batch.SnapshotIndex),
 		SnapshotBounds: getBoundsAfterChanges(checkpoint, batch),
+		MoveId:         batch.MoveId,
+		ChangeBytes:    batch.LogicalBytes,
+	}
+	// A cancelled reverse move leaves its checkpoint to the next one, which counts from 0.
+	if batch.MoveId == checkpoint.MoveId {
+		next.ChangeBytes += checkpoint.ChangeBytes
 	}
 	if batch.Through == batch.SnapshotIndex {
 		next.ExporterSummary = batch.ExporterSummary

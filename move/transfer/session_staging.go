@@ -39,12 +39,13 @@ func (i *Item) IsHeldBy(address clusterpb.PeerAddress) bool {
 		slices.ContainsFunc(i.stages, func(s *stage) bool { return s.address == address && s.isStaged }))
 }
 
-// GetLogicalBytes returns the size of an exported chunk's keys and values, or that of a change batch's file.
+// GetLogicalBytes returns the size of an exported item's keys and values. The file of a change batch also holds
+// write results, so its size counts if it is larger.
 func (i *Item) GetLogicalBytes() uint64 {
 	if i.IsChunk() {
 		return i.Transfer.Chunks[0].Summary.GetLogicalBytes()
 	}
-	return i.Transfer.Changes.GetFile().GetSize()
+	return max(i.Transfer.Changes.LogicalBytes, i.Transfer.Changes.GetFile().GetSize())
 }
 
 // ListDownloaders returns the receivers that are still staging item.
@@ -123,21 +124,33 @@ func (s *Session) updateStagingRate(item *Item) {
 // GetArrivedBytes returns the logical bytes that have reached the receiver at address, of the chunks outside coverage.
 func (s *Session) GetArrivedBytes(address clusterpb.PeerAddress, coverage keyrange.Set) (logicalBytes uint64) {
 	for _, item := range s.Items {
-		if !item.IsChunk() || item.Phase == Done || keyrange.Contains(coverage, item.keyRange) {
-			continue
-		}
-		for _, stage := range item.stages {
-			if stage.address != address {
-				continue
-			}
-			share := 1.0
-			if !stage.isStaged {
-				share = float64(s.calls.GetProgress(stage.callID)) / float64(item.Transfer.Chunks[0].File.Size)
-			}
-			logicalBytes += uint64(share * float64(item.GetLogicalBytes()))
+		if item.IsChunk() && item.Phase != Exporting && item.Phase != Done && !keyrange.Contains(coverage, item.keyRange) {
+			logicalBytes += uint64(s.getDownloadedShare(item, address) * float64(item.GetLogicalBytes()))
 		}
 	}
 	return logicalBytes
+}
+
+// GetArrivedChangeBytes is GetArrivedBytes for the change batches that follow log index changesThrough.
+func (s *Session) GetArrivedChangeBytes(address clusterpb.PeerAddress, changesThrough uint64) (logicalBytes uint64) {
+	for _, item := range s.ListChanges() {
+		if item.Phase != Exporting && item.changes.From >= changesThrough {
+			logicalBytes += uint64(s.getDownloadedShare(item, address) * float64(item.Transfer.Changes.LogicalBytes))
+		}
+	}
+	return logicalBytes
+}
+
+// getDownloadedShare returns the fraction of item's file that the receiver at address has downloaded.
+func (s *Session) getDownloadedShare(item *Item, address clusterpb.PeerAddress) float64 {
+	index := slices.IndexFunc(item.stages, func(stage *stage) bool { return stage.address == address })
+	switch {
+	case index < 0:
+		return 0
+	case item.stages[index].isStaged:
+		return 1
+	}
+	return float64(s.calls.GetProgress(item.stages[index].callID)) / float64(item.Transfer.ListStagedFiles()[0].Size)
 }
 
 // DescribeBottleneck names the step for which most items of the window are waiting, or returns "" if it is empty.

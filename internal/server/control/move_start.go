@@ -78,8 +78,9 @@ func (s *session) createMove(
 		if request.DryRun {
 			move.EstimatedTransferBytes, move.IsFullCopy = partition.LogicalBytes, changed == nil
 			if changed != nil {
-				move.EstimatedTransferBytes = changed.WrittenBytes
+				move.EstimatedTransferBytes, move.EstimatedChangeCount = changed.WrittenBytes, changed.WrittenKeyCount
 			}
+			move.WrittenBytesPerSecond = partition.Load.GetWriteBytesPerSecond()
 			s.fillConflicts(move)
 			s.fillProjectedCores(move, partition, poll.status)
 			return nil

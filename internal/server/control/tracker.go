@@ -235,7 +235,7 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 		})
 	case progress.State == bulkmoverpb.MoveState_MOVE_STATE_ABORTED:
 		err = s.endMove(tracker, func(_ *changeSet, record *clusterpb.MoveRecord) {
-			progress.TotalBytes = cmp.Or(progress.TotalBytes, record.Move.Progress.TotalBytes)
+			fillTotalBytes(progress, record)
 			record.Move.Progress = progress
 			markAborted(record, cmp.Or(progress.AbortReason, outgoing.AbortReason))
 		})
@@ -254,13 +254,20 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 	return outgoing, nil
 }
 
+// fillTotalBytes gives progress the partition's size at the start of the move, if its mover has measured none.
+func fillTotalBytes(progress *bulkmoverpb.MoveProgress, record *clusterpb.MoveRecord) {
+	if !progress.SendsOnlyChanges {
+		progress.TotalBytes = cmp.Or(progress.TotalBytes, record.Move.Progress.TotalBytes)
+	}
+}
+
 func (s *session) cacheProgress(
 	tracker *moveTracker, record *clusterpb.MoveRecord, progress *bulkmoverpb.MoveProgress,
 ) {
 	if progress.State <= bulkmoverpb.MoveState_MOVE_STATE_QUEUED {
 		progress.State = bulkmoverpb.MoveState_MOVE_STATE_COPYING
 	}
-	progress.TotalBytes = cmp.Or(progress.TotalBytes, record.Move.Progress.TotalBytes)
+	fillTotalBytes(progress, record)
 	tracker.copyRate.observe(time.Now(), record.Move.Options, progress)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

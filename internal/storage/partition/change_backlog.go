@@ -9,7 +9,7 @@ const (
 )
 
 // MeasureChangeBacklog describes the writes after log index from. It returns nil if the change index does not
-// list all of them. WrittenBytes is 0 unless estimatesWrittenBytes is set.
+// list all of them. WrittenBytes and WrittenKeyCount are 0 unless estimatesWrittenBytes is set.
 func (s *Store) MeasureChangeBacklog(from uint64, estimatesWrittenBytes bool) (*clusterpb.ChangeBacklog, error) {
 	view, err := s.NewView()
 	if err != nil {
@@ -42,8 +42,9 @@ func (s *Store) MeasureChangeBacklog(from uint64, estimatesWrittenBytes bool) (*
 		intervalBytes := endBytes - sample.startBytes
 		backlog.IndexBytes += intervalBytes
 		if estimatesWrittenBytes {
-			backlog.WrittenBytes += uint64(
-				float64(intervalBytes) * float64(sample.writtenBytes) / float64(sample.indexBytes))
+			scale := float64(intervalBytes) / float64(sample.indexBytes)
+			backlog.WrittenBytes += uint64(scale * float64(sample.writtenBytes))
+			backlog.WrittenKeyCount += uint64(scale * float64(sample.keyCount))
 		}
 		endBytes = sample.startBytes
 	}
@@ -56,6 +57,7 @@ type changeSample struct {
 	startBytes uint64
 	// indexBytes is the size of the records, and writtenBytes that of the keys and values that they list.
 	indexBytes, writtenBytes uint64
+	keyCount                 uint64
 }
 
 // sampleChangeRecords reads the records after log index from, until it has more than sampleBytes of them or
@@ -73,6 +75,7 @@ func (v *View) sampleChangeRecords(from, endBytes, sampleBytes uint64) (sample c
 		sample.indexBytes += recordBytes
 		visitError := record.visitKeys(func(key []byte, valueBytes int) {
 			sample.writtenBytes += uint64(len(key) + valueBytes)
+			sample.keyCount++
 		})
 		return sample.indexBytes <= sampleBytes, visitError
 	})

@@ -45,6 +45,10 @@ func TestChangeBacklogMatchesTheWrites(t *testing.T) {
 					"the backlog after write %d is {%v} with error %v; expected %d index bytes and %.0f written bytes",
 					position, backlog, err, expectedIndexBytes, expectedWrittenBytes)
 			}
+			expectedKeyCount := float64(writeCount - position)
+			if estimates && math.Abs(float64(backlog.GetWrittenKeyCount())-expectedKeyCount) > expectedKeyCount/50 {
+				t.Errorf("the backlog after write %d is {%v}; expected %.0f keys", position, backlog, expectedKeyCount)
+			}
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (v *View) ExportChanges(
 	build := func(batch *clusterpb.ChangeBatch, keys []string, maxBytes int) error {
 		segment, err := v.exportResults(batch.ResultsFrom, meter)
 		if err == nil {
-			batch.File, buffer, err = v.buildChangeFile(segment, keys, maxBytes, meter)
+			buffer, err = v.buildChangeFile(batch, segment, keys, maxBytes, meter)
 		}
 		return err
 	}
@@ -54,42 +54,46 @@ func (v *View) scanChangeRecords(
 }
 
 // buildChangeFile writes a segment of write results, which may be empty, and the current value or a deletion for
-// each key. It returns storemachine.ErrValuesGrew if those records exceed maxBytes.
+// each key. It sets batch.File and batch.LogicalBytes, or returns storemachine.ErrValuesGrew if those records
+// exceed maxBytes.
 func (v *View) buildChangeFile(
-	segment []byte, keys []string, maxBytes int, meter *pacingMeter,
-) (*clusterpb.File, *move.Buffer, error) {
+	batch *clusterpb.ChangeBatch, segment []byte, keys []string, maxBytes int, meter *pacingMeter,
+) (buffer *move.Buffer, err error) {
+	batch.LogicalBytes = 0
 	if len(segment) == 0 && len(keys) == 0 {
-		return nil, nil, meter.chargeRemainder()
+		return nil, meter.chargeRemainder()
 	}
 	builder := v.store.engine.newTableBuilder()
 	defer builder.discard()
 	if len(segment) > 0 {
 		if err := builder.writer.Set(resultLowerBound, segment); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	for _, key := range keys {
 		value, found, err := v.seekRecord([]byte(key))
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if maxBytes -= len(key) + len(value) + storemachine.RecordOverheadBytes; maxBytes < 0 {
-			return nil, nil, storemachine.ErrValuesGrew
+			return nil, storemachine.ErrValuesGrew
 		}
 		if err := meter.addBytes(len(key) + len(value)); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
+		batch.LogicalBytes += uint64(len(key) + len(value))
 		if found {
 			err = builder.writer.Set(v.dataKey, value)
 		} else {
 			err = builder.writer.Delete(v.dataKey)
 		}
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	if err := meter.chargeRemainder(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return builder.finish()
+	batch.File, buffer, err = builder.finish()
+	return buffer, err
 }

@@ -111,6 +111,25 @@ func (s *store) listChanges(from, through uint64) []changeRecord {
 	return s.changeIndex[findPositionAfter(from):findPositionAfter(through)]
 }
 
+// measureChangeBacklog models partition.Store.MeasureChangeBacklog.
+func (s *store) measureChangeBacklog(request *clusterpb.WatchStoreRequest) *clusterpb.ChangeBacklog {
+	from, through := request.ChangesAfter, max(request.ChangesAfter, s.state.AppliedIndex)
+	if from == 0 || from < s.state.ChangeIndexFloor {
+		return nil
+	}
+	recordCount := uint64(len(s.listChanges(from, through)))
+	backlog := &clusterpb.ChangeBacklog{
+		IndexBytes: partition.RetainedChangeIndexBytes * recordCount / uint64(s.retainedChangeIndexLimit),
+	}
+	if request.EstimateWrittenBytes {
+		_ = s.scanChanges(from, through, func(_ uint64, _ []byte, recordBytes int) bool {
+			backlog.WrittenBytes += uint64(recordBytes)
+			return true
+		})
+	}
+	return backlog
+}
+
 // scanChanges is a storemachine.ChangeScanner.
 func (s *store) scanChanges(from, through uint64, visit func(index uint64, key []byte, valueBytes int) bool) error {
 	for _, change := range s.listChanges(from, through) {
@@ -129,6 +148,9 @@ func (s *store) buildChangeFile(batch *clusterpb.ChangeBatch, keys []string, _ i
 	for _, encoded := range keys {
 		key := int(binary.BigEndian.Uint32([]byte(encoded)))
 		records = append(records, record{key, s.values[key]})
+		if s.values[key] != 0 {
+			batch.LogicalBytes += s.model.getRecordBytes(key)
+		}
 	}
 	s.countOmittedWrites(batch, keys)
 	results := s.listResultsAfter(batch.ResultsFrom)

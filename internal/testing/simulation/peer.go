@@ -166,6 +166,7 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 			if local.hasApplied(1) {
 				report.ReadBackIndex = state.AppliedIndex // A simulated disk damages no table.
 				report.State, report.WrittenBytesPerSecond = state, local.store.writtenBytes/uint64(1+n.now/time.Second)
+				report.ChangeBacklog = local.store.measureChangeBacklog(request)
 			}
 		}
 		respond(report, nil)

@@ -70,7 +70,11 @@ func TestMoveAbortsBelowTheChangeIndexFloor(t *testing.T) {
 	config.retainedChangeIndexLimit = 1000
 	runScenario(t, config, requestInterval, func(s *simulation) {
 		move := s.pauseInMidCopy()
+		// A full disk keeps the paused move from sending its changes.
+		follower := move.destination.listFollowers()[0]
+		follower.isDiskLow = true
 		s.runFor(20 * time.Second)
+		follower.isDiskLow = false
 		move.setPaused(false)
 		s.waitForAbort(move, "no longer reaches back")
 	})
