@@ -8,7 +8,7 @@ import (
 
 func newGroupAcceptRestoreCommand() *cobra.Command {
 	var isConfirmed bool
-	cmd := newClientCommand(&cobra.Command{
+	cmd := newIDCommand("group", &cobra.Command{
 		Use:   "accept-restore GROUP --yes",
 		Short: "Let a group serve from old disks, without the writes that they lack",
 		Long: `Let a data group serve although "bulkmover status" shows its nodes as fenced for their old disks.
@@ -17,11 +17,7 @@ The acknowledged writes that those disks lack are lost. Before it serves, the gr
 the partitions that have been moved away or dropped since. To keep one, save it with "bulkmover node export".`,
 		Example: "  bulkmover group accept-restore 2 --yes",
 		Args:    requireArguments("GROUP"),
-	}, func(in *invocation) error {
-		group, err := parseID("group", in.arguments[0])
-		if err != nil {
-			return err
-		}
+	}, func(in *invocation, group uint64) error {
 		if !isConfirmed {
 			return newUsageError("accepting the restore of group %d loses the writes that its disks lack; add --yes",
 				group)

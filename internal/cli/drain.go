@@ -12,7 +12,7 @@ func newGroupDrainCommand() *cobra.Command {
 	var planning planFlags
 	var flags moveOptionFlags
 	var isDryRun bool
-	cmd := newClientCommand(&cobra.Command{
+	cmd := newIDCommand("group", &cobra.Command{
 		Use:   "drain GROUP",
 		Short: "Move every partition out of a group",
 		Long: `Spread a group's partitions over the other groups by load, and wait until it has none.
@@ -20,11 +20,7 @@ Ctrl-C only detaches, and repeating the command waits for the same moves.
 From then on, drains and rebalancing plans move nothing into the group, until 'group undrain'.`,
 		Example: "  bulkmover group drain 3 --dry-run\n  bulkmover group drain 3 --max-rate 80MB/s",
 		Args:    requireArguments("GROUP"),
-	}, func(in *invocation) error {
-		id, err := parseID("group", in.arguments[0])
-		if err != nil {
-			return err
-		}
+	}, func(in *invocation, id uint64) error {
 		options, err := flags.getOptions()
 		if err != nil {
 			return err
@@ -63,17 +59,13 @@ From then on, drains and rebalancing plans move nothing into the group, until 'g
 }
 
 func newGroupUndrainCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{
+	return newIDCommand("group", &cobra.Command{
 		Use:     "undrain GROUP",
 		Short:   "Let drains and rebalancing plans move partitions into a drained group again",
 		Long:    "Let drains and rebalancing plans move partitions into a drained group again. It cancels no move.",
 		Example: "  bulkmover group undrain 3",
 		Args:    requireArguments("GROUP"),
-	}, func(in *invocation) error {
-		id, err := parseID("group", in.arguments[0])
-		if err != nil {
-			return err
-		}
+	}, func(in *invocation, id uint64) error {
 		return in.printGroup(in.setGroupDraining(id, false))
 	})
 }

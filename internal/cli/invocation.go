@@ -48,6 +48,17 @@ func newClientCommand(cmd *cobra.Command, run func(*invocation) error) *cobra.Co
 	return cmd
 }
 
+// newIDCommand is newClientCommand for a command whose first argument is the ID of a move, node or group.
+func newIDCommand(kind string, cmd *cobra.Command, run func(in *invocation, id uint64) error) *cobra.Command {
+	return newClientCommand(cmd, func(in *invocation) error {
+		id, err := parseID(kind, in.arguments[0])
+		if err != nil {
+			return err
+		}
+		return run(in, id)
+	})
+}
+
 // acceptNodeArguments accepts only arguments that follow --, which a local cluster passes to its nodes.
 func acceptNodeArguments(cmd *cobra.Command, arguments []string) error {
 	if len(arguments) > 0 && cmd.ArgsLenAtDash() != 0 {

@@ -39,17 +39,13 @@ func newNodeAddCommand() *cobra.Command {
 
 func newNodeReplaceCommand() *cobra.Command {
 	var replacement string
-	cmd := newClientCommand(&cobra.Command{
+	cmd := newIDCommand("node", &cobra.Command{
 		Use:     "replace NODE --with ID=HOST:PORT",
 		Short:   "Replace a node by a new one in the same group",
 		Long:    "Replace a node. The new node joins as a learner and becomes a voter once it is current.",
 		Example: "  bulkmover node replace 5 --with 13=10.0.0.13:7001",
 		Args:    requireArguments("NODE"),
-	}, func(in *invocation) error {
-		id, err := parseID("node", in.arguments[0])
-		if err != nil {
-			return err
-		}
+	}, func(in *invocation, id uint64) error {
 		if id == 0 {
 			return newUsageError("NODE is 0; node IDs start at 1")
 		}
@@ -66,32 +62,24 @@ func newNodeReplaceCommand() *cobra.Command {
 }
 
 func newNodeRemoveCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{
+	return newIDCommand("node", &cobra.Command{
 		Use:     "remove NODE",
 		Short:   "Remove a node from its group",
 		Example: "  bulkmover node remove 5",
 		Args:    requireArguments("NODE"),
-	}, func(in *invocation) error {
-		id, err := parseID("node", in.arguments[0])
-		if err != nil {
-			return err
-		}
+	}, func(in *invocation, id uint64) error {
 		return in.printGroup(in.client.Admin().RemoveNode(in.ctx, &bulkmoverpb.RemoveNodeRequest{NodeId: id}))
 	})
 }
 
 func newGroupCommand() *cobra.Command {
 	var peers []string
-	add := newClientCommand(&cobra.Command{
+	add := newIDCommand("group", &cobra.Command{
 		Use:     "add GROUP --peers ID=HOST:PORT,...",
 		Short:   "Register a data group whose nodes are running; a new group does so itself",
 		Example: "  bulkmover group add 3 --peers 10=10.0.0.10:7001,11=10.0.0.11:7001,12=10.0.0.12:7001",
 		Args:    requireArguments("GROUP"),
-	}, func(in *invocation) error {
-		id, err := parseID("group", in.arguments[0])
-		if err != nil {
-			return err
-		}
+	}, func(in *invocation, id uint64) error {
 		nodes, err := parsePeers(peers)
 		if err != nil {
 			return err
@@ -108,18 +96,14 @@ func newGroupCommand() *cobra.Command {
 
 func newGroupRemoveCommand() *cobra.Command {
 	var force bool
-	cmd := newClientCommand(&cobra.Command{
+	cmd := newIDCommand("group", &cobra.Command{
 		Use:   "remove GROUP",
 		Short: "Unregister a drained group",
 		Long: `Unregister a group that owns no partition, takes part in no move and retains no source copy.
 Its nodes can then be stopped and deleted. The group's ID cannot be used again.`,
 		Example: "  bulkmover group drain 3 && bulkmover group remove 3",
 		Args:    requireArguments("GROUP"),
-	}, func(in *invocation) error {
-		id, err := parseID("group", in.arguments[0])
-		if err != nil {
-			return err
-		}
+	}, func(in *invocation, id uint64) error {
 		if _, err := in.client.Admin().RemoveGroup(in.ctx,
 			&bulkmoverpb.RemoveGroupRequest{Id: id, Force: force}); err != nil {
 			return err
@@ -135,7 +119,7 @@ Its nodes can then be stopped and deleted. The group's ID cannot be used again.`
 
 func newLeaderCommand() *cobra.Command {
 	var nodeID uint64
-	transfer := newClientCommand(&cobra.Command{
+	transfer := newIDCommand("group", &cobra.Command{
 		Use:   "transfer GROUP [--to NODE]",
 		Short: "Transfer a group's leadership to another replica",
 		Long: `Transfer a group's leadership to another replica.
@@ -144,11 +128,7 @@ A group moves its leadership off a slower machine by itself. A leader that this 
 is replaced only if it stalls or fails.`,
 		Example: "  bulkmover leader transfer 1\n  bulkmover leader transfer 1 --to 6",
 		Args:    requireArguments("GROUP"),
-	}, func(in *invocation) error {
-		group, err := parseID("group", in.arguments[0])
-		if err != nil {
-			return err
-		}
+	}, func(in *invocation, group uint64) error {
 		return in.printGroup(in.client.Admin().TransferLeader(in.ctx,
 			&bulkmoverpb.TransferLeaderRequest{Group: group, NodeId: nodeID}))
 	})

@@ -54,18 +54,12 @@ func newMoveCommand() *cobra.Command {
 	return cmd
 }
 
-// newMoveIDCommand is newClientCommand for a command whose first argument is a move's ID.
+// newMoveIDCommand is newIDCommand for a move. By default the ID is the only argument.
 func newMoveIDCommand(cmd *cobra.Command, run func(in *invocation, id uint64) error) *cobra.Command {
 	if cmd.Args == nil {
 		cmd.Args = requireArguments("ID")
 	}
-	return newClientCommand(cmd, func(in *invocation) error {
-		id, err := parseID("move", in.arguments[0])
-		if err != nil {
-			return err
-		}
-		return run(in, id)
-	})
+	return newIDCommand("move", cmd, run)
 }
 
 func runMoveList(in *invocation) error {
