@@ -184,8 +184,8 @@ func (s *session) fillConflicts(move *bulkmoverpb.Move) {
 }
 
 // fillProjectedCores adds the CPU use of partition, and of the partitions of the open moves into the same group, to
-// that of the destination's leader. The sum errs high, because a busier leader handles more requests per message.
-// It requires mutex.
+// that of the destination's leader. The sum is an overestimate, because a busier leader handles more requests per
+// message. It requires mutex.
 func (s *session) fillProjectedCores(
 	move *bulkmoverpb.Move, partition *bulkmoverpb.Partition, destination *bulkmoverpb.GroupStatus,
 ) {
