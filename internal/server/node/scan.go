@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/status"
 
@@ -51,6 +50,7 @@ func readPage(
 	response.Version = view.GetState().Summary.GetVersion()
 	hasReachedLimit := func() bool { return request.Limit > 0 && uint32(len(response.Records)) == request.Limit }
 	var stopError error
+	var allocator recordAllocator
 	keyCount, keysSinceRecord := 0, 0
 	admitKey := func(key []byte) bool {
 		keyCount++
@@ -80,11 +80,35 @@ func readPage(
 		if stopError = reserveResponse(ctx, pageBytes); stopError != nil {
 			return false
 		}
-		record := slices.Concat(key, value)
-		response.Records = append(response.Records,
-			&bulkmoverpb.Record{Key: record[:len(key)], Value: record[len(key):]})
-		byteCount += len(record)
+		response.Records = append(response.Records, allocator.copyRecord(key, value))
+		byteCount += len(key) + len(value)
 		return true
 	})
 	return byteCount, cmp.Or(err, stopError)
+}
+
+// recordAllocator allocates the records of one page in runs, because two allocations for each record cost as much as
+// reading it. A run is as long as all earlier ones together, within these limits.
+type recordAllocator struct {
+	usedCount   int
+	freeRecords []bulkmoverpb.Record
+	freeBytes   []byte
+}
+
+const minRunRecords, maxRunRecords, maxRunBytes = 4, 32, 4 << 10
+
+func (a *recordAllocator) copyRecord(key, value []byte) *bulkmoverpb.Record {
+	runCount, recordBytes := min(max(a.usedCount, minRunRecords), maxRunRecords), len(key)+len(value)
+	if len(a.freeRecords) == 0 {
+		a.freeRecords = make([]bulkmoverpb.Record, runCount)
+	}
+	if len(a.freeBytes) < recordBytes {
+		a.freeBytes = make([]byte, max(recordBytes, min(runCount*recordBytes, maxRunBytes)))
+	}
+	record := &a.freeRecords[0]
+	record.Key, record.Value = a.freeBytes[:len(key):len(key)], a.freeBytes[len(key):recordBytes:recordBytes]
+	copy(record.Key, key)
+	copy(record.Value, value)
+	a.usedCount, a.freeRecords, a.freeBytes = a.usedCount+1, a.freeRecords[1:], a.freeBytes[recordBytes:]
+	return record
 }

@@ -1,6 +1,9 @@
 package partition
 
-import "bytes"
+import (
+	"bytes"
+	"sync/atomic"
+)
 
 // A memtable keeps every version of a key, and a Pebble iterator passes them one at a time. A hot key has thousands,
 // so a scan ends at such a key and seeks to its successor instead. See journal/foreground-cost.md.
@@ -12,22 +15,45 @@ const (
 	decayWriteCount = 32 << 10
 )
 
-// countWrite adds to the estimate of hasManyVersions. A lost or wrong count costs only time.
-func (c *recordCache) countWrite(written *recordStripe) {
-	written.recentWriteCount.Add(1)
-	if c.writtenKeyCount.Add(1)%decayWriteCount == 0 {
-		for index := range c.stripes {
-			count := &c.stripes[index].recentWriteCount
-			count.Store(count.Load() / 2)
+// versionEstimates counts the recent writes to the keys of each stripe of the record cache. A lost or wrong count
+// costs only time.
+type versionEstimates struct {
+	// hotBits has a bit for each stripe whose count has reached minSkippedVersions. A scan tests one for each key, so
+	// they are few and rarely written, and stay in the CPU's cache.
+	hotBits    [recordStripeCount / 64]atomic.Uint64
+	counts     [recordStripeCount]atomic.Uint32
+	totalCount atomic.Uint64
+}
+
+func (e *versionEstimates) countWrite(stripeIndex uint64) {
+	if e.counts[stripeIndex].Add(1) >= minSkippedVersions && !e.isHot(stripeIndex) {
+		e.hotBits[stripeIndex/64].Or(1 << (stripeIndex % 64))
+	}
+	if e.totalCount.Add(1)%decayWriteCount != 0 {
+		return
+	}
+	for index := range e.counts {
+		halvedCount := e.counts[index].Load() / 2
+		e.counts[index].Store(halvedCount)
+		if halvedCount < minSkippedVersions {
+			e.hotBits[index/64].And(^(1 << (index % 64)))
 		}
 	}
+}
+
+func (e *versionEstimates) isHot(stripeIndex uint64) bool {
+	return e.hotBits[stripeIndex/64].Load()&(1<<(stripeIndex%64)) != 0
 }
 
 // hasManyVersions reports whether a seek past dataKey is probably faster than passing its versions.
 // It leaves the key in buffers.
 func (r *cachedRecords) hasManyVersions(buffers *recordBuffers, dataKey []byte) bool {
 	namespace := r.namespace.Load()
-	return namespace != 0 && buffers.setKey(r.cache, namespace, dataKey).recentWriteCount.Load() >= minSkippedVersions
+	if namespace == 0 {
+		return false
+	}
+	buffers.setKey(r.cache, namespace, dataKey)
+	return r.cache.versions.isHot(buffers.stripeIndex)
 }
 
 // isKnownAbsent reports whether the record cache proves that the view lacks the key in buffers. The cache describes

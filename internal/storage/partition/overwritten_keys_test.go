@@ -78,3 +78,17 @@ func TestGateClosesBeforeTheVersionsOfADeletedKey(t *testing.T) {
 		t.Errorf("the iterator passed %d versions of a refused key; expected at most 1", stepCount)
 	}
 }
+
+func TestKeyThatIsNoLongerWrittenStopsBeingHot(t *testing.T) {
+	estimates := &versionEstimates{}
+	for range minSkippedVersions {
+		estimates.countWrite(1)
+	}
+	wasHot := estimates.isHot(1)
+	for range decayWriteCount {
+		estimates.countWrite(2)
+	}
+	if !wasHot || estimates.isHot(1) || !estimates.isHot(2) {
+		t.Errorf("stripe 1 was hot: %t, is hot: %t; stripe 2 is hot: %t", wasHot, estimates.isHot(1), estimates.isHot(2))
+	}
+}

@@ -38,8 +38,7 @@ type recordCache struct {
 	entries       *fastcache.Cache
 	lastNamespace atomic.Uint64
 	stripes       [recordStripeCount]recordStripe
-	// writtenKeyCount schedules the decay of each stripe's recentWriteCount.
-	writtenKeyCount atomic.Uint64
+	versions      versionEstimates
 }
 
 // recordStripe orders the additions and removals of the keys that hash to it.
@@ -48,8 +47,6 @@ type recordStripe struct {
 	// version is incremented at the end of each write. writeCount is the number of writes in progress.
 	version    atomic.Uint64
 	writeCount int
-	// recentWriteCount estimates the versions that the stripe's keys have in the memtables.
-	recentWriteCount atomic.Uint32
 }
 
 // newRecordCache also returns the part of cacheBytes that the cache takes.
@@ -78,14 +75,18 @@ type cachedRecords struct {
 }
 
 // recordBuffers is the memory for one lookup or update.
-type recordBuffers struct{ key, entry []byte }
+type recordBuffers struct {
+	key, entry  []byte
+	stripeIndex uint64
+}
 
 var recordBufferPool = sync.Pool{New: func() any { return new(recordBuffers) }}
 
 // setKey returns the stripe of the key.
 func (b *recordBuffers) setKey(cache *recordCache, namespace uint64, dataKey []byte) *recordStripe {
 	b.key = append(binary.LittleEndian.AppendUint64(b.key[:0], namespace), dataKey...)
-	return &cache.stripes[xxh3.Hash(b.key)%recordStripeCount]
+	b.stripeIndex = xxh3.Hash(b.key) % recordStripeCount
+	return &cache.stripes[b.stripeIndex]
 }
 
 // setEntry returns false for a record that is too large to be cached.
@@ -177,7 +178,7 @@ func (r *cachedRecords) commitBatch(batch *pebble.Batch) error {
 	visitOperations(func(stripe *recordStripe, kind pebble.InternalKeyKind, value []byte) {
 		stripe.writeCount--
 		stripe.version.Add(1)
-		r.cache.countWrite(stripe)
+		r.cache.versions.countWrite(buffers.stripeIndex)
 		// Of several operations on one key, only the last may be cached, and no write is in progress after that one.
 		if err != nil || stripe.writeCount > 0 {
 			return
