@@ -41,9 +41,9 @@ type Leadership struct {
 
 // Storage holds a member's stores. A store is one copy of one partition. It can be a database of its own, or a
 // key prefix that contains its ID. The methods are called concurrently.
-type Storage[S Store] interface {
+type Storage interface {
 	// OpenStore opens store id. One that does not exist has no record, and a state with only an empty Summary.
-	OpenStore(id uint64) (S, error)
+	OpenStore(id uint64) (Store, error)
 	// RemoveStore deletes store id, which is closed and may not exist. After a crash, OpenStore must find either the
 	// whole store or an empty one. pacer limits the rate of deleted bytes.
 	RemoveStore(ctx context.Context, id uint64, pacer pacing.Pacer) error
@@ -56,7 +56,7 @@ type Storage[S Store] interface {
 }
 
 // Store holds records in key order, a clusterpb.StoreState, and a change index, which lists the keys written at
-// each log index in (ChangeIndexFloor, AppliedIndex].
+// each log index in (ChangeIndexFloor, AppliedIndex]. Its implementation must be a pointer.
 //
 // UpdateState, ApplyWrites and ApplyTransfer are its mutations, and one runs at a time. The other methods run
 // concurrently with them. A mutation edits a storemachine.CopyState, and stores it atomically with the records and
@@ -65,7 +65,8 @@ type Storage[S Store] interface {
 type Store interface {
 	// GetState returns the state after the latest mutation. Nobody modifies it.
 	GetState() *clusterpb.StoreState
-	// UpdateState stores the state that update has edited, unless that fails. It changes no record.
+	// UpdateState stores the state that update has edited, unless that fails. It changes no record. If update
+	// raises ChangeIndexFloor, the store deletes that part of its change index.
 	UpdateState(update func(state *clusterpb.StoreState) error) error
 	// ApplyWrites applies all of writes or none. For each it calls storemachine.ApplyWrite and, if that tells it to,
 	// applies the mutations and lists their keys in the change index.
@@ -92,7 +93,7 @@ type Store interface {
 	SplitRange(keyRange *clusterpb.KeyRange, targetBytes uint64, maxCount int) ([]*clusterpb.KeyRange, error)
 	// FillReport sets the fields of report that only the store knows. A move needs StoredBytes, ChangeIndexLimitBytes
 	// and ReadBackIndex: its source deletes its copy once every destination member reports a ReadBackIndex at or
-	// past the activation. WrittenBytesPerSecond and ChangeBacklog improve its catch-up.
+	// past the activation. WrittenBytesPerSecond and ChangeBacklog improve its catch-up. request may be nil.
 	FillReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport)
 	// IsDamaged reports whether the store has found itself corrupt. It is then removed and copied from a peer.
 	IsDamaged() bool
@@ -150,12 +151,3 @@ func (e *FileError) Error() string {
 
 // Unwrap returns the cause.
 func (e *FileError) Unwrap() error { return e.Err }
-
-// Result describes an applied command.
-type Result struct {
-	Index uint64
-	// StoreID is the store that the command concerns. StoreLastIndex is its last index after a
-	// command other than a write.
-	StoreID, StoreLastIndex uint64
-	Write                   storemachine.WriteResult
-}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/internal/base/logbuffer"
 	"github.com/porchester-graph/bulkmover/internal/server/node"
-	"github.com/porchester-graph/bulkmover/internal/server/storecopy"
+	"github.com/porchester-graph/bulkmover/internal/server/scrub"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
@@ -94,7 +94,7 @@ disk needs the same command line and no other step: it catches up before it vote
 		"the block cache that the node's partitions share (default: up to two fifths of --memory-limit)")
 	flags.Var(newSizeValue(&config.LogRetentionBytes), "log-retention",
 		"the Raft log kept for a lagging follower; past it the follower is repaired")
-	flags.DurationVar(&config.ScrubInterval, "scrub-interval", storecopy.DefaultScrubInterval,
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", scrub.DefaultInterval,
 		"the time between two checks of a partition's files")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", node.DefaultElectionTimeout,
 		"raise it for distant sites; the write gap rises with it")

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
 
 const (
@@ -65,7 +64,7 @@ func (c *connection) recordArrival(grantedAt time.Time, senderClock time.Duratio
 
 // connectionPool keeps connections between files, which saves a handshake and TCP's slow start for each.
 type connectionPool struct {
-	config transport.Config
+	network Network
 	// descriptors is charged for each connection until it is closed.
 	descriptors *semaphore.Weighted
 
@@ -85,7 +84,7 @@ func (p *connectionPool) acquireConnection(ctx context.Context, address clusterp
 	if err := p.acquireDescriptors(ctx); err != nil {
 		return nil, err
 	}
-	socket, err := p.config.DialStream(ctx, address)
+	socket, err := p.network.DialStream(ctx, address)
 	if err != nil {
 		p.descriptors.Release(descriptorsPerConnection)
 		return nil, fmt.Errorf("connect: %w", err)
@@ -138,7 +137,8 @@ func (p *connectionPool) releaseConnection(c *connection) {
 		return
 	}
 	c.isReused = true
-	c.idleTimer = time.AfterFunc(idleConnectionTimeout, func() { p.closeIdle(func(other *connection) bool { return other == c }) })
+	c.idleTimer = time.AfterFunc(idleConnectionTimeout,
+		func() { p.closeIdle(func(other *connection) bool { return other == c }) })
 	p.idle = append(p.idle, c)
 }
 

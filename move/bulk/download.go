@@ -62,7 +62,9 @@ type pendingBlock struct {
 	grantedAt time.Time
 }
 
-func (s *Service) startDownload(ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64) *download {
+func (s *Service) startDownload(
+	ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64,
+) *download {
 	ctx, cancel := context.WithCancel(ctx)
 	limit, endLimit := s.rateLimits.beginDownload(request)
 	d := &download{
@@ -116,13 +118,16 @@ func (d *download) receiveFrom(ctx context.Context, address clusterpb.PeerAddres
 }
 
 // receiveOnConnection downloads the rest of the file. isAnswered is true if the sender responded to the request.
-func (d *download) receiveOnConnection(ctx context.Context, c *connection, isForwarder bool) (isAnswered bool, err error) {
+func (d *download) receiveOnConnection(
+	ctx context.Context, c *connection, isForwarder bool,
+) (isAnswered bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stopClosing := context.AfterFunc(ctx, func() { _ = c.Close() })
-	offset, target := d.arrivedBytes.Load(), d.service.config.Transport.NewTarget(c.address)
+	offset, target := d.arrivedBytes.Load(), clusterpb.NewTarget(d.service.config.ClusterID, c.address)
 	request := &clusterpb.ReadFileRequest{
-		ProtocolVersion: target.ProtocolVersion, ClusterId: []byte(target.ClusterID), Group: target.Group, NodeId: target.NodeID,
+		ProtocolVersion: target.ProtocolVersion, ClusterId: []byte(target.ClusterID), Group: target.Group,
+		NodeId:  target.NodeID,
 		StoreId: d.request.StoreId, File: d.request.File, Offset: offset, Priority: d.request.Priority,
 		MinBytesPerSecond: d.request.MinBytesPerSecond, IsForwarded: isForwarder,
 	}
@@ -181,7 +186,9 @@ func (t *waitTimeout) runWait(wait func() error) error {
 }
 
 // grantBlocks requests the file from offset on, as fast as the window, the operator's limit and the budget admit.
-func (d *download) grantBlocks(ctx context.Context, c *connection, link *link, offset uint64, pending chan<- pendingBlock) error {
+func (d *download) grantBlocks(
+	ctx context.Context, c *connection, link *link, offset uint64, pending chan<- pendingBlock,
+) error {
 	for offset < d.request.File.Size {
 		blockBytes, linkBytes, windowBytes := d.selectSizes(c, link)
 		if offset-d.consumedBytes.Load() >= windowBytes || offset-d.arrivedBytes.Load() >= linkBytes {
@@ -217,13 +224,15 @@ func (d *download) grantBlocks(ctx context.Context, c *connection, link *link, o
 // arrival, and the most between grant and write.
 func (d *download) selectSizes(c *connection, link *link) (blockBytes int, linkBytes, windowBytes uint64) {
 	rate, linkBytes := d.service.config.Budget.GetReceiveRate(d.request), link.getShareBytes()
-	blockBytes = 1 << (bits.Len(uint(min(max(rate*blockDuration.Seconds(), minBlockBytes), maxBlockBytes, float64(linkBytes)))) - 1)
+	blockBytes = 1 << (bits.Len(
+		uint(min(max(rate*blockDuration.Seconds(), minBlockBytes), maxBlockBytes, float64(linkBytes)))) - 1)
 	delay := time.Duration(c.roundTripNanoseconds.Load()) + windowSlack
 	totalBytes := min(windowFactor*rate*delay.Seconds(), float64(d.service.receiveMemoryBytes))
 	if d.request.Priority == clusterpb.Priority_PRIORITY_CUTOVER {
 		return blockBytes, uint64(totalBytes), uint64(totalBytes)
 	}
-	return blockBytes, linkBytes, max(uint64(totalBytes)/uint64(max(d.service.downloadCount.Load(), 1)), 2*uint64(blockBytes))
+	return blockBytes, linkBytes, max(uint64(totalBytes)/uint64(max(d.service.downloadCount.Load(), 1)),
+		2*uint64(blockBytes))
 }
 
 // readBlocks receives each pending block and passes it on.

@@ -21,6 +21,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
@@ -34,7 +35,9 @@ type exportFixture struct {
 }
 
 func runExportTest(t *testing.T, test func(t *testing.T, f *exportFixture)) {
-	engine := partition.NewEngine(partition.EngineConfig{FS: vfs.NewMem(), CacheBytes: 8 << 20, MemtableBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler)})
+	engine := partition.NewEngine(partition.EngineConfig{
+		FS: vfs.NewMem(), CacheBytes: 8 << 20, MemtableBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler),
+	})
 	defer engine.Close()
 	store, err := engine.Open("store")
 	if err != nil {
@@ -45,11 +48,13 @@ func runExportTest(t *testing.T, test func(t *testing.T, f *exportFixture)) {
 	for index := uint64(11); index <= 20; index++ {
 		mutation := &messagepb.Mutation{Key: fmt.Append(nil, index), Value: make([]byte, 64<<10)}
 		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(mutation.Value)
-		writes = append(writes, partition.IndexedWrite{Index: index, Write: &clusterpb.Write{Mutations: []*messagepb.Mutation{mutation}}})
+		writes = append(writes,
+			partition.IndexedWrite{Index: index, Write: &clusterpb.Write{Mutations: []*messagepb.Mutation{mutation}}})
 	}
 	// A repair sets the change index floor.
 	peer := &clusterpb.StoreState{AppliedIndex: 10, Summary: &clusterpb.Summary{}, Coverage: keyrange.NewFull()}
-	createErr := errors.Join(store.Create(1), store.BeginRepair(10), store.FinishRepair(peer))
+	beginRepair := func(state *clusterpb.StoreState) error { storemachine.BeginRepair(state, 10); return nil }
+	createErr := errors.Join(store.Create(1), store.UpdateState(beginRepair), store.FinishRepair(peer))
 	if _, err := store.ApplyWrites(writes); errors.Join(createErr, err) != nil {
 		t.Fatal(createErr, err)
 	}
@@ -57,18 +62,24 @@ func runExportTest(t *testing.T, test func(t *testing.T, f *exportFixture)) {
 		f := &exportFixture{Exports: newExports(chunkBudgetBytes, changeBudgetBytes), t: t, store: store}
 		test(t, f)
 		f.Close()
-		if f.chunkBudget.availableBytes != chunkBudgetBytes || f.changeBudget.availableBytes != changeBudgetBytes || len(f.files) > 0 {
-			t.Errorf("after Close: chunk budget %+v, change budget %+v, %d files", f.chunkBudget, f.changeBudget, len(f.files))
+		if f.chunkBudget.availableBytes != chunkBudgetBytes ||
+			f.changeBudget.availableBytes != changeBudgetBytes || len(f.files) > 0 {
+			t.Errorf("after Close: chunk budget %+v, change budget %+v, %d files",
+				f.chunkBudget, f.changeBudget, len(f.files))
 		}
 	})
 }
 
 func newChunkExportRequest(priority clusterpb.Priority) *clusterpb.ExportRequest {
-	return &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Range{Range: &clusterpb.KeyRange{}}, Priority: priority}
+	return &clusterpb.ExportRequest{
+		Kind: &clusterpb.ExportRequest_Range{Range: &clusterpb.KeyRange{}}, Priority: priority,
+	}
 }
 
 func newChangesExportRequest(from uint64) *clusterpb.ExportRequest {
-	return &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Changes_{Changes: &clusterpb.ExportRequest_Changes{From: from}}}
+	return &clusterpb.ExportRequest{
+		Kind: &clusterpb.ExportRequest_Changes_{Changes: &clusterpb.ExportRequest_Changes{From: from}},
+	}
 }
 
 func (f *exportFixture) runExport(request *clusterpb.ExportRequest) *clusterpb.ExportResponse {
@@ -100,7 +111,8 @@ func (f *exportFixture) verifyAndClose(reader io.ReadCloser, file *clusterpb.Fil
 	f.t.Helper()
 	content, err := io.ReadAll(reader)
 	checksum := xxh3.Hash128(content)
-	if err := errors.Join(err, reader.Close(), reader.Close()); err != nil || (exportKey{checksum.Hi, checksum.Lo, uint64(len(content))}) != getExportKey(file) {
+	if err := errors.Join(err, reader.Close(), reader.Close()); err != nil ||
+		(exportKey{checksum.Hi, checksum.Lo, uint64(len(content))}) != getExportKey(file) {
 		f.t.Errorf("read %d bytes with checksum %v, error %v; expected %v", len(content), checksum, err, file)
 	}
 }
@@ -135,11 +147,14 @@ func TestExportsExpireOnlyUnreadFiles(t *testing.T) {
 
 func TestExportsHandleRequestVariants(t *testing.T) {
 	runExportTest(t, func(t *testing.T, f *exportFixture) {
-		if response := f.runExport(newChangesExportRequest(1)); response.Transfer != nil || response.State.AppliedIndex != 20 {
+		if response := f.runExport(newChangesExportRequest(1)); response.Transfer != nil ||
+			response.State.AppliedIndex != 20 {
 			t.Errorf("below the floor: %v; expected only the state", response)
 		}
-		if file := f.runExport(newChangesExportRequest(19)).Transfer.Changes.File; len(file.InlineData) == 0 || len(f.files) > 0 {
-			t.Errorf("a batch of one record has %d inline bytes, and %d files are held", len(file.InlineData), len(f.files))
+		if file := f.runExport(newChangesExportRequest(19)).Transfer.Changes.File; len(file.InlineData) == 0 ||
+			len(f.files) > 0 {
+			t.Errorf("a batch of one record has %d inline bytes, and %d files are held",
+				len(file.InlineData), len(f.files))
 		}
 		request := newChunkExportRequest(0)
 		request.MaxChunkBytes = 200 << 10

@@ -10,10 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/status"
-
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
 
 const (
@@ -47,7 +44,7 @@ func (s *Service) serveConnection(ctx context.Context, socket net.Conn) {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	silenceTimer := time.AfterFunc(silenceTimeout, cancel)
 	defer silenceTimer.Stop()
-	secured, err := s.config.Transport.AcceptStream(socket)
+	secured, err := s.config.Network.AcceptStream(socket)
 	if err != nil {
 		return
 	}
@@ -65,7 +62,7 @@ func (s *Service) serveConnection(ctx context.Context, socket net.Conn) {
 // refuseRequest reads until the receiver closes, because a close with unread grants would reset the connection
 // and lose the response.
 func refuseRequest(connection stream, reason error) {
-	if connection.writeMessage(&clusterpb.ReadFileResponse{Refusal: status.Convert(reason).Message()}) == nil {
+	if connection.writeMessage(&clusterpb.ReadFileResponse{Refusal: reason.Error()}) == nil {
 		_, _ = io.CopyN(io.Discard, connection.reader, maxMessageBytes)
 	}
 }
@@ -116,14 +113,16 @@ func (s *Service) serveRequest(ctx context.Context, connection stream, onProgres
 
 // openRequestedFile opens a file that this node has exported, is downloading or has staged.
 func (s *Service) openRequestedFile(ctx context.Context, request *clusterpb.ReadFileRequest) (io.ReadCloser, error) {
-	err := s.config.Transport.CheckTarget(transport.Target{
-		ProtocolVersion: request.ProtocolVersion, ClusterID: string(request.ClusterId), Group: request.Group, NodeID: request.NodeId,
+	err := clusterpb.NewTarget(s.config.ClusterID, s.config.Address).CheckCall(clusterpb.Target{
+		ProtocolVersion: request.ProtocolVersion, ClusterID: string(request.ClusterId), Group: request.Group,
+		NodeID: request.NodeId,
 	})
 	if err != nil {
 		return nil, err
 	}
 	if request.File == nil || request.Offset > request.File.Size {
-		return nil, fmt.Errorf("the request has offset %d in a file of %d bytes", request.Offset, request.File.GetSize())
+		return nil, fmt.Errorf("the request has offset %d in a file of %d bytes",
+			request.Offset, request.File.GetSize())
 	}
 	var file io.ReadCloser
 	open := func() (isOpen bool) {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
 )
@@ -21,10 +21,20 @@ const (
 	receiveMemoryEighths, maxReceiveMemoryBytes = 1, 64 << 20
 )
 
+// Network makes the connections between nodes. It is where a host authenticates and encrypts them.
+type Network interface {
+	// DialStream connects to the listener that the node at address has passed to Serve.
+	DialStream(ctx context.Context, address clusterpb.PeerAddress) (net.Conn, error)
+	// AcceptStream is the other end of DialStream, for a socket from that listener.
+	AcceptStream(socket net.Conn) (net.Conn, error)
+}
+
 // Config holds the node's resources.
 type Config struct {
-	// Transport's Dial must come from transport.AddBulkMarker.
-	Transport transport.Config
+	// ClusterID and Address identify this node. It refuses a request that is meant for another.
+	ClusterID string
+	Address   clusterpb.PeerAddress
+	Network   Network
 	Staging   *staging.Area
 	Budget    *pacing.Budget
 	// MemoryBytes bounds the files that are held for other nodes, and the blocks that are not yet written.
@@ -55,10 +65,11 @@ type Service struct {
 // NewService returns a service that holds no file. It sends files only while Serve runs.
 func NewService(config Config) *Service {
 	eighthBytes := config.MemoryBytes / 8
-	exports := newExports(min(chunkMemoryEighths*eighthBytes, maxChunkMemoryBytes), min(changeMemoryEighths*eighthBytes, maxChangeMemoryBytes))
+	exports := newExports(min(chunkMemoryEighths*eighthBytes, maxChunkMemoryBytes),
+		min(changeMemoryEighths*eighthBytes, maxChangeMemoryBytes))
 	return &Service{
 		Exports: exports, config: config, forwarding: newForwardedFiles(exports),
-		connections:        &connectionPool{config: config.Transport, descriptors: config.Descriptors},
+		connections:        &connectionPool{network: config.Network, descriptors: config.Descriptors},
 		receiveMemoryBytes: min(receiveMemoryEighths*eighthBytes, maxReceiveMemoryBytes),
 	}
 }
@@ -71,7 +82,9 @@ func (s *Service) Close() {
 
 // StageFile downloads a file into staging, unless it is there already. When it returns nil, the file has the
 // expected checksum and is durable. It counts the download in arrivedBytes.
-func (s *Service) StageFile(ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64) error {
+func (s *Service) StageFile(
+	ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64,
+) error {
 	open := func() (io.ReadCloser, error) { return s.startDownload(ctx, request, arrivedBytes), nil }
 	err := s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request))
 	if err != nil {

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -23,6 +22,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
 )
@@ -62,7 +62,7 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 
 // startNode checks at the end of the test that the node has released all memory and descriptors.
 func startNode(t testing.TB, nodeID uint64, credentials *security.Credentials) *testNode {
-	area, err := staging.Open(vfs.Default, t.TempDir())
+	area, err := staging.Open(filesystem.System, t.TempDir())
 	requireNoError(t, err)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	requireNoError(t, err)
@@ -72,8 +72,11 @@ func startNode(t testing.TB, nodeID uint64, credentials *security.Credentials) *
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
 	n.Service = NewService(Config{
-		Transport: transport.Config{ClusterID: testClusterID, Address: n.address, Credentials: credentials, Dial: transport.AddBulkMarker(dial)},
-		Staging:   area, MemoryBytes: testMemoryBytes, Descriptors: semaphore.NewWeighted(testDescriptorCount),
+		ClusterID: testClusterID, Address: n.address,
+		Network: transport.Config{
+			ClusterID: testClusterID, Address: n.address, Credentials: credentials, Dial: transport.AddBulkMarker(dial),
+		},
+		Staging: area, MemoryBytes: testMemoryBytes, Descriptors: semaphore.NewWeighted(testDescriptorCount),
 		Budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: 100e9, Logger: slog.New(slog.DiscardHandler)}),
 	})
 	initialBytes := n.chunkBudget.availableBytes
@@ -81,8 +84,10 @@ func startNode(t testing.TB, nodeID uint64, credentials *security.Credentials) *
 	t.Cleanup(func() {
 		n.stopServer()
 		n.Close()
-		if !n.config.Descriptors.TryAcquire(testDescriptorCount) || n.chunkBudget.availableBytes != initialBytes || len(n.rateLimits.stores) > 0 {
-			t.Errorf("node %d still holds descriptors, rate limits or %d bytes", nodeID, initialBytes-n.chunkBudget.availableBytes)
+		if !n.config.Descriptors.TryAcquire(testDescriptorCount) || n.chunkBudget.availableBytes != initialBytes ||
+			len(n.rateLimits.stores) > 0 {
+			t.Errorf("node %d still holds descriptors, rate limits or %d bytes",
+				nodeID, initialBytes-n.chunkBudget.availableBytes)
 		}
 	})
 	return n
@@ -107,7 +112,9 @@ func newTestFile(seed byte, sizeBytes int) testFile {
 	content := make([]byte, sizeBytes)
 	_, _ = rand.NewChaCha8([32]byte{seed}).Read(content)
 	checksum := xxh3.Hash128(content)
-	return testFile{&clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(sizeBytes)}, content}
+	return testFile{
+		&clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(sizeBytes)}, content,
+	}
 }
 
 // holdFile puts file into the node's staging area, from where the node serves it.
@@ -117,7 +124,9 @@ func (n *testNode) holdFile(file testFile) {
 }
 
 func (n *testNode) newRequest(file testFile) *clusterpb.StageFileRequest {
-	return &clusterpb.StageFileRequest{StoreId: testStoreID, File: file.File, LogicalBytes: file.Size, Holder: n.address.Encode()}
+	return &clusterpb.StageFileRequest{
+		StoreId: testStoreID, File: file.File, LogicalBytes: file.Size, Holder: n.address.Encode(),
+	}
 }
 
 func (n *testNode) stageFile(request *clusterpb.StageFileRequest) error {
@@ -130,7 +139,8 @@ func (n *testNode) requireStaged(file testFile) {
 	requireNoError(n.t, err)
 	defer reader.Close()
 	if content, err := io.ReadAll(reader); err != nil || !bytes.Equal(content, file.content) {
-		n.t.Fatalf("%v staged %d bytes with error %v; expected the %d of the file", n.address, len(content), err, file.Size)
+		n.t.Fatalf("%v staged %d bytes with error %v; expected the %d of the file",
+			n.address, len(content), err, file.Size)
 	}
 }
 
@@ -148,7 +158,9 @@ func issueCredentials(t testing.TB, authorityDirectory string, role security.Rol
 }
 
 func TestFilesOfAnySizeShareOneConnection(t *testing.T) {
-	for name, credentials := range map[string]*security.Credentials{"plaintext": nil, "TLS": issueCredentials(t, t.TempDir(), security.RoleNode)} {
+	for name, credentials := range map[string]*security.Credentials{
+		"plaintext": nil, "TLS": issueCredentials(t, t.TempDir(), security.RoleNode),
+	} {
 		t.Run(name, func(t *testing.T) {
 			holder, receiver := startNode(t, 1, credentials), startNode(t, 2, credentials)
 			var totalBytes uint64
@@ -162,7 +174,8 @@ func TestFilesOfAnySizeShareOneConnection(t *testing.T) {
 				}
 				totalBytes += file.Size
 			}
-			if count, received := receiver.dialCount.Load(), receiver.GetCounters().ReceivedMoveBytes; count != 1 || received != totalBytes {
+			if count, received := receiver.dialCount.Load(), receiver.GetCounters().ReceivedMoveBytes; count != 1 ||
+				received != totalBytes {
 				t.Errorf("%d connections carried %d bytes; expected 1 and %d", count, received, totalBytes)
 			}
 		})
@@ -175,8 +188,10 @@ func TestSenderRefusesARequestThatIsNotMeantForIt(t *testing.T) {
 	holder.holdFile(file)
 	requireRefusal := func(request *clusterpb.StageFileRequest, expected string) {
 		t.Helper()
-		if err := receiver.stageFile(request); err == nil || !strings.Contains(err.Error(), expected) || holder.GetCounters().SentBytes > 0 {
-			t.Errorf("error %v after %d bytes; expected a refusal with %q", err, holder.GetCounters().SentBytes, expected)
+		if err := receiver.stageFile(request); err == nil || !strings.Contains(err.Error(), expected) ||
+			holder.GetCounters().SentBytes > 0 {
+			t.Errorf("error %v after %d bytes; expected a refusal with %q",
+				err, holder.GetCounters().SentBytes, expected)
 		}
 	}
 	requireRefusal(holder.newRequest(newTestFile(2, 1<<20)), "does not hold file")
@@ -185,7 +200,7 @@ func TestSenderRefusesARequestThatIsNotMeantForIt(t *testing.T) {
 	requireRefusal(request, "the call is for node 3 of group 1")
 	request.Holder.NodeId, request.Holder.Group = 1, 2
 	requireRefusal(request, "the call is for node 1 of group 2")
-	receiver.config.Transport.ClusterID = "other"
+	receiver.config.ClusterID = "other"
 	requireRefusal(holder.newRequest(file), `in cluster "other"`)
 }
 
@@ -193,12 +208,15 @@ func TestSenderServesOnlyTheNodeRoleOfItsAuthority(t *testing.T) {
 	authorityDirectory := t.TempDir()
 	holder, file := startNode(t, 1, issueCredentials(t, authorityDirectory, security.RoleNode)), newTestFile(1, 1000)
 	holder.holdFile(file)
-	callers := map[string]*security.Credentials{"plaintext": nil, "another authority": issueCredentials(t, t.TempDir(), security.RoleNode)}
+	callers := map[string]*security.Credentials{
+		"plaintext": nil, "another authority": issueCredentials(t, t.TempDir(), security.RoleNode),
+	}
 	for _, role := range security.Roles {
 		callers[string(role)] = issueCredentials(t, authorityDirectory, role)
 	}
 	for name, credentials := range callers {
-		if err := startNode(t, 2, credentials).stageFile(holder.newRequest(file)); (err == nil) != (name == string(security.RoleNode)) {
+		if err := startNode(t, 2,
+			credentials).stageFile(holder.newRequest(file)); (err == nil) != (name == string(security.RoleNode)) {
 			t.Errorf("%s: the download ended with error %v", name, err)
 		}
 	}
@@ -242,7 +260,8 @@ type forwardingTest struct {
 
 func startForwarding(t *testing.T) *forwardingTest {
 	f := &forwardingTest{
-		holder: startNode(t, 1, nil), forwarder: startNode(t, 2, nil), receiver: startNode(t, 3, nil), file: newTestFile(1, 16<<20),
+		holder: startNode(t, 1, nil), forwarder: startNode(t, 2, nil), receiver: startNode(t, 3, nil),
+		file:            newTestFile(1, 16<<20),
 		forwarderResult: make(chan error, 1), receiverResult: make(chan error, 1),
 	}
 	f.holder.holdFile(f.file)
@@ -251,9 +270,13 @@ func startForwarding(t *testing.T) *forwardingTest {
 	var ctx context.Context
 	ctx, f.cancelForwarder = context.WithCancel(t.Context())
 	go func() { f.forwarderResult <- f.forwarder.StageFile(ctx, first, new(atomic.Uint64)) }()
-	waitUntil(t, "the forwarder's download has begun", func() bool { return f.forwarder.GetCounters().ReceivedMoveBytes > 0 })
+	waitUntil(t, "the forwarder's download has begun", func() bool {
+		return f.forwarder.GetCounters().ReceivedMoveBytes > 0
+	})
 	go func() { f.receiverResult <- f.receiver.stageFile(second) }()
-	waitUntil(t, "the forwarder sends before it has the file", func() bool { return f.receiver.GetCounters().ReceivedMoveBytes > 0 })
+	waitUntil(t, "the forwarder sends before it has the file", func() bool {
+		return f.receiver.GetCounters().ReceivedMoveBytes > 0
+	})
 	return f
 }
 
@@ -262,7 +285,8 @@ func (f *forwardingTest) requireOneCopyReceived(t *testing.T) {
 	t.Helper()
 	requireNoError(t, <-f.receiverResult)
 	if f.receiver.requireStaged(f.file); f.receiver.GetCounters().ReceivedMoveBytes != f.file.Size {
-		t.Errorf("the receiver downloaded %d bytes of a file of %d", f.receiver.GetCounters().ReceivedMoveBytes, f.file.Size)
+		t.Errorf("the receiver downloaded %d bytes of a file of %d",
+			f.receiver.GetCounters().ReceivedMoveBytes, f.file.Size)
 	}
 }
 
@@ -295,7 +319,8 @@ func TestReceiverBypassesASlowForwarder(t *testing.T) {
 }
 
 func TestReceiverUsesTheHolderIfItsForwarderLacksTheFile(t *testing.T) {
-	holder, forwarder, receiver, file := startNode(t, 1, nil), startNode(t, 2, nil), startNode(t, 3, nil), newTestFile(1, 1<<20)
+	holder, forwarder, receiver, file :=
+		startNode(t, 1, nil), startNode(t, 2, nil), startNode(t, 3, nil), newTestFile(1, 1<<20)
 	holder.holdFile(file)
 	request := holder.newRequest(file)
 	request.Forwarder = forwarder.address.Encode()
@@ -304,7 +329,8 @@ func TestReceiverUsesTheHolderIfItsForwarderLacksTheFile(t *testing.T) {
 }
 
 func TestReceiverRejectsWhatAForwarderHasChanged(t *testing.T) {
-	holder, forwarder, receiver, file := startNode(t, 1, nil), startNode(t, 2, nil), startNode(t, 3, nil), newTestFile(1, 1000)
+	holder, forwarder, receiver, file :=
+		startNode(t, 1, nil), startNode(t, 2, nil), startNode(t, 3, nil), newTestFile(1, 1000)
 	offered, damaged := forwarder.forwarding.offerFile(file.File), newBlock(len(file.content))
 	defer offered.release()
 	copy(damaged.data, file.content)
@@ -312,7 +338,8 @@ func TestReceiverRejectsWhatAForwarderHasChanged(t *testing.T) {
 	offered.appendBlock(damaged)
 	request := holder.newRequest(file)
 	request.Forwarder = forwarder.address.Encode()
-	if err := receiver.stageFile(request); !errors.Is(err, staging.ErrDamaged) || receiver.config.Staging.Has(testStoreID, file.File) {
+	if err := receiver.stageFile(request); !errors.Is(err, staging.ErrDamaged) ||
+		receiver.config.Staging.Has(testStoreID, file.File) {
 		t.Errorf("the download ended with %v; expected staging.ErrDamaged and no file", err)
 	}
 }
@@ -358,12 +385,13 @@ func (c *scriptedConnection) Write(data []byte) (int, error) {
 func FuzzServeRequest(f *testing.F) {
 	holder, file := startNode(f, 1, nil), newTestFile(1, 1000)
 	holder.holdFile(file)
-	target := holder.config.Transport.NewTarget(holder.address)
+	target := clusterpb.NewTarget(testClusterID, holder.address)
 	receiving, sending := net.Pipe()
 	go func() {
 		defer sending.Close()
 		_ = newStream(sending).writeMessage(&clusterpb.ReadFileRequest{
-			ProtocolVersion: target.ProtocolVersion, ClusterId: []byte(testClusterID), Group: 1, NodeId: 1, StoreId: testStoreID, File: file.File,
+			ProtocolVersion: target.ProtocolVersion, ClusterId: []byte(testClusterID), Group: 1, NodeId: 1,
+			StoreId: testStoreID, File: file.File,
 		})
 	}()
 	request, err := io.ReadAll(receiving)
@@ -378,15 +406,19 @@ func FuzzServeRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		connection, sentBefore := &scriptedConnection{input: bytes.NewReader(input)}, holder.GetCounters().SentBytes
 		_ = holder.serveRequest(t.Context(), newStream(connection), func() {})
-		if sent := holder.GetCounters().SentBytes - sentBefore; sent > file.Size || connection.writtenBytes > len(input)+len(file.content)+maxMessageBytes {
-			t.Errorf("the server wrote %d bytes, %d of them from a file of %d", connection.writtenBytes, sent, file.Size)
+		if sent := holder.GetCounters().SentBytes - sentBefore; sent > file.Size ||
+			connection.writtenBytes > len(input)+len(file.content)+maxMessageBytes {
+			t.Errorf("the server wrote %d bytes, %d of them from a file of %d",
+				connection.writtenBytes, sent, file.Size)
 		}
 	})
 }
 
 // BenchmarkDownload reports the CPU time of sender and receiver together, without the receiver's disk.
 func BenchmarkDownload(b *testing.B) {
-	for name, credentials := range map[string]*security.Credentials{"plaintext": nil, "TLS": issueCredentials(b, b.TempDir(), security.RoleNode)} {
+	for name, credentials := range map[string]*security.Credentials{
+		"plaintext": nil, "TLS": issueCredentials(b, b.TempDir(), security.RoleNode),
+	} {
 		b.Run(name, func(b *testing.B) {
 			holder, receiver, file := startNode(b, 1, credentials), startNode(b, 2, credentials), newTestFile(1, 32<<20)
 			holder.holdFile(file)

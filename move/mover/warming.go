@@ -4,16 +4,25 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/internal/server/warming"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 // warmingTimeout is how long a cutover waits for the cache of the destination's leader, once a majority is current.
 const warmingTimeout = 5 * time.Second
 
+// IncomingCopy is a destination replica's copy of a moving partition.
+type IncomingCopy struct {
+	Address clusterpb.PeerAddress
+	StoreID uint64
+	// Coverage is the key ranges that have arrived. It must not be modified.
+	Coverage keyrange.Set
+}
+
 // FindCopyToWarm returns the copy on the destination's leader while the move is heading for a cutover, or else nil.
 // Followers serve no reads, and a handover warms the one that it chooses.
-func (m *Mover) FindCopyToWarm() *warming.IncomingCopy {
+func (m *Mover) FindCopyToWarm() *IncomingCopy {
 	leader := m.destination.getLeader()
 	if m.move.Decision != catalog.Undecided || m.move.Spec.Options.GetPaused() || leader == nil {
 		return nil
@@ -23,7 +32,7 @@ func (m *Mover) FindCopyToWarm() *warming.IncomingCopy {
 	if report.GetState() == nil || report.Partition.GetIncoming().GetId() != m.move.Spec.Id {
 		return nil
 	}
-	return &warming.IncomingCopy{
+	return &IncomingCopy{
 		Address:  leader.Address,
 		StoreID:  report.Partition.StoreId,
 		Coverage: report.State.Coverage,

@@ -1,4 +1,4 @@
-// Package staging holds the SSTables that a replica has received and may have to apply.
+// Package staging holds the files that a replica has received and may have to apply.
 //
 // An Area owns its directory, which has one subdirectory per store. A file is named after its
 // checksum and size, and gets that name only once its content is verified and synced. When Stage
@@ -11,17 +11,17 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 )
 
 const (
@@ -36,8 +36,6 @@ const (
 	fileNameFormat = "%016x%016x-%d.v1.sst"
 	partialSuffix  = ".partial"
 	removedSuffix  = ".removed"
-
-	writeCategory vfs.DiskWriteCategory = "staging"
 )
 
 var (
@@ -74,7 +72,7 @@ func WithClock(getTime func() time.Time) Option {
 
 // Area is the staging area of one node.
 type Area struct {
-	fs                 vfs.FS
+	fs                 filesystem.FS
 	directory          string
 	usesBufferedWrites bool
 	runWrite           WriteQueue
@@ -148,7 +146,7 @@ func parseFileName(name string) (id fileID, isValid bool) {
 }
 
 // Open indexes the files in directory as unapplied and removes partial ones. It reads no content.
-func Open(fs vfs.FS, directory string, options ...Option) (*Area, error) {
+func Open(fs filesystem.FS, directory string, options ...Option) (*Area, error) {
 	a := &Area{
 		fs:                fs,
 		directory:         directory,
@@ -168,7 +166,7 @@ func Open(fs vfs.FS, directory string, options ...Option) (*Area, error) {
 }
 
 func (a *Area) loadStores() error {
-	if err := durablefs.CreateDirectory(a.fs, a.directory); err != nil {
+	if err := filesystem.CreateDirectory(a.fs, a.directory); err != nil {
 		return err
 	}
 	names, err := a.fs.List(a.directory)
@@ -179,7 +177,8 @@ func (a *Area) loadStores() error {
 		if storeID, parseErr := strconv.ParseUint(name, 10, 64); parseErr == nil {
 			err = a.loadStore(a.getOrAddStore(storeID))
 		} else if strings.HasSuffix(name, removedSuffix) {
-			a.removedDirectories = append(a.removedDirectories, &removedDirectory{path: a.fs.PathJoin(a.directory, name)})
+			a.removedDirectories = append(a.removedDirectories,
+				&removedDirectory{path: filepath.Join(a.directory, name)})
 		}
 		if err != nil {
 			return err
@@ -192,10 +191,10 @@ func (a *Area) loadStores() error {
 // syncLoadedDirectory repeats a failed sync once, so that a transient error does not keep the node from starting.
 // That trusts no more than an exit would, because the next process would find the same names and sync them again.
 func (a *Area) syncLoadedDirectory(directory string) error {
-	if durablefs.SyncDirectory(a.fs, directory) == nil {
+	if filesystem.SyncDirectory(a.fs, directory) == nil {
 		return nil
 	}
-	return durablefs.SyncDirectory(a.fs, directory)
+	return filesystem.SyncDirectory(a.fs, directory)
 }
 
 func (a *Area) loadStore(s *store) error {
@@ -208,10 +207,10 @@ func (a *Area) loadStore(s *store) error {
 			s.files[id] = &stagedFile{id: id, store: s, retainedSince: a.getTime()}
 			// Only an ingest links a file, and a restart must not add such files to the limits. The
 			// ingest may have been interrupted, so the file stays until its store is idle.
-			if info, err := a.fs.Stat(a.fs.PathJoin(s.directory, name)); err == nil && hasOtherLink(info) {
+			if info, err := a.fs.Stat(filepath.Join(s.directory, name)); err == nil && hasOtherLink(info) {
 				s.files[id].retainedSince = time.Time{}
 			}
-		} else if err := a.fs.RemoveAll(a.fs.PathJoin(s.directory, name)); err != nil {
+		} else if err := a.fs.RemoveAll(filepath.Join(s.directory, name)); err != nil {
 			return err
 		}
 	}
@@ -231,11 +230,11 @@ func (a *Area) getOrAddStore(storeID uint64) *store {
 }
 
 func (a *Area) getStoreDirectory(storeID uint64) string {
-	return a.fs.PathJoin(a.directory, strconv.FormatUint(storeID, 10))
+	return filepath.Join(a.directory, strconv.FormatUint(storeID, 10))
 }
 
 func (a *Area) getFilePath(f *stagedFile) string {
-	return a.fs.PathJoin(f.store.directory, f.id.formatName())
+	return filepath.Join(f.store.directory, f.id.formatName())
 }
 
 // findFile returns nil if there is no such file. It needs mutex.

@@ -23,6 +23,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -42,7 +44,9 @@ func newTestFile(seed byte, sizeBytes int) *testFile {
 	data := make([]byte, sizeBytes)
 	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
 	checksum := xxh3.Hash128(data)
-	return &testFile{File: &clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(sizeBytes)}, data: data}
+	return &testFile{
+		File: &clusterpb.File{ChecksumHigh: checksum.Hi, ChecksumLow: checksum.Lo, Size: uint64(sizeBytes)}, data: data,
+	}
 }
 
 func (f *testFile) openContent() (io.ReadCloser, error) {
@@ -83,7 +87,7 @@ func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 
 func openTestArea(t testing.TB, fs vfs.FS) *Area {
 	t.Helper()
-	a, err := Open(fs, testDirectory)
+	a, err := openOn(fs, testDirectory)
 	requireError(t, err, nil)
 	return a
 }
@@ -98,7 +102,9 @@ func requireContent(t testing.TB, a *Area, f *testFile) {
 	requireEqual(t, "equality of content", bytes.Equal(data, f.data), true)
 }
 
-func requireEntryCount(t *testing.T, fs vfs.FS, directory string, expected int) {
+func requireEntryCount(t *testing.T, fs interface {
+	List(string) ([]string, error)
+}, directory string, expected int) {
 	t.Helper()
 	if names, _ := fs.List(directory); len(names) != expected {
 		t.Fatalf("%s has %v, expected %d entries", directory, names, expected)
@@ -110,7 +116,7 @@ func TestOpenRepeatsAFailedDirectorySyncOnce(t *testing.T) {
 	requireError(t, file.stageIn(openTestArea(t, fs), testStoreID), nil)
 	for _, directory := range []string{testDirectory, fs.PathJoin(testDirectory, fmt.Sprint(testStoreID))} {
 		for remainingFailures, expected := range map[int]error{1: nil, 2: syscall.EIO} {
-			a, err := Open(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			a, err := openOn(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind != errorfs.OpFileSync || operation.Path != directory || remainingFailures == 0 {
 					return nil
 				}
@@ -128,12 +134,13 @@ func TestOpenRepeatsAFailedDirectorySyncOnce(t *testing.T) {
 
 func TestStageOnDisk(t *testing.T) {
 	for _, options := range [][]Option{nil, {WithBufferedWrites()}} {
-		a, err := Open(vfs.Default, t.TempDir(), options...)
+		a, err := openOn(vfs.Default, t.TempDir(), options...)
 		requireError(t, err, nil)
 		for _, sizeBytes := range []int{0, 1, 4096, 4097, writeBytes, writeBytes + 1, 9*writeBytes + 12345} {
 			f, pacedBytes := newTestFile(1, sizeBytes), 0
 			for range 2 {
-				requireError(t, a.Stage(t.Context(), testStoreID, f.File, f.openContent, newCountingPacer(&pacedBytes)), nil)
+				requireError(t, a.Stage(t.Context(), testStoreID, f.File, f.openContent,
+					newCountingPacer(&pacedBytes)), nil)
 			}
 			requireEqual(t, "paced bytes", pacedBytes, sizeBytes)
 			requireEqual(t, "download count", f.openCount.Load(), 1)
@@ -145,13 +152,13 @@ func TestStageOnDisk(t *testing.T) {
 func TestRefusedDirectWriteFallsBack(t *testing.T) {
 	var hasRefused atomic.Bool
 	directory := t.TempDir()
-	probe, err := vfs.Default.Create(vfs.Default.PathJoin(directory, "probe"), writeCategory)
+	probe, err := vfs.Default.Create(vfs.Default.PathJoin(directory, "probe"), "staging")
 	requireError(t, err, nil)
 	defer probe.Close()
 	if !enableDirectWrites(probe, 0) {
 		t.Skip("file system does not support O_DIRECT")
 	}
-	a, err := Open(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	a, err := openOn(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWriteAt && !hasRefused.Swap(true) {
 			return syscall.EINVAL
 		}
@@ -176,7 +183,9 @@ func TestPowerLossAtEveryFileOperation(t *testing.T) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, percent := range []int{0, 50, 100} {
-			images = append(images, crashImage{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), acknowledgedCount})
+			images = append(images, crashImage{
+				disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), acknowledgedCount,
+			})
 		}
 		return nil
 	}
@@ -244,7 +253,9 @@ func TestDamagedDownloadIsRejected(t *testing.T) {
 		"other content": {bytes.NewReader(newTestFile(2, len(f.data)).data), ErrDamaged},
 		"short":         {bytes.NewReader(f.data[:writeBytes]), ErrDamaged},
 		"long":          {io.MultiReader(bytes.NewReader(f.data), strings.NewReader("x")), ErrDamaged},
-		"reset":         {io.MultiReader(bytes.NewReader(f.data[:9]), iotest.ErrReader(syscall.ECONNRESET)), syscall.ECONNRESET},
+		"reset": {
+			io.MultiReader(bytes.NewReader(f.data[:9]), iotest.ErrReader(syscall.ECONNRESET)), syscall.ECONNRESET,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := openTestArea(t, vfs.NewMem())
@@ -269,13 +280,13 @@ func TestChangedFileIsDownloadedAgain(t *testing.T) {
 	} {
 		for _, shouldRestart := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/restart=%t", name, shouldRestart), func(t *testing.T) {
-				a, err := Open(vfs.Default, t.TempDir())
+				a, err := openOn(vfs.Default, t.TempDir())
 				requireError(t, err, nil)
 				f := newTestFile(1, 5000)
 				requireError(t, f.stageIn(a, testStoreID), nil)
 				requireError(t, damageFile(a.GetPath(testStoreID, f.File)), nil)
 				if shouldRestart {
-					a, err = Open(vfs.Default, a.directory)
+					a, err = openOn(vfs.Default, a.directory)
 					requireError(t, err, nil)
 				}
 				_, err = os.Stat(a.GetPath(testStoreID, f.File))
@@ -331,7 +342,8 @@ func TestConcurrentCallsShareDownload(t *testing.T) {
 		a, f, unblocked := openTestArea(t, vfs.NewMem()), newTestFile(1, 5000), make(chan struct{})
 		ctx, cancel := context.WithCancel(t.Context())
 		first := startBlockedStage(ctx, a, f, unblocked)
-		second, third := startBlockedStage(t.Context(), a, f, unblocked), startBlockedStage(t.Context(), a, f, unblocked)
+		second, third := startBlockedStage(t.Context(), a, f, unblocked),
+			startBlockedStage(t.Context(), a, f, unblocked)
 		requireEqual(t, "Has during the download", a.Has(testStoreID, f.File), false)
 		requireError(t, a.Collect(t.Context(), time.Now().Add(time.Hour), isAlwaysIdle, pacing.Unlimited{}), nil)
 		cancel()
@@ -347,7 +359,8 @@ func TestRemoveStoreFailsDownloads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, held, downloading := openTestArea(t, vfs.NewMem()), newTestFile(1, 5000), newTestFile(2, 5000)
 		requireError(t, held.stageIn(a, testStoreID), nil)
-		first, second := startBlockedStage(t.Context(), a, downloading, nil), startBlockedStage(t.Context(), a, downloading, nil)
+		first, second := startBlockedStage(t.Context(), a, downloading, nil), startBlockedStage(t.Context(),
+			a, downloading, nil)
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
 		requireError(t, a.RemoveStore(ctx, testStoreID, pacing.Unlimited{}), context.Canceled)
@@ -366,7 +379,8 @@ func TestRemoveStoreFailsDownloads(t *testing.T) {
 
 func TestUnappliedBytesAreLimitedPerStore(t *testing.T) {
 	a := openTestArea(t, vfs.NewMem())
-	requireError(t, (&testFile{File: &clusterpb.File{Size: defaultMaxUnappliedBytes + 1}}).stageIn(a, testStoreID), ErrFull)
+	requireError(t, (&testFile{File: &clusterpb.File{Size: defaultMaxUnappliedBytes + 1}}).stageIn(a, testStoreID),
+		ErrFull)
 	a.maxUnappliedBytes = 2000
 	files := []*testFile{newTestFile(1, 1000), newTestFile(2, 1000), newTestFile(3, 1)}
 	requireError(t, errors.Join(files[0].stageIn(a, testStoreID), files[1].stageIn(a, testStoreID)), nil)
@@ -378,7 +392,7 @@ func TestUnappliedBytesAreLimitedPerStore(t *testing.T) {
 
 func TestCollectAppliesRetentionRules(t *testing.T) {
 	now := time.Unix(1000, 0)
-	a, err := Open(vfs.NewMem(), testDirectory, WithClock(func() time.Time { return now }))
+	a, err := openOn(vfs.NewMem(), testDirectory, WithClock(func() time.Time { return now }))
 	requireError(t, err, nil)
 	a.maxAppliedBytes = 3000
 	var files []*testFile
@@ -418,7 +432,7 @@ func TestStageDuringPacedRemovalKeepsFile(t *testing.T) {
 }
 
 func TestOnlyLastLinkRemovalIsPaced(t *testing.T) {
-	a, err := Open(vfs.Default, t.TempDir())
+	a, err := openOn(vfs.Default, t.TempDir())
 	requireError(t, err, nil)
 	linked, unlinked := newTestFile(1, 1000), newTestFile(2, writeBytes+1)
 	requireError(t, errors.Join(linked.stageIn(a, testStoreID), unlinked.stageIn(a, testStoreID)), nil)
@@ -470,16 +484,24 @@ func TestConcurrentOperationsLeakNothing(t *testing.T) {
 
 func TestIngestedFileExpiresAfterRestartOnceStoreIsIdle(t *testing.T) {
 	directory := t.TempDir()
-	a, err := Open(vfs.Default, directory)
+	a, err := openOn(vfs.Default, directory)
 	requireError(t, err, nil)
 	ingested, unapplied := newTestFile(1, 1000), newTestFile(2, 1000)
 	requireError(t, errors.Join(ingested.stageIn(a, testStoreID), unapplied.stageIn(a, testStoreID)), nil)
 	requireError(t, os.Link(a.GetPath(testStoreID, ingested.File), t.TempDir()+"/link"), nil)
-	a, err = Open(vfs.Default, directory)
+	a, err = openOn(vfs.Default, directory)
 	requireError(t, err, nil)
 	requireError(t, a.Collect(t.Context(), time.Now(), func(uint64) bool { return false }, pacing.Unlimited{}), nil)
 	requireEntryCount(t, a.fs, a.getStoreDirectory(testStoreID), 2)
 	requireError(t, a.Collect(t.Context(), time.Now(), isAlwaysIdle, pacing.Unlimited{}), nil)
 	requireEntryCount(t, a.fs, a.getStoreDirectory(testStoreID), 1)
 	requireContent(t, a, unapplied)
+}
+
+// openOn opens an area on the operating system's own file system if fs is vfs.Default, and otherwise on fs.
+func openOn(fs vfs.FS, directory string, options ...Option) (*Area, error) {
+	if fs == vfs.Default {
+		return Open(filesystem.System, directory, options...)
+	}
+	return Open(durablefs.Adapt(fs), directory, options...)
 }

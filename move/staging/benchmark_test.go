@@ -26,7 +26,7 @@ func BenchmarkStage(b *testing.B) {
 	f := newTestFile(1, 32<<20+123)
 	for _, mode := range writeModes {
 		b.Run(mode.name, func(b *testing.B) {
-			a, err := Open(vfs.Default, b.TempDir(), mode.options...)
+			a, err := openOn(vfs.Default, b.TempDir(), mode.options...)
 			requireError(b, err, nil)
 			b.SetBytes(int64(f.Size))
 			for b.Loop() {
@@ -66,7 +66,7 @@ func measureCommits(b *testing.B, variant string) {
 			return errors.Join(log.Append(nil, []*raftpb.Entry{{Index: &index, Data: data}}), log.Sync())
 		}
 	} else {
-		file, err := vfs.Default.Create(b.TempDir()+"/log", writeCategory)
+		file, err := vfs.Default.Create(b.TempDir()+"/log", "staging")
 		requireError(b, err, nil)
 		defer file.Close()
 		commit = func(uint64) error {
@@ -88,7 +88,7 @@ func measureCommits(b *testing.B, variant string) {
 
 // startStagingLoad stages and discards files at bytesPerSecond (0: unpaced) until stop is called.
 func startStagingLoad(b *testing.B, options []Option, bytesPerSecond int) (stop func()) {
-	a, err := Open(vfs.Default, b.TempDir(), options...)
+	a, err := openOn(vfs.Default, b.TempDir(), options...)
 	requireError(b, err, nil)
 	f, totalBytes, start := newTestFile(1, 32<<20+123), 0, time.Now()
 	nextTime := start

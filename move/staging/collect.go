@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -193,7 +194,8 @@ func (a *Area) deleteRemovedDirectories(ctx context.Context, pacer pacing.Pacer)
 		if err != nil {
 			return fmt.Errorf("delete %s: %w", removed.path, err)
 		}
-		a.removedDirectories = slices.DeleteFunc(a.removedDirectories, func(d *removedDirectory) bool { return d == removed })
+		a.removedDirectories = slices.DeleteFunc(a.removedDirectories,
+			func(d *removedDirectory) bool { return d == removed })
 	}
 }
 
@@ -203,7 +205,7 @@ func (a *Area) deleteDirectory(ctx context.Context, directory string, pacer paci
 		return err
 	}
 	for _, name := range names {
-		path := a.fs.PathJoin(directory, name)
+		path := filepath.Join(directory, name)
 		if err := a.paceRemoval(ctx, path, pacer); err != nil {
 			return err
 		}

@@ -1,14 +1,13 @@
 package staging
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 )
 
 // preallocateFile skips tmpfs, where the call allocates every page and holds a processor for tens of milliseconds.
-func preallocateFile(file vfs.File, sizeBytes uint64) error {
+func preallocateFile(file filesystem.File, sizeBytes uint64) error {
 	var fileSystem unix.Statfs_t
 	if unix.Fstatfs(int(file.Fd()), &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC {
 		return nil
@@ -18,12 +17,11 @@ func preallocateFile(file vfs.File, sizeBytes uint64) error {
 
 // enableDirectWrites reports whether it set O_DIRECT on file. It also sets the file's final size,
 // because ext4 and XFS serialize direct writes that extend a file.
-func enableDirectWrites(file vfs.File, sizeBytes uint64) bool {
-	return file.Fd() != vfs.InvalidFd &&
-		unix.Ftruncate(int(file.Fd()), int64(sizeBytes)) == nil &&
-		durablefs.SetDirectIO(file, true) == nil
+func enableDirectWrites(file filesystem.File, sizeBytes uint64) bool {
+	return unix.Ftruncate(int(file.Fd()), int64(sizeBytes)) == nil &&
+		filesystem.SetDirectIO(file, true) == nil
 }
 
-func disableDirectWrites(file vfs.File) error {
-	return durablefs.SetDirectIO(file, false)
+func disableDirectWrites(file filesystem.File) error {
+	return filesystem.SetDirectIO(file, false)
 }

@@ -2,13 +2,15 @@
 
 package staging
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"github.com/porchester-graph/bulkmover/move/filesystem"
+)
 
 // enableDirectWrites reports false: O_DIRECT is used only on Linux.
-func enableDirectWrites(vfs.File, uint64) bool { return false }
+func enableDirectWrites(filesystem.File, uint64) bool { return false }
 
-func disableDirectWrites(vfs.File) error { return nil }
+func disableDirectWrites(filesystem.File) error { return nil }
 
-func preallocateFile(file vfs.File, sizeBytes uint64) error {
+func preallocateFile(file filesystem.File, sizeBytes uint64) error {
 	return file.Preallocate(0, int64(sizeBytes))
 }

@@ -7,10 +7,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -115,23 +113,27 @@ func (a *Area) downloadFile(
 			})
 		}
 	}()
-	var output vfs.File
+	var output filesystem.File
 	err = f.store.changeNames(func() (err error) {
-		output, err = a.fs.Create(path+partialSuffix, writeCategory)
+		output, err = a.fs.Create(path + partialSuffix)
 		return err
 	})
 	if err != nil {
 		return time.Time{}, err
 	}
-	modTime, err = a.writeContent(ctx, output, f.id, open, pacer)
+	err = a.writeContent(ctx, output, f.id, open, pacer)
 	if err = errors.Join(err, output.Close()); err != nil {
 		return time.Time{}, err
+	}
+	// Without a modification time, the file's first use verifies it again.
+	if info, err := a.fs.Stat(path + partialSuffix); err == nil {
+		modTime = info.ModTime()
 	}
 	return modTime, f.store.changeNames(func() error {
 		if err := a.fs.Rename(path+partialSuffix, path); err != nil {
 			return err
 		}
-		return durablefs.SyncDirectory(a.fs, f.store.directory)
+		return filesystem.SyncDirectory(a.fs, f.store.directory)
 	})
 }
 
@@ -149,7 +151,7 @@ func (a *Area) createStoreDirectory(s *store) error {
 	if s.ctx.Err() != nil {
 		return ErrStoreRemoved
 	}
-	err := durablefs.CreateDirectory(a.fs, s.directory)
+	err := filesystem.CreateDirectory(a.fs, s.directory)
 	s.hasDirectory = err == nil
 	return err
 }

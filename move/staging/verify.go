@@ -7,13 +7,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 )
 
 // Has reports whether file is held and durable. It does not wait for a download. It reads the
@@ -30,12 +31,12 @@ func (a *Area) Has(storeID uint64, file *clusterpb.File) bool {
 // GetPath verifies file as Has does and returns its path, which does not exist if it is not held.
 func (a *Area) GetPath(storeID uint64, file *clusterpb.File) string {
 	a.Has(storeID, file)
-	return a.fs.PathJoin(a.getStoreDirectory(storeID), getFileID(file).formatName())
+	return filepath.Join(a.getStoreDirectory(storeID), getFileID(file).formatName())
 }
 
 // OpenFile opens file for reading; it stays readable if it is removed. The error matches
 // os.ErrNotExist if file is not held.
-func (a *Area) OpenFile(storeID uint64, file *clusterpb.File) (vfs.File, error) {
+func (a *Area) OpenFile(storeID uint64, file *clusterpb.File) (filesystem.File, error) {
 	if !a.Has(storeID, file) {
 		return nil, fmt.Errorf("staged file %s of store %d: %w", file.FormatChecksum(), storeID, os.ErrNotExist)
 	}

@@ -7,12 +7,11 @@ import (
 	"io"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -30,37 +29,34 @@ var bufferPool = sync.Pool{New: func() any {
 	return (*writeBuffer)(memory[padding:])
 }}
 
-// writeContent downloads the file id into output, verifies and syncs it, and returns its
-// modification time.
+// writeContent downloads the file id into output, verifies it and syncs it.
 func (a *Area) writeContent(
-	ctx context.Context, output vfs.File, id fileID, open func() (io.ReadCloser, error), pacer pacing.Pacer,
-) (time.Time, error) {
+	ctx context.Context, output filesystem.File, id fileID, open func() (io.ReadCloser, error), pacer pacing.Pacer,
+) error {
 	// Preallocation is optional, but it detects a full disk before any byte is transferred.
 	if err := preallocateFile(output, id.size); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return time.Time{}, fmt.Errorf("preallocate %d bytes: %w", id.size, err)
+		return fmt.Errorf("preallocate %d bytes: %w", id.size, err)
 	}
 	input, err := open()
 	if err != nil {
-		return time.Time{}, err
+		return err
 	}
-	writer := blockWriter{file: output, runWrite: a.runWrite, isDirect: !a.usesBufferedWrites && enableDirectWrites(output, id.size)}
+	writer := blockWriter{
+		file: output, runWrite: a.runWrite, isDirect: !a.usesBufferedWrites && enableDirectWrites(output, id.size),
+	}
 	err = writer.copyContent(ctx, input, id, pacer)
 	_ = input.Close() // the checksum decides whether the content is complete
 	if err != nil {
-		return time.Time{}, err
+		return err
 	}
 	if err := output.Sync(); err != nil {
-		return time.Time{}, fmt.Errorf("sync: %w", err)
+		return fmt.Errorf("sync: %w", err)
 	}
-	info, err := output.Stat()
-	if err != nil {
-		return time.Time{}, err
-	}
-	return info.ModTime(), nil
+	return nil
 }
 
 type blockWriter struct {
-	file     vfs.File
+	file     filesystem.File
 	runWrite WriteQueue
 	// isDirect is whether the file started with direct I/O.
 	isDirect bool

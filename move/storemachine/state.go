@@ -141,7 +141,8 @@ func BeginRepair(state *clusterpb.StoreState, changesThrough uint64) {
 	}
 }
 
-// FinishRepair ends the repair at the peer's state. The host must then restart its change index at the applied index.
+// FinishRepair ends the repair at the peer's state. The change index restarts at the applied index, because a
+// repair does not list the keys that it writes.
 func FinishRepair(state, peer *clusterpb.StoreState) error {
 	if err := checkRepairResult(state, peer); err != nil {
 		return err
@@ -151,6 +152,7 @@ func FinishRepair(state, peer *clusterpb.StoreState) error {
 	}
 	state.AppliedIndex, state.Summary.Version = peer.GetAppliedIndex(), peer.GetSummary().GetVersion()
 	state.Move, state.Repair = peer.GetMove(), nil
+	state.ChangeIndexFloor, state.ChangeIndexTrimmedBytes = state.AppliedIndex, state.ChangeIndexAddedBytes
 	return nil
 }
 

@@ -2,24 +2,19 @@ package transfer
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/api/messagepb"
-	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
 
 // StepInterval is the longest time between two steps of a state machine.
 const StepInterval = 20 * time.Millisecond
 
-// Executor performs one call.
+// Executor performs one call: it passes the request to the move.PeerService at the call's address, which can be
+// this node's own. A refusal must arrive as a *messagepb.RefusalError. Package grpcpeer has an implementation.
 type Executor func(ctx context.Context, call Call) (proto.Message, error)
 
 // Run drives a state machine until step returns true or ctx ends. It calls step after each result
@@ -88,60 +83,13 @@ func newCallContext(ctx context.Context, timeout time.Duration) (context.Context
 	return context.WithTimeout(ctx, timeout)
 }
 
-// NewPeerExecutor returns an Executor that sends each call to its address.
-func NewPeerExecutor(pool *transport.Pool) Executor {
-	return func(ctx context.Context, call Call) (_ proto.Message, err error) {
-		defer func() { err = bulkmoverpb.ConvertFromStatus(err) }()
-		connection, err := pool.Get(call.Address, transport.ClassControl)
-		if err != nil {
-			return nil, err
-		}
-		if call.UnreachableLeaderID != 0 {
-			ctx = transport.WithUnreachableNode(ctx, call.UnreachableLeaderID)
-		}
-		peer := clustergrpc.NewPeerClient(connection)
-		switch request := call.Request.(type) {
-		case *clusterpb.Command:
-			return peer.Propose(ctx, request)
-		case *clusterpb.WatchStoreRequest:
-			return peer.WatchStore(ctx, request)
-		case *clusterpb.SplitRangeRequest:
-			return peer.SplitRange(ctx, request)
-		case *clusterpb.ExportRequest:
-			stream, err := peer.Export(ctx, request)
-			if err != nil {
-				return nil, err
-			}
-			return receiveProgress(stream, call.ReportProgress)
-		case *clusterpb.ReleaseExportRequest:
-			return peer.ReleaseExport(ctx, request)
-		case *clusterpb.StageFileRequest:
-			stream, err := peer.StageFile(ctx, request)
-			if err == nil {
-				_, err = receiveProgress(stream, call.ReportProgress)
-			}
-			return &messagepb.Empty{}, err
-		case *clusterpb.LimitStagingRateRequest:
-			return peer.LimitStagingRate(ctx, request)
-		case *clusterpb.GetOutgoingMoveRequest:
-			return peer.GetOutgoingMove(ctx, request)
-		case *messagepb.TransferLeaderRequest:
-			return peer.TransferLeader(ctx, request)
-		default:
-			return nil, fmt.Errorf("no peer method takes a %T", request)
-		}
-	}
-}
-
-// receiveProgress passes a call's progress to report until the call ends, and returns an export's result.
-func receiveProgress(stream grpc.ServerStreamingClient[clusterpb.CallProgress], report func(uint64)) (*clusterpb.ExportResponse, error) {
-	for {
-		progress, err := stream.Recv()
-		if err != nil {
-			return nil, err
-		}
-		if report(progress.CompletedBytes); progress.IsFinished {
-			return progress.Export, nil
-		}
-	}
+// CallOnce performs one call outside a state machine.
+func CallOnce[Response proto.Message](
+	ctx context.Context, execute Executor, address clusterpb.PeerAddress, request proto.Message, timeout time.Duration,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := execute(ctx, Call{Address: address, Request: request, ReportProgress: func(uint64) {}})
+	typed, _ := response.(Response)
+	return typed, err
 }

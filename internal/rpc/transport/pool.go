@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
 
 // Class selects the connections that a call shares.
@@ -93,7 +94,7 @@ func (p *Pool) getConnection(key connectionKey) (*grpc.ClientConn, error) {
 func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(p.config.Credentials.NewTransportCredentials()),
-		grpc.WithPerRPCCredentials(p.config.NewTarget(key.address)),
+		grpc.WithPerRPCCredentials(grpcpeer.CallTarget(p.config.NewTarget(key.address))),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes),
 			grpc.MaxCallSendMsgSize(maxMessageBytes)),
 		experimental.WithBufferPool(buffers),

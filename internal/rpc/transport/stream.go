@@ -14,7 +14,7 @@ import (
 const streamReadBytes = 128 << 10
 
 // DialStream opens a connection for a protocol other than gRPC, with the same TLS checks. That protocol must
-// name its target, and apply CheckTarget.
+// name its target, and apply Target.CheckCall.
 func (c Config) DialStream(ctx context.Context, address clusterpb.PeerAddress) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()

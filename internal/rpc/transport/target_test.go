@@ -15,11 +15,13 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
 
 func expectWrongNode(t *testing.T, err error, expectedText string) {
 	t.Helper()
-	if bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_WRONG_NODE || !strings.Contains(err.Error(), expectedText) {
+	if bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_WRONG_NODE ||
+		!strings.Contains(err.Error(), expectedText) {
 		t.Errorf("error = %v; expected REASON_WRONG_NODE with %q", err, expectedText)
 	}
 }
@@ -32,12 +34,13 @@ func TestEveryKindOfPeerCallIsRefusedByAnotherNode(t *testing.T) {
 			return nil
 		}, nil).RegisterReceiver(server)
 	}).GetHostPort()
-	for _, target := range []Target{
+	for _, target := range []clusterpb.Target{
 		{ClusterID: "other", Group: 2, NodeID: 7},
 		{ClusterID: testConfig.ClusterID, Group: 3, NodeID: 7},
 		{ClusterID: testConfig.ClusterID, Group: 2, NodeID: 8},
 	} {
-		pool, address := newTestPool(t, Config{ClusterID: target.ClusterID}), clusterpb.NewPeerAddress(target.Group, target.NodeID, hostPort)
+		pool, address := newTestPool(t, Config{ClusterID: target.ClusterID}), clusterpb.NewPeerAddress(target.Group,
+			target.NodeID, hostPort)
 		expectedText := "the call is for " + target.String() + `; this is node 7 of group 2 in cluster "tëst"`
 		connection, _ := pool.Get(address, ClassControl)
 		_, err := clustergrpc.NewPeerClient(connection).Join(t.Context(), &clusterpb.JoinRequest{})
@@ -54,31 +57,37 @@ func TestEveryKindOfPeerCallIsRefusedByAnotherNode(t *testing.T) {
 func TestPeerCallNeedsEveryPartOfItsTarget(t *testing.T) {
 	config := Config{ClusterID: "test", Address: clusterpb.NewPeerAddress(0, 1, "own:1")}
 	checkHeaders := func(headers map[string]string) error {
-		return config.checkCallTarget(metadata.NewIncomingContext(t.Context(), metadata.New(headers)), clustergrpc.Peer_Join_FullMethodName)
+		return config.checkCallTarget(metadata.NewIncomingContext(t.Context(), metadata.New(headers)),
+			clustergrpc.Peer_Join_FullMethodName)
 	}
-	headers, _ := config.NewTarget(config.Address).GetRequestMetadata(t.Context())
+	headers, _ := grpcpeer.CallTarget(config.NewTarget(config.Address)).GetRequestMetadata(t.Context())
 	if err := checkHeaders(headers); err != nil {
 		t.Fatal(err)
 	}
-	for _, key := range []string{protocolVersionHeader, bulkmoverpb.ClusterIDHeader, groupHeader, nodeIDHeader} {
+	for _, key := range []string{
+		"bulkmover-protocol", bulkmoverpb.ClusterIDHeader, "bulkmover-group", "bulkmover-node",
+	} {
 		value := headers[key]
 		delete(headers, key)
 		expectWrongNode(t, checkHeaders(headers), "")
 		headers[key] = value
 	}
-	headers[protocolVersionHeader] = "2"
+	headers["bulkmover-protocol"] = "2"
 	expectWrongNode(t, checkHeaders(headers), "protocol version 2; this node has 3")
 }
 
 func TestPublicCallIsRefusedOnlyIfItNamesAnotherCluster(t *testing.T) {
-	address := startServer(t, func(server *grpc.Server) { bulkmoverpb.RegisterKVServer(server, bulkmoverpb.UnimplementedKVServer{}) })
+	address := startServer(t, func(server *grpc.Server) {
+		bulkmoverpb.RegisterKVServer(server, bulkmoverpb.UnimplementedKVServer{})
+	})
 	connection, err := grpc.NewClient(address.GetHostPort(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer connection.Close()
 	sendRead := func(headers ...string) error {
-		_, err := bulkmoverpb.NewKVClient(connection).Get(metadata.AppendToOutgoingContext(t.Context(), headers...), &bulkmoverpb.GetRequest{})
+		_, err := bulkmoverpb.NewKVClient(connection).Get(metadata.AppendToOutgoingContext(t.Context(), headers...),
+			&bulkmoverpb.GetRequest{})
 		return err
 	}
 	for _, err := range []error{sendRead(), sendRead(bulkmoverpb.ClusterIDHeader, testConfig.ClusterID)} {
@@ -86,7 +95,8 @@ func TestPublicCallIsRefusedOnlyIfItNamesAnotherCluster(t *testing.T) {
 			t.Errorf("error = %v; expected the call to reach its handler", err)
 		}
 	}
-	expectWrongNode(t, sendRead(bulkmoverpb.ClusterIDHeader, "other"), `for cluster "other"; this node is in cluster "tëst"`)
+	expectWrongNode(t, sendRead(bulkmoverpb.ClusterIDHeader, "other"),
+		`for cluster "other"; this node is in cluster "tëst"`)
 }
 
 func TestGroupCallerNeverAcceptsAnotherGroupsAnswer(t *testing.T) {

@@ -60,7 +60,7 @@ func (s controlStore) Load(ctx context.Context, term uint64, visit func(key, val
 }
 
 func (s controlStore) Write(ctx context.Context, term uint64, mutations []*bulkmoverpb.Mutation) error {
-	if s.replica.GetCopies().Get(controlStoreID) == nil {
+	if s.replica.GetMoves().GetCopy(controlStoreID) == nil {
 		create := &clusterpb.CreatePartition{Partition: controlPartition, Id: controlStoreID}
 		if _, err := s.replica.Propose(ctx,
 			&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{CreatePartition: create}}); err != nil {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -41,7 +42,7 @@ func (c stateCollector) collectStores(w sampleWriter) {
 	c.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { lastIndexes = current.GetLastIndexes() })
 	var tableCount, changeIndexBytes uint64
 	for storeID := range lastIndexes {
-		if store := c.replica.GetCopies().Get(storeID).GetStore(); store != nil {
+		if store := partition.GetUsable(c.replica.GetMoves().GetCopy(storeID)); store != nil {
 			state := store.GetState()
 			tableCount += store.GetTableCount()
 			changeIndexBytes += state.ChangeIndexAddedBytes - state.ChangeIndexTrimmedBytes

@@ -14,7 +14,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/server/control"
 	"github.com/porchester-graph/bulkmover/move/catalog"
-	"github.com/porchester-graph/bulkmover/move/mover"
 )
 
 const (
@@ -149,7 +148,7 @@ func (c stateCollector) collectOutgoingMoves(w sampleWriter) {
 		}
 	})
 	for _, move := range moves {
-		progress := mover.DescribeMove(move, c.movers.GetProgress(move.Spec.Id))
+		progress := c.replica.GetMoves().DescribeMove(move)
 		labels := []string{
 			"partition", move.Spec.Partition,
 			"destination_group", strconv.FormatUint(move.Spec.Destination.GetId(), 10),

@@ -18,12 +18,13 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/readlimit"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/bulk"
 	"github.com/porchester-graph/bulkmover/move/mover"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
-	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const controlGroupID = 0
@@ -37,7 +38,6 @@ type node struct {
 	staging *staging.Area
 	bulk    *bulk.Service
 	replica *replica.Replica
-	movers  *mover.Supervisor
 	load    *loadTracker
 	warming *cacheWarming
 	router  *router
@@ -130,14 +130,14 @@ func runOnce(ctx context.Context, config Config, beginShutdown context.CancelCau
 		return err
 	}
 	defer n.router.close()
-	if n.staging, err = staging.Open(fs, fs.PathJoin(config.DataDirectory, "staging"),
+	if n.staging, err = staging.Open(durablefs.Adapt(fs), fs.PathJoin(config.DataDirectory, "staging"),
 		staging.WithWriteQueue(n.budget.RunWrite)); err != nil {
 		return err
 	}
 	bulkTransport := transportConfig
 	bulkTransport.Dial = transport.AddBulkMarker(config.Dial)
 	n.bulk = bulk.NewService(bulk.Config{
-		Transport: bulkTransport, Staging: n.staging, Budget: n.budget,
+		ClusterID: config.ClusterID, Address: address, Network: bulkTransport, Staging: n.staging, Budget: n.budget,
 		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors,
 	})
 	defer n.bulk.Close()
@@ -162,7 +162,11 @@ func runOnce(ctx context.Context, config Config, beginShutdown context.CancelCau
 		Budget: n.budget, Logger: n.logger,
 		Resources:       resourceBudget,
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes,
-		MaxChunkBytes: config.MaxChunkBytes,
+		Mover: mover.Config{
+			FreezeTimeout: config.getFreezeTimeout(), MaxChunkBytes: config.MaxChunkBytes,
+			LogChunkCount: config.LogChunkCount, IsDirect: config.IsDirect,
+		},
+		NewWarmer:     func(name string) move.Warmer { return n.warming.NewMove(name) },
 		ScrubInterval: config.ScrubInterval,
 		DiskProbe:     diskProbe, WarmSuccessor: n.warmSuccessor,
 	}
@@ -181,10 +185,6 @@ func runOnce(ctx context.Context, config Config, beginShutdown context.CancelCau
 			err = closeErr
 		}
 	}()
-	n.movers = mover.NewSupervisor(n.replica, mover.Config{
-		Address: address, FreezeTimeout: config.getFreezeTimeout(), MaxChunkBytes: config.MaxChunkBytes,
-		LogChunkCount: config.LogChunkCount, IsDirect: config.IsDirect,
-	}, transfer.NewPeerExecutor(n.pool), &n.warming.Sender, n.logger)
 	if config.Group == controlGroupID {
 		n.control = control.New(control.Config{
 			ClusterID: config.ClusterID, Store: controlStore{n.replica}, Pool: n.pool, Logger: n.logger,

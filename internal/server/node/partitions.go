@@ -67,7 +67,7 @@ func (s peerServer) DescribePartitions(
 // sumLogicalBytes omits the partitions whose local copy is under repair.
 func (n *node) sumLogicalBytes(partitions map[string]catalog.Ownership) (logicalBytes uint64) {
 	for _, owned := range partitions {
-		if store := n.replica.GetCopies().Get(owned.StoreID).GetStore(); store != nil {
+		if store := partition.GetUsable(n.replica.GetMoves().GetCopy(owned.StoreID)); store != nil {
 			logicalBytes += store.GetState().Summary.GetLogicalBytes()
 		}
 	}

@@ -106,5 +106,5 @@ func (r *router) forward(ctx context.Context, method string, request any) (proto
 
 // waitForOtherLeader implements transport.LeaderWaiter.
 func (n *node) waitForOtherLeader(ctx context.Context, leaderID uint64) {
-	_ = n.replica.GetChangeSignal().WaitUntil(ctx, func() bool { return n.replica.GetLeadership().NodeID != leaderID })
+	_ = n.replica.GetMoves().WaitUntil(ctx, func() bool { return n.replica.GetLeadership().NodeID != leaderID })
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
+	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
 
 const healthInterval = 200 * time.Millisecond
@@ -34,7 +35,7 @@ func (n *node) newPeerServer(config transport.Config) *grpc.Server {
 }
 
 func (n *node) registerPeerServices(server *grpc.Server) {
-	clustergrpc.RegisterPeerServer(server, peerServer{node: n})
+	grpcpeer.Register(server, peerServer{grpcpeer.Server{PeerService: n.replica.GetMoves().GetPeerService()}, n})
 	if n.control != nil {
 		clustergrpc.RegisterControlWitnessServer(server, control.WitnessServer{Service: n.control})
 	}
@@ -88,7 +89,6 @@ func (n *node) serve(
 	defer background.Wait()
 	background.Go(func() { n.bulk.Serve(bulkListener) })
 	background.Go(func() { n.budget.Run(ctx) })
-	background.Go(func() { n.movers.Run(ctx) })
 	background.Go(func() { n.load.run(ctx) })
 	background.Go(func() { n.warnOfChangedAddress(ctx) })
 	background.Go(func() { tuneHeap(ctx, n.resources) })

@@ -11,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 	"github.com/porchester-graph/bulkmover/internal/server/warming"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -90,7 +91,7 @@ func (s peerServer) WarmCache(ctx context.Context, request *clusterpb.WarmCacheR
 		s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 			storeID = current.GetPartition(reads.Partition).GetStoreId()
 		})
-		store := s.replica.GetCopies().Get(storeID).GetStore()
+		store := partition.GetUsable(s.replica.GetMoves().GetCopy(storeID))
 		if store == nil {
 			continue
 		}

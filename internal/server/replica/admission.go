@@ -147,9 +147,8 @@ func (r *Replica) resumeLog(answers peerAnswers) (waitReason string, err error) 
 		r.control.fenceReason.Store(&waitReason)
 		return waitReason, nil
 	}
-	r.catalogMutex.RLock()
-	isRestoring := r.isRestoringLocked()
-	r.catalogMutex.RUnlock()
+	var isRestoring bool
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { isRestoring = r.isRestoring(current) })
 	if answers.absentNodeID != 0 || isRestoring {
 		return "", r.skipToUnusedTerm()
 	}
@@ -205,7 +204,7 @@ func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
 func (r *Replica) requestJoin(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	leader := clustergrpc.NewPeerClient(r.config.Pool.NewGroupCaller(r.GetPeers().ListAddresses()))
+	leader := clustergrpc.NewPeerClient(r.config.Pool.NewGroupCaller(r.moves.GetPeers().ListAddresses()))
 	_, err := leader.Join(ctx, &clusterpb.JoinRequest{NodeId: r.config.NodeID, ReplicaId: r.peers.getReplicaID()})
 	return err
 }

@@ -2,13 +2,12 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/catalog"
-	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 type decodedEntry struct {
@@ -28,49 +27,58 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 			return fmt.Errorf("apply log index %d: %w", entry.GetIndex(), err)
 		}
 	}
-	for now := time.Now(); len(decoded) > 0; {
+	for len(decoded) > 0 {
 		term := decoded[0].GetTerm()
 		if term > l.appliedTerm {
 			l.failPendingProposals(func(pending *proposal) bool { return pending.term < term }, l.NewNotLeaderError())
 		}
 		// Consecutive writes share one lock, because each Lock waits until every blocked reader has run.
-		l.catalogMutex.Lock()
-		var last decodedEntry
-		var isAccepted bool
-		for len(decoded) > 0 && decoded[0].GetTerm() == term {
-			last, decoded = decoded[0], decoded[1:]
-			isAccepted = l.applyEntryLocked(last, now)
-			if last.command.GetWrite() == nil {
-				break
-			}
+		count := 1
+		for count < len(decoded) && decoded[count-1].command.GetWrite() != nil && decoded[count].GetTerm() == term {
+			count++
 		}
-		l.catalogMutex.Unlock()
-		if isAccepted && last.command.GetWrite() == nil {
+		if last := decoded[count-1]; l.applyBatch(decoded[:count]) {
 			l.announceCommand(last.command, last.configurationChange)
 		}
+		decoded = decoded[count:]
 	}
 	return nil
 }
 
-func (l *loop) applyEntryLocked(entry decodedEntry, now time.Time) (isAccepted bool) {
-	sizeBytes := len(entry.GetData())
-	l.appliedIndex, l.appliedTerm = entry.GetIndex(), entry.GetTerm()
-	l.appliedBytes += uint64(sizeBytes)
-	if entry.command.GetWrite() == nil {
-		l.lastNonWriteIndex = l.appliedIndex
+// applyBatch applies entries of one term, of which only the last may be no write. It reports whether that is an
+// accepted command other than a write.
+func (l *loop) applyBatch(entries []decodedEntry) (needsAnnouncement bool) {
+	l.appliedMutex.Lock()
+	defer l.appliedMutex.Unlock()
+	batch := make([]move.Entry, len(entries))
+	for position, entry := range entries {
+		l.appliedIndex, l.appliedTerm = entry.GetIndex(), entry.GetTerm()
+		l.appliedBytes += uint64(len(entry.GetData()))
+		next := &batch[position]
+		next.Index, next.SizeBytes = entry.GetIndex(), len(entry.GetData())
+		if entry.header.term != entry.GetTerm() {
+			continue
+		}
+		waiter := l.pending[entry.header.proposalID]
+		delete(l.pending, entry.header.proposalID)
+		if next.Command = entry.command; entry.command.GetWrite() == nil {
+			next.Done = func(result move.Result, err error) {
+				needsAnnouncement = err == nil
+				waiter.complete(result, err)
+			}
+		} else if waiter != nil {
+			next.Done = waiter.complete
+		}
 	}
-	if entry.header.term != entry.GetTerm() {
-		return false
-	}
-	defer delete(l.pending, entry.header.proposalID)
-	return l.applyCommandLocked(entry.command, sizeBytes, l.pending[entry.header.proposalID], now)
+	l.moves.Apply(batch...)
+	return needsAnnouncement
 }
 
 // announceCommand tells the followers, raft and local waiters of an accepted command other than a write.
 func (l *loop) announceCommand(command *clusterpb.Command, configurationChange *raftpb.ConfChangeV2) {
-	defer l.changed.Broadcast()
+	defer l.moves.NotifyChange()
 	l.sendEmptyAppends()
-	l.peers.observeMembers(l.catalog.GetMembers(), l.appliedIndex)
+	l.peers.observeMembers(l.GetMembers(), l.appliedIndex)
 	if configurationChange != nil {
 		l.raw.ApplyConfChange(configurationChange)
 		// A restart must not undo the change: the only replica that knows it is committed can be lost.
@@ -80,56 +88,17 @@ func (l *loop) announceCommand(command *clusterpb.Command, configurationChange *
 	}
 }
 
-// applyCommandLocked applies the command at appliedIndex, and completes waiter, which may be nil.
-func (l *loop) applyCommandLocked(
-	command *clusterpb.Command, sizeBytes int, waiter *proposal, now time.Time,
-) (isAccepted bool) {
-	effect, err := l.catalog.Apply(l.appliedIndex, command)
-	if err != nil {
-		waiter.complete(Result{}, err)
-		return false
-	}
-	if effect.RemovedStoreID != 0 {
-		l.copies.Remove(effect.RemovedStoreID)
-	}
-	if command.GetSampleDigests() != nil {
-		l.copies.RequestSamples(l.catalog.GetOwnedLastIndexes())
-	}
-	result := Result{Index: l.appliedIndex, StoreID: effect.StoreID}
-	entry := storemachine.Entry{
-		Index: l.appliedIndex, Command: command, SizeBytes: int32(sizeBytes),
-		RetainChanges: now.UnixMilli() < effect.RetainChangesUntilUnixMs,
-	}
-	if waiter != nil && command.GetWrite() != nil {
-		entry.Done = func(write storemachine.WriteResult, err error) {
-			result.Write = write
-			waiter.complete(result, err)
-		}
-	}
-	if effect.IsStoreCommand {
-		l.copies.Enqueue(effect.StoreID, entry)
-	}
-	if waiter != nil && entry.Done == nil {
-		result.StoreLastIndex = l.catalog.GetStore(effect.StoreID).GetLastIndex()
-		waiter.complete(result, nil)
-	}
-	return true
-}
-
 // restoreSnapshot replaces the catalog with a snapshot that is durable in the log.
 func (r *Replica) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 	restored, err := catalog.Decode(snapshot.GetData())
 	if err != nil {
 		return err
 	}
-	r.catalogMutex.Lock()
-	r.catalog, r.appliedIndex, r.appliedTerm =
-		restored, snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
-	r.lastNonWriteIndex = r.appliedIndex
+	r.appliedMutex.Lock()
+	defer r.appliedMutex.Unlock()
+	r.appliedIndex, r.appliedTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
 	r.peers.observeMembers(restored.GetMembers(), r.appliedIndex)
-	r.copies.Restore(restored.GetLastIndexes())
-	r.catalogMutex.Unlock()
-	r.changed.Broadcast()
+	r.moves.Restore(restored, r.appliedIndex)
 	return nil
 }
 

@@ -156,7 +156,7 @@ func (r *Replica) getSyncedState(metadata *clusterpb.ReplicaMetadata) (term, ind
 	if !r.control.isChecked.Load() || !r.IsRunning() {
 		return 0, 0
 	}
-	r.catalogMutex.RLock()
-	defer r.catalogMutex.RUnlock()
+	r.appliedMutex.RLock()
+	defer r.appliedMutex.RUnlock()
 	return max(r.appliedTerm, metadata.AcknowledgedStates[metadata.ReplicaId].GetTerm()), r.appliedIndex
 }

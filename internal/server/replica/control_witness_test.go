@@ -156,8 +156,7 @@ func TestRestoredLeaderRefusesRequestsUntilItsEpochsAreFenced(t *testing.T) {
 		t.Errorf("before the fence, the request gets %v; expected a refusal as unavailable", err)
 	}
 	fence := &clusterpb.Command_FenceStaleEpochs{FenceStaleEpochs: &clusterpb.FenceStaleEpochs{RestoreCount: 1}}
-	_, err = r.catalog.Apply(2, &clusterpb.Command{Kind: fence})
-	requireNoError(t, err)
+	applyCommand(t, r, 2, &clusterpb.Command{Kind: fence})
 	if _, err := r.admitRequest(Leadership{IsLeader: true}, "p", resolve); !errors.Is(err, errors.ErrUnsupported) {
 		t.Errorf("after the fence, the request gets %v; expected the catalog's answer", err)
 	}

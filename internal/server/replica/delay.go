@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -91,7 +92,8 @@ func (m *delayMeter) measureApplyStall(now time.Time) (longest time.Duration) {
 	previous := m.stores
 	m.stores = map[uint64]stalledIndex{}
 	for id, lastIndex := range lastIndexes {
-		if store := m.copies.Get(id).GetStore(); store != nil && store.GetState().AppliedIndex < lastIndex {
+		if store := partition.GetUsable(m.moves.GetCopy(id)); store != nil &&
+			store.GetState().AppliedIndex < lastIndex {
 			stalled := previous[id]
 			longest = max(longest, stalled.update(store.GetState().AppliedIndex, now))
 			m.stores[id] = stalled

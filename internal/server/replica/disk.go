@@ -58,9 +58,7 @@ func (r *Replica) measureDisk() error {
 	})
 	for _, record := range incoming {
 		report := &clusterpb.StoreReport{}
-		if local := r.copies.Get(record.StoreId); local != nil {
-			local.FillReport(report)
-		}
+		r.moves.GetCopy(record.StoreId).FillReport(nil, report)
 		space.reservedBytes += record.Incoming.ReservedBytes - min(record.Incoming.ReservedBytes, report.StoredBytes)
 	}
 	space.availableBytes = space.freeBytes - min(space.freeBytes, space.marginBytes+space.reservedBytes)
@@ -129,43 +127,12 @@ func (r *Replica) lacksSpaceToAppend(message *raftpb.Message) bool {
 		})
 }
 
-// runDiskMeasurement is separate from runDiskMaintenance, which waits for flushes and paced deletions.
+// runDiskMeasurement is separate from the removal of files, which waits for flushes and paced deletions.
 func (r *Replica) runDiskMeasurement(ctx context.Context) error {
 	return notify.RunPeriodically(ctx, diskInterval, func() error {
 		if err := r.measureDisk(); err != nil {
 			r.logger.Error("measuring the disk failed", "error", err)
 		}
 		return nil
-	})
-}
-
-// runDiskMaintenance removes the files that the catalog does not account for.
-func (r *Replica) runDiskMaintenance(ctx context.Context) error {
-	return notify.RunPeriodically(ctx, diskInterval, func() error {
-		isCatalogCurrent := r.IsCatalogCurrent()
-		err := r.copies.Maintain(ctx, isCatalogCurrent)
-		if err == nil && isCatalogCurrent {
-			err = r.removeOrphans(ctx)
-		}
-		if err != nil && ctx.Err() == nil {
-			r.logger.Error("disk maintenance failed", "error", err)
-		}
-		return nil
-	})
-}
-
-// removeOrphans deletes stores that an interrupted removal left. It needs a current catalog: one
-// that is replaying the log may not list an existing store yet.
-func (r *Replica) removeOrphans(ctx context.Context) error {
-	ids, err := r.copies.ListOrphans()
-	if err != nil || len(ids) == 0 {
-		return err
-	}
-	return r.runInLoop(ctx, func(l *loop) {
-		for _, id := range ids {
-			if l.catalog.GetStore(id) == nil {
-				l.copies.Remove(id)
-			}
-		}
 	})
 }

@@ -31,7 +31,7 @@ func (t *truncator) flushStores(ctx context.Context) {
 		t.flushDone = done
 		go func() {
 			defer close(done)
-			if err := r.copies.Flush(ctx, latest.index, latest.lastIndexes); err != nil && ctx.Err() == nil {
+			if err := r.moves.Flush(ctx, latest.index, latest.lastIndexes); err != nil && ctx.Err() == nil {
 				r.logger.Error("flushing the stores failed, and will be retried", "error", err)
 				_ = notify.Sleep(ctx, flushRetryDelay)
 			}

@@ -45,7 +45,7 @@ func TestLogOfReplicaThatCannotFlushIsBounded(t *testing.T) {
 				}))})
 			t.Cleanup(engine.Close)
 			r.config.Engine, r.config.LogRetentionBytes = engine, retentionBytes
-			r.copies = r.newCopySet()
+			replaceMoves(t, r)
 			s, truncator := newSteppedLoop(t, r), &truncator{replica: r}
 			step := func() {
 				var result error

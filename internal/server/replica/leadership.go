@@ -34,7 +34,7 @@ func (r *Replica) runLeaderTasks(ctx context.Context) error {
 
 // hasLaggingPartition reports whether the copy of a partition that the group owns is lagging.
 func (r *Replica) hasLaggingPartition() bool {
-	return r.containsOwnedStore(r.copies.GetStatus(0).LaggingIDs)
+	return r.containsOwnedStore(r.moves.GetStatus(0).LaggingIDs)
 }
 
 // canLead reports whether member is live, has applied the recent log to its catalog, and holds every
@@ -46,10 +46,11 @@ func (r *Replica) canLead(member *clusterpb.Member) bool {
 		!r.containsOwnedStore(status.LaggingStoreIds)
 }
 
-func (r *Replica) containsOwnedStore(storeIDs []uint64) bool {
-	r.catalogMutex.RLock()
-	defer r.catalogMutex.RUnlock()
-	return slices.ContainsFunc(storeIDs, func(id uint64) bool { return isOwnedStore(r.catalog, id) })
+func (r *Replica) containsOwnedStore(storeIDs []uint64) (isContained bool) {
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		isContained = slices.ContainsFunc(storeIDs, func(id uint64) bool { return isOwnedStore(current, id) })
+	})
+	return isContained
 }
 
 func isOwnedStore(current *catalog.Catalog, id uint64) bool {
@@ -101,7 +102,7 @@ func (r *Replica) handOver(ctx context.Context, nodeID uint64) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*r.config.ElectionTimeout)
 	defer cancel()
-	if r.changed.WaitUntil(ctx, func() bool { return r.GetLeadership().NodeID == target.NodeId }) != nil {
+	if r.moves.WaitUntil(ctx, func() bool { return r.GetLeadership().NodeID == target.NodeId }) != nil {
 		return bulkmoverpb.NewUnavailable("node %d did not become the leader of group %d",
 			target.NodeId, r.config.Group)
 	}

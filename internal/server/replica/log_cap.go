@@ -50,7 +50,7 @@ func (t *truncator) enforceLogCap(ctx context.Context, now time.Time) {
 		}
 	}
 	if isOverNormalCap {
-		r.copies.SkipCommandsUnderRepair(t.latest.lastIndexes)
+		r.moves.SkipCommandsUnderRepair(t.latest.lastIndexes)
 	}
 }
 

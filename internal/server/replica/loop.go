@@ -275,7 +275,7 @@ func (l *loop) updateLeadership() {
 	l.leadership.Store(&current)
 	l.hasFollowedLeader = l.hasFollowedLeader || current.NodeID != 0
 	l.failReadBatches(func(*readBatch) bool { return true })
-	l.changed.Broadcast()
+	l.moves.NotifyChange()
 	if current.NodeID != previous.NodeID {
 		l.logger.Info("leader changed", "leader", current.NodeID, "term", current.Term)
 	}

@@ -194,7 +194,7 @@ func TestStalledFollowerBoundsItsAppendQueue(t *testing.T) {
 	r, _ := newTestReplica(t, newVoters(3))
 	s, data := newSteppedLoop(t, r), make([]byte, maxMessageBytes)
 	receiveSnapshotAndProbe := func(index uint64) {
-		snapshot, err := newSnapshot(s.catalog, index, 2)
+		snapshot, err := newSnapshot(copyCatalog(t, s.Replica), index, 2)
 		requireNoError(t, err)
 		s.receiveFrom(2, raftpb.MsgSnap, &raftpb.Message{Snapshot: snapshot})
 		entries := []*raftpb.Entry{{Index: new(index + 1), Term: new(uint64(2)), Data: data}}

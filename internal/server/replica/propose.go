@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -32,15 +33,6 @@ var (
 	errStopped = status.Error(codes.Unavailable, "the replica stopped; the outcome is unknown")
 )
 
-// Result describes an applied command.
-type Result struct {
-	Index uint64
-	// StoreID is the store that the command concerns. StoreLastIndex is its last index after a
-	// command other than a write.
-	StoreID, StoreLastIndex uint64
-	Write                   partition.WriteResult
-}
-
 type proposal struct {
 	data []byte
 	// configurationChange is set for a ChangeMember command.
@@ -53,12 +45,12 @@ type proposal struct {
 
 	// done is closed once result and err are set.
 	done   chan struct{}
-	result Result
+	result move.Result
 	err    error
 }
 
 // complete ends the proposal, which may be nil. It is called once.
-func (p *proposal) complete(result Result, err error) {
+func (p *proposal) complete(result move.Result, err error) {
 	if p != nil {
 		p.result, p.err = result, err
 		p.release(err == nil)
@@ -100,20 +92,20 @@ func (r *Replica) Write(ctx context.Context, write *clusterpb.Write, term uint64
 
 // getResultTable returns the result table of this replica's copy of a store, or nil if that is not usable.
 func (r *Replica) getResultTable(storeID uint64) *clusterpb.ResultTable {
-	if store := r.copies.Get(storeID).GetStore(); store != nil {
+	if store := partition.GetUsable(r.moves.GetCopy(storeID)); store != nil {
 		return store.GetState().Summary.Results
 	}
 	return nil
 }
 
 // Propose applies a catalog command at the leader. It does not wait for a store to apply it.
-func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (Result, error) {
+func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move.Result, error) {
 	if command.GetWrite() != nil || command.GetChangeMember() != nil {
-		return Result{}, bulkmoverpb.NewInvalid("a %T cannot be proposed directly", command.Kind)
+		return move.Result{}, bulkmoverpb.NewInvalid("a %T cannot be proposed directly", command.Kind)
 	}
 	leader := r.GetLeadership()
 	if !leader.IsLeader {
-		return Result{}, r.NewNotLeaderError()
+		return move.Result{}, r.NewNotLeaderError()
 	}
 	switch kind := command.Kind.(type) {
 	case *clusterpb.Command_CreatePartition:
@@ -131,14 +123,16 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (Resu
 func (r *Replica) admitRequest(
 	leader Leadership, name string, resolve func(*catalog.Catalog, string) (catalog.Ownership, error),
 ) (catalog.Ownership, error) {
-	r.catalogMutex.RLock()
-	owned, err := resolve(r.catalog, name)
-	if r.isRestoringLocked() {
-		err = bulkmoverpb.NewUnavailable(
-			"group %d was restored from old disks, and has not fenced its stale epochs yet", r.config.Group)
-	}
-	local := r.copies.Get(owned.StoreID)
-	r.catalogMutex.RUnlock()
+	var owned catalog.Ownership
+	var local *move.StoreReplica
+	var err error
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		if owned, err = resolve(current, name); r.isRestoring(current) {
+			err = bulkmoverpb.NewUnavailable(
+				"group %d was restored from old disks, and has not fenced its stale epochs yet", r.config.Group)
+		}
+		local = r.moves.GetCopy(owned.StoreID)
+	})
 	switch {
 	case leader.IsLeader && err == nil && local.IsLagging():
 		return owned, r.newRedirect(r.peers.findCurrentCopy(owned.StoreID))
@@ -153,10 +147,10 @@ func (r *Replica) admitRequest(
 
 func (r *Replica) propose(
 	ctx context.Context, command *clusterpb.Command, term uint64, change *raftpb.ConfChangeSingle,
-) (Result, error) {
+) (move.Result, error) {
 	data, err := encodeEntry(command)
 	if err != nil {
-		return Result{}, bulkmoverpb.NewInvalid("encode the command: %v", err)
+		return move.Result{}, bulkmoverpb.NewInvalid("encode the command: %v", err)
 	}
 	submitted := &proposal{
 		data: data, configurationChange: change, term: term, release: func(bool) {}, done: make(chan struct{}),
@@ -164,22 +158,22 @@ func (r *Replica) propose(
 	// Catalog commands are few and small, and must get through when writes are refused.
 	if command.GetWrite() != nil {
 		if submitted.release, err = r.reserveWrite(ctx, command.GetWrite().Partition, len(data)); err != nil {
-			return Result{}, err
+			return move.Result{}, err
 		}
 	}
 	select {
 	case r.proposals <- submitted:
 	case <-r.stopped.GetChannel():
 		submitted.release(false)
-		return Result{}, r.NewNotLeaderError()
+		return move.Result{}, r.NewNotLeaderError()
 	}
 	select {
 	case <-submitted.done:
 		return submitted.result, submitted.err
 	case <-r.stopped.GetChannel():
-		return Result{}, errStopped
+		return move.Result{}, errStopped
 	case <-ctx.Done():
-		return Result{}, status.FromContextError(ctx.Err()).Err()
+		return move.Result{}, status.FromContextError(ctx.Err()).Err()
 	}
 }
 
@@ -223,7 +217,7 @@ func (l *loop) submitProposals() {
 	}
 	for _, submitted := range l.unproposed {
 		if submitted.term != term {
-			submitted.complete(Result{}, l.NewNotLeaderError())
+			submitted.complete(move.Result{}, l.NewNotLeaderError())
 			continue
 		}
 		l.lastID++
@@ -253,7 +247,7 @@ func (l *loop) submitProposals() {
 func (l *loop) refuseProposals(ids ...uint64) {
 	refusal := l.NewNotLeaderError()
 	for _, id := range ids {
-		l.pending[id].complete(Result{}, refusal)
+		l.pending[id].complete(move.Result{}, refusal)
 		delete(l.pending, id)
 	}
 }
@@ -261,7 +255,7 @@ func (l *loop) refuseProposals(ids ...uint64) {
 func (l *loop) failPendingProposals(isFailed func(*proposal) bool, err error) {
 	for id, pending := range l.pending {
 		if isFailed(pending) {
-			pending.complete(Result{}, err)
+			pending.complete(move.Result{}, err)
 			delete(l.pending, id)
 		}
 	}

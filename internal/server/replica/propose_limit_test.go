@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/move"
 )
 
 func TestFailedWritesDoNotRaiseTheWriteLimit(t *testing.T) {
@@ -15,7 +16,7 @@ func TestFailedWritesDoNotRaiseTheWriteLimit(t *testing.T) {
 		release, err := r.reserveWrite(t.Context(), "users", writeBytes)
 		requireNoError(t, err)
 		failed := &proposal{release: release, done: make(chan struct{})}
-		failed.complete(Result{}, errOutcomeUnknown)
+		failed.complete(move.Result{}, errOutcomeUnknown)
 	}
 	_, err := r.reserveWrite(t.Context(), "users", writeBytes)
 	requireNoError(t, err)

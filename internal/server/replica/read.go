@@ -10,9 +10,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -121,36 +121,10 @@ func (r *Replica) ReadLocally(
 	return r.readAtIndex(ctx, name, math.MaxUint64, read)
 }
 
-// getRequiredIndexLocked returns the index that a store must have applied for a read with readIndex. The writes after
-// readIndex are concurrent with the read, and a busy store is nearly always applying some, so the read does not wait
-// for them. It does wait for every other command, since one may have activated the partition.
-func (r *Replica) getRequiredIndexLocked(owned catalog.Ownership, readIndex uint64) uint64 {
-	return min(owned.LastIndex, max(readIndex, r.lastNonWriteIndex))
-}
-
 func (r *Replica) readAtIndex(
 	ctx context.Context, name string, readIndex uint64, read func(*partition.Store) error,
 ) (catalog.Ownership, error) {
-	r.catalogMutex.RLock()
-	owned, err := r.catalog.ResolveRead(name)
-	local, requiredIndex := r.copies.Get(owned.StoreID), r.getRequiredIndexLocked(owned, readIndex)
-	r.catalogMutex.RUnlock()
-	if err != nil {
-		return owned, err
-	}
-	readError := local.Read(ctx, requiredIndex, read)
-	// If the group still owns the partition at the same epoch, it did during the whole read.
-	r.catalogMutex.RLock()
-	ownedAfter, err := r.catalog.ResolveRead(name)
-	r.catalogMutex.RUnlock()
-	switch {
-	case err != nil:
-		return owned, err
-	case ownedAfter.StoreID != owned.StoreID || ownedAfter.Epoch != owned.Epoch:
-		return owned, bulkmoverpb.NewUnavailable("partition %q moved during the read", name)
-	default:
-		return owned, readError
-	}
+	return r.moves.Read(ctx, name, readIndex, func(store move.Store) error { return read(store.(*partition.Store)) })
 }
 
 func (l *loop) startReadBatch() {

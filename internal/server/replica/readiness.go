@@ -36,5 +36,5 @@ func (r *Replica) hasAppliedRecentEntries(own *clusterpb.ReplicaStatus) bool {
 		return false
 	}
 	return own.Node.AppliedIndex >= leader.earlierIndex ||
-		!r.containsOwnedStore(r.copies.ListBehind(leader.earlierIndex, own.AppliedIndex))
+		!r.containsOwnedStore(r.moves.ListBehind(leader.earlierIndex, own.AppliedIndex))
 }

@@ -1,7 +1,7 @@
 // Package replica is one member of one Raft group.
 //
 // One goroutine, the Raft loop, owns the raft.RawNode and applies committed entries to the catalog.
-// It does no write to disk: an append worker syncs the log, and storecopy applies store commands.
+// It does no write to disk: an append worker syncs the log, and package move applies store commands.
 // An entry is applied only once it is durable in this replica's log. The log is the write-ahead log
 // of the catalog and of every store.
 package replica
@@ -26,12 +26,14 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/writelimit"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
-	"github.com/porchester-graph/bulkmover/internal/server/storecopy"
+	"github.com/porchester-graph/bulkmover/internal/server/scrub"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/bulk"
 	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/mover"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
 )
@@ -73,7 +75,9 @@ type Config struct {
 	// LogRetentionBytes is how much log is kept for a lagging follower. Writes are refused at
 	// LogCapFactor times as much, unless enforceLogCap raises that cap.
 	LogRetentionBytes uint64
-	MaxChunkBytes     uint64
+	// Mover and NewWarmer are as in move.Config.
+	Mover     mover.Config
+	NewWarmer func(partition string) move.Warmer
 	// ScrubInterval is the time between two readings of a store's files; 0 selects the default.
 	ScrubInterval time.Duration
 }
@@ -81,12 +85,7 @@ type Config struct {
 var defaultLimits = resources.Limits{MemoryBytes: 8 << 30, DescriptorCount: 1 << 16}
 
 // Leadership is a replica's view of its group's leader.
-type Leadership struct {
-	// NodeID is 0 if no leader is known.
-	NodeID   uint64
-	Term     uint64
-	IsLeader bool
-}
+type Leadership = move.Leadership
 
 // Replica is safe for concurrent use. It refuses requests until Run has joined it to the group.
 type Replica struct {
@@ -95,11 +94,12 @@ type Replica struct {
 	log    *raftlog.Log
 	// isLogObsolete is set once the group has admitted a new replica ID. Close then discards the log.
 	isLogObsolete bool
-	copies        *storecopy.Set
-	scrubber      *storecopy.Scrubber
-	peers         *peerSet
-	control       controlWitness
-	sender        *transport.RaftSender
+	// moves holds the catalog and the stores.
+	moves    *move.Replica
+	scrubber *scrub.Scrubber
+	peers    *peerSet
+	control  controlWitness
+	sender   *transport.RaftSender
 
 	// stopped is closed when the Raft loop has ended or will never start.
 	stopped    *notify.Latch
@@ -112,17 +112,13 @@ type Replica struct {
 	peerLogBytes atomic.Uint64
 	// raisedLogCapBytes is 0 unless enforceLogCap has raised the log's cap.
 	raisedLogCapBytes atomic.Uint64
-	// changed announces each change of leadership and each catalog command other than a write.
-	changed notify.Signal
 
-	// Only the Raft loop modifies these fields, and reads them without the mutex.
-	catalogMutex sync.RWMutex
-	catalog      *catalog.Catalog
+	// Only the Raft loop modifies these fields, and reads them without the mutex. It holds the mutex while it
+	// changes the catalog.
+	appliedMutex sync.RWMutex
 	// appliedIndex and appliedTerm identify the catalog's last entry. Every store command through it
 	// has been enqueued. appliedBytes counts the bytes of all entries applied by this process.
 	appliedIndex, appliedTerm, appliedBytes uint64
-	// Every applied entry after lastNonWriteIndex is a client's write. A term's first entry is none.
-	lastNonWriteIndex uint64
 
 	// heartbeats holds the messages that keep or elect a leader, which the loop takes ahead of all other work.
 	heartbeats chan *raftpb.Message
@@ -155,7 +151,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	r := &Replica{
 		heartbeats: make(chan *raftpb.Message, inboxLength),
-		config:     config, logger: config.Logger, catalog: catalog.New(nil), stopped: notify.NewLatch(),
+		config:     config, logger: config.Logger, stopped: notify.NewLatch(),
 		messages: make(chan *raftpb.Message, inboxLength), proposals: make(chan *proposal, inboxLength),
 		requests: make(chan func(*loop)),
 		reads:    readQueue{wake: make(chan struct{}, 1)},
@@ -175,8 +171,9 @@ func Open(config Config) (*Replica, error) {
 	r.log.SetCacheLimit(uint64(config.Resources.LogCacheBytes))
 	r.peers = newPeerSet(config, metadata)
 	r.sender = transport.NewRaftSender(config.Pool, r.Deliver, r.reportSendFailure)
-	r.copies = r.newCopySet()
-	r.scrubber = storecopy.NewScrubber(r.copies, r.findStorePartition, config.ScrubInterval)
+	moveConfig := r.newMoveConfig()
+	r.moves = move.New(moveConfig)
+	r.scrubber = scrub.New(r.moves, moveConfig, config.ScrubInterval)
 	snapshot, err := r.log.Snapshot()
 	if err == nil && snapshot.GetMetadata().GetIndex() > 0 {
 		err = r.restoreSnapshot(snapshot)
@@ -190,24 +187,13 @@ func Open(config Config) (*Replica, error) {
 	return r, nil
 }
 
-func (r *Replica) newCopySet() *storecopy.Set {
-	config := r.config
-	return storecopy.NewSet(storecopy.Config{
-		Address: clusterpb.NewPeerAddress(config.Group, config.NodeID, config.Address),
-		FS:      config.FS, Directory: r.getStoresDirectory(), Engine: config.Engine, Staging: config.Staging,
-		Downloader: config.Bulk,
-		Pool:       config.Pool, Budget: config.Budget, Logger: config.Logger, MaxChunkBytes: config.MaxChunkBytes,
-		MaxQueuedBytes: config.Resources.ApplyQueueBytes,
-	}, r)
-}
-
 func (r *Replica) getStoresDirectory() string {
 	return r.config.FS.PathJoin(r.config.Directory, "stores")
 }
 
 // Close releases the replica's files. Run must have returned.
 func (r *Replica) Close() error {
-	r.copies.Close()
+	r.moves.Close()
 	r.sender.Close()
 	if err := r.log.Close(); err != nil || !r.isLogObsolete {
 		return err
@@ -235,7 +221,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	r.isRunning.Store(false)
 	r.leadership.Store(&Leadership{})
 	r.stopped.Close()
-	r.changed.Broadcast()
+	r.moves.NotifyChange()
 	return r.runFenced(ctx, err)
 }
 
@@ -252,11 +238,9 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return r.runLostStateChecks(ctx) })
 	workers.Go(func() error { return r.runLeaderTasks(ctx) })
 	workers.Go(func() error { return r.runLeadershipRule(ctx) })
-	workers.Go(func() error { return r.runDigestSampling(ctx) })
-	workers.Go(func() error { return r.runDigestComparison(ctx) })
+	workers.Go(func() error { r.moves.Run(ctx); return nil })
 	workers.Go(func() error { return r.scrubber.RunScrub(ctx) })
 	workers.Go(func() error { return r.scrubber.RunRestores(ctx) })
-	workers.Go(func() error { return r.runDiskMaintenance(ctx) })
 	workers.Go(func() error { return r.runDiskMeasurement(ctx) })
 	return workers.Wait()
 }
@@ -267,41 +251,27 @@ func (r *Replica) IsRunning() bool { return r.isRunning.Load() }
 // GetLeadership returns the current view of the leader.
 func (r *Replica) GetLeadership() Leadership { return *r.leadership.Load() }
 
-// GetChangeSignal returns the signal of leadership and catalog changes, writes excepted.
-func (r *Replica) GetChangeSignal() *notify.Signal { return &r.changed }
-
-// GetCopies returns the replica's copies of the stores.
-func (r *Replica) GetCopies() *storecopy.Set { return r.copies }
+// GetMoves returns the replica's instance of the move library, which holds the catalog and the stores.
+func (r *Replica) GetMoves() *move.Replica { return r.moves }
 
 // InspectCatalog calls inspect with the catalog and its applied index, which can be stale. inspect
 // must be quick, and must not retain or modify the catalog.
 func (r *Replica) InspectCatalog(inspect func(current *catalog.Catalog, appliedIndex uint64)) {
-	r.catalogMutex.RLock()
-	defer r.catalogMutex.RUnlock()
-	inspect(r.catalog, r.appliedIndex)
+	r.moves.InspectCatalog(inspect)
 }
 
 func (r *Replica) getAppliedIndex() uint64 {
-	r.catalogMutex.RLock()
-	defer r.catalogMutex.RUnlock()
+	r.appliedMutex.RLock()
+	defer r.appliedMutex.RUnlock()
 	return r.appliedIndex
 }
 
 // GetMembers returns the members in the local catalog.
-func (r *Replica) GetMembers() []*clusterpb.Member {
-	r.catalogMutex.RLock()
-	defer r.catalogMutex.RUnlock()
-	return r.catalog.GetMembers()
-}
+func (r *Replica) GetMembers() []*clusterpb.Member { return r.moves.GetMembers() }
 
 // GetGroupAddress returns the newest membership that this replica has heard of.
 func (r *Replica) GetGroupAddress() *clusterpb.GroupAddress {
 	return &clusterpb.GroupAddress{Id: r.config.Group, Nodes: r.peers.listNodes()}
-}
-
-// GetPeers is GetGroupAddress without this node.
-func (r *Replica) GetPeers() *clusterpb.GroupAddress {
-	return &clusterpb.GroupAddress{Id: r.config.Group, Nodes: r.peers.listOtherNodes()}
 }
 
 // NewNotLeaderError returns the refusal that sends a caller to the leader.

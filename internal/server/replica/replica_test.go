@@ -15,9 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/bulk"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
 )
@@ -44,7 +47,7 @@ func newTestReplica(t *testing.T, members []*clusterpb.Member) (*Replica, *vfs.M
 	t.Helper()
 	fs, logger := vfs.NewCrashableMem(), slog.New(slog.NewTextHandler(t.Output(), nil))
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40})
-	area, err := staging.Open(fs, "/data/staging")
+	area, err := staging.Open(durablefs.Adapt(fs), "/data/staging")
 	requireNoError(t, err)
 	engine := partition.NewEngine(partition.EngineConfig{FS: fs, Logger: logger})
 	t.Cleanup(engine.Close)
@@ -130,8 +133,7 @@ func TestVoterThatLacksOnlyIncomingPartitionCanLead(t *testing.T) {
 			BeginIncoming: &clusterpb.BeginIncoming{MoveId: incomingID, Partition: "incoming"},
 		}},
 	} {
-		_, err := r.catalog.Apply(uint64(index+2), command)
-		requireNoError(t, err)
+		applyCommand(t, r, uint64(index+2), command)
 	}
 	canLead := func(isCatalogCurrent bool, laggingID uint64) bool {
 		status := &clusterpb.ReplicaStatus{ReplicaId: getTestReplicaID(2), LaggingStoreIds: []uint64{laggingID}}
@@ -269,4 +271,32 @@ func TestRestartKeepsMembershipAndAcknowledgedStatesPastTheSnapshot(t *testing.T
 	if acknowledged := restarted.GetStatus().AcknowledgedStates[members[2].ReplicaId]; acknowledged.GetTerm() != 7 {
 		t.Errorf("the acknowledged state of the newest member is %v; expected term 7", acknowledged)
 	}
+}
+
+// applyCommand applies command outside the Raft loop, and requires that the catalog accepts it.
+func applyCommand(t *testing.T, r *Replica, index uint64, command *clusterpb.Command) {
+	t.Helper()
+	r.moves.Apply(move.Entry{Index: index, Command: command, Done: func(_ move.Result, err error) {
+		requireNoError(t, err)
+	}})
+}
+
+// copyCatalog returns a copy of the replica's catalog.
+func copyCatalog(t *testing.T, r *Replica) (copied *catalog.Catalog) {
+	t.Helper()
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		encoded, err := current.Encode()
+		requireNoError(t, err)
+		copied, err = catalog.Decode(encoded)
+		requireNoError(t, err)
+	})
+	return copied
+}
+
+// replaceMoves makes a change of r.config take effect in the stores. The catalog must not have any yet.
+func replaceMoves(t *testing.T, r *Replica) {
+	t.Helper()
+	current := copyCatalog(t, r)
+	r.moves = move.New(r.newMoveConfig())
+	r.moves.Restore(current, r.appliedIndex)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // errRestoreAccepted means that an operator has accepted a restore of the group since the replica was opened.
@@ -41,7 +42,7 @@ func (r *Replica) adoptRestore() error {
 	return ErrReopen
 }
 
-// isRestoringLocked reports whether the catalog can still own partitions at stale epochs. It requires catalogMutex.
-func (r *Replica) isRestoringLocked() bool {
-	return r.catalog.GetRestoreCount() < r.peers.restoreCount
+// isRestoring reports whether current can still own partitions at stale epochs.
+func (r *Replica) isRestoring(current *catalog.Catalog) bool {
+	return current.GetRestoreCount() < r.peers.restoreCount
 }

@@ -97,7 +97,8 @@ func (s *steppedLoop) reverseMove() {
 	} {
 		s.applyCommand(command, 2, 2)
 	}
-	if owned, err := s.catalog.ResolveRead(testPartition); err != nil || owned.StoreID != testStoreID {
+	if owned, err := copyCatalog(s.t, s.Replica).ResolveRead(testPartition); err != nil ||
+		owned.StoreID != testStoreID {
 		s.t.Fatalf("the ownership is %+v with error %v; expected store %d", owned, err, testStoreID)
 	}
 }

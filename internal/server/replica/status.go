@@ -15,10 +15,10 @@ import (
 
 // GetStatus returns what the replica tells its peers.
 func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
-	r.catalogMutex.RLock()
-	members, appliedIndex := r.catalog.GetMembers(), r.appliedIndex
-	r.catalogMutex.RUnlock()
-	metadata, copies, disk := r.peers.getMetadata(), r.copies.GetStatus(appliedIndex), r.disk.Load()
+	r.appliedMutex.RLock()
+	members, appliedIndex := r.GetMembers(), r.appliedIndex
+	r.appliedMutex.RUnlock()
+	metadata, copies, disk := r.peers.getMetadata(), r.moves.GetStatus(appliedIndex), r.disk.Load()
 	files := r.config.Bulk.GetCounters()
 	status := &clusterpb.ReplicaStatus{
 		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId,
@@ -31,7 +31,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
 			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
 			ReservedDiskBytes: disk.reservedBytes, FileSystemId: disk.fileSystemID,
-			StagingBytes: copies.StagingBytes, ReceivedMoveBytes: files.ReceivedMoveBytes,
+			StagingBytes: r.config.Staging.GetSizeBytes(), ReceivedMoveBytes: files.ReceivedMoveBytes,
 			ReceivedRepairBytes: files.ReceivedRepairBytes,
 		},
 	}
@@ -57,7 +57,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 // isCaughtUp reports whether member's replica is live, near the end of the log and lacks no store.
 func (r *Replica) isCaughtUp(member *clusterpb.Member) bool {
 	if member.NodeId == r.config.NodeID {
-		return len(r.copies.GetStatus(0).LaggingIDs) == 0
+		return len(r.moves.GetStatus(0).LaggingIDs) == 0
 	}
 	return r.peers.getStatus(member) != nil && r.peers.getPeer(member.NodeId).isCaughtUp
 }
@@ -95,8 +95,8 @@ func (r *Replica) describeMembers(own *clusterpb.ReplicaStatus) []*bulkmoverpb.N
 // IsCatalogCurrent reports whether the catalog has reached a recent index of a live leader.
 func (r *Replica) IsCatalogCurrent() bool {
 	leader := r.GetLeadership()
-	r.catalogMutex.RLock()
-	defer r.catalogMutex.RUnlock()
+	r.appliedMutex.RLock()
+	defer r.appliedMutex.RUnlock()
 	if leader.IsLeader {
 		return r.appliedTerm == leader.Term
 	}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 const (
@@ -32,14 +33,15 @@ type truncationPoint struct {
 	capturedAt   time.Time
 }
 
-func (r *Replica) captureTruncationPoint() (truncationPoint, error) {
-	r.catalogMutex.RLock()
-	defer r.catalogMutex.RUnlock()
-	snapshot, err := newSnapshot(r.catalog, r.appliedIndex, r.appliedTerm)
-	return truncationPoint{
-		index: r.appliedIndex, snapshot: snapshot, lastIndexes: r.catalog.GetLastIndexes(),
-		appliedBytes: r.appliedBytes, capturedAt: time.Now(),
-	}, err
+func (r *Replica) captureTruncationPoint() (point truncationPoint, err error) {
+	r.appliedMutex.RLock()
+	defer r.appliedMutex.RUnlock()
+	point = truncationPoint{index: r.appliedIndex, appliedBytes: r.appliedBytes, capturedAt: time.Now()}
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		point.lastIndexes = current.GetLastIndexes()
+		point.snapshot, err = newSnapshot(current, r.appliedIndex, r.appliedTerm)
+	})
+	return point, err
 }
 
 // truncator flushes the stores at intervals, and truncates the log behind them.
@@ -110,7 +112,7 @@ func (t *truncator) truncateLog() error {
 			return err
 		}
 		r.truncatedIndex.Store(oldest.index)
-		r.copies.SkipTruncatedCommands(oldest.lastIndexes)
+		r.moves.SkipTruncatedCommands(oldest.lastIndexes)
 	}
 	return nil
 }
@@ -130,9 +132,9 @@ func (t *truncator) selectPersistent(blockingIDs []uint64, now time.Time) (ids [
 
 func (t *truncator) captureIfDue() error {
 	r := t.replica
-	r.catalogMutex.RLock()
+	r.appliedMutex.RLock()
 	newBytes := r.appliedBytes - t.latest.appliedBytes
-	r.catalogMutex.RUnlock()
+	r.appliedMutex.RUnlock()
 	interval := captureInterval
 	// The leader refuses writes at its own cap, and may need this replica's flush to truncate.
 	peerLogBytes := max(r.peerLogBytes.Load(), r.peers.getLogBytes(r.GetLeadership().NodeID))

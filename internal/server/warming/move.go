@@ -9,6 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/mover"
 )
 
 const (
@@ -19,14 +20,6 @@ const (
 	copyRefreshInterval = 2 * recentPeriod
 	refreshDivisor      = 4
 )
-
-// IncomingCopy is a destination replica's copy of a moving partition.
-type IncomingCopy struct {
-	Address clusterpb.PeerAddress
-	StoreID uint64
-	// Coverage is the key ranges that have arrived. It must not be modified.
-	Coverage keyrange.Set
-}
 
 // Move warms each range of a moving partition soon after it arrives, so little is left for the cutover to wait
 // for. One goroutine at a time may use it.
@@ -43,7 +36,7 @@ func (s *Sender) NewMove(partition string) *Move { return &Move{sender: s, parti
 
 // SetCopy starts to warm incoming until ctx ends, and stops warming any other copy. incoming may be nil. It does
 // not block.
-func (m *Move) SetCopy(ctx context.Context, incoming *IncomingCopy) {
+func (m *Move) SetCopy(ctx context.Context, incoming *mover.IncomingCopy) {
 	if m.target != nil &&
 		(incoming == nil || incoming.Address != m.target.address || incoming.StoreID != m.target.storeID) {
 		m.target.stop()

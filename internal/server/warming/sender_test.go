@@ -14,6 +14,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/mover"
 )
 
 var testAddress = clusterpb.NewPeerAddress(2, 7, "node7.example.com:7001")
@@ -137,7 +138,7 @@ func TestAReadExpiresUnlessItIsRepeated(t *testing.T) {
 }
 
 func setCoverage(t *testing.T, move *Move, storeID uint64, coverage keyrange.Set) {
-	move.SetCopy(t.Context(), &IncomingCopy{Address: testAddress, StoreID: storeID, Coverage: coverage})
+	move.SetCopy(t.Context(), &mover.IncomingCopy{Address: testAddress, StoreID: storeID, Coverage: coverage})
 	synctest.Wait()
 }
 

@@ -1,38 +1,30 @@
-// Package durablefs has directory operations whose effect survives power loss once they return.
+// Package durablefs has operations on Pebble's file system whose effect survives power loss once they return.
 package durablefs
 
 import (
-	"errors"
-	"fmt"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 )
 
-// SyncDirectory makes the creations, renames and removals in directory durable.
+// Adapt returns fs with the interface that staging takes.
+func Adapt(fs vfs.FS) filesystem.FS { return adapter{fs} }
+
+type adapter struct{ vfs.FS }
+
+func (a adapter) Create(name string) (filesystem.File, error)  { return a.FS.Create(name, "staging") }
+func (a adapter) Open(name string) (filesystem.File, error)    { return a.FS.Open(name) }
+func (a adapter) OpenDir(name string) (filesystem.File, error) { return a.FS.OpenDir(name) }
+func (a adapter) Stat(name string) (os.FileInfo, error)        { return a.FS.Stat(name) }
+
+// SyncDirectory is filesystem.SyncDirectory.
 func SyncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return fmt.Errorf("open directory %s: %w", directory, err)
-	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("sync directory %s: %w", directory, err)
-	}
-	return nil
+	return filesystem.SyncDirectory(Adapt(fs), directory)
 }
 
-// CreateDirectory durably creates directory and its missing ancestors. It syncs the parent even if
-// directory exists, because its creator may have crashed before doing so.
+// CreateDirectory is filesystem.CreateDirectory.
 func CreateDirectory(fs vfs.FS, directory string) error {
-	directory = fs.PathJoin(directory) // removes a trailing separator
-	parent := fs.PathDir(directory)
-	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != directory {
-		if err := CreateDirectory(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(directory, 0o755); err != nil {
-		return fmt.Errorf("create directory %s: %w", directory, err)
-	}
-	return SyncDirectory(fs, parent)
+	return filesystem.CreateDirectory(Adapt(fs), directory)
 }

@@ -238,7 +238,8 @@ func measureOverwrites(b *testing.B, store *testStore, keys [][]byte, hasIDs boo
 		for index := range writes {
 			put := &bulkmoverpb.Mutation{Key: keys[random.IntN(len(keys))], Value: generateBytes(random, 44)}
 			writes[index] = IndexedWrite{
-				store.getIndex() + 1 + uint64(index), &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{put}},
+				Index: store.getIndex() + 1 + uint64(index),
+				Write: &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{put}},
 			}
 			if write, table := writes[index].Write, store.GetState().Summary.Results; hasIDs {
 				// The position lags by the writes that a busy client has in flight.

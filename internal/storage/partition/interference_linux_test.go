@@ -19,6 +19,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 	"github.com/porchester-graph/bulkmover/move/pacing"
@@ -122,7 +123,7 @@ func BenchmarkLogSyncsDuringBulkWrites(b *testing.B) {
 	for mode, options := range map[string][]staging.Option{"direct": nil, "buffered": {staging.WithBufferedWrites()}} {
 		for _, bytesPerSecond := range []uint64{200e6, 10e9} {
 			runWithCommits(fmt.Sprintf("staging/%s/limit=%dMB", mode, bytesPerSecond/1e6), func(b *testing.B) {
-				area, err := staging.Open(disk, b.TempDir(), options...)
+				area, err := staging.Open(durablefs.Adapt(disk), b.TempDir(), options...)
 				requireNoError(b, err)
 				stageRepeatedly(b, area, newFixedPacer(bytesPerSecond))
 			})

@@ -15,11 +15,8 @@ func (s *Store) ApplyCommand(index uint64, command *clusterpb.Command, path move
 	case *clusterpb.Command_Ingest:
 		return s.ApplyTransfer(index, kind.Ingest.Transfer, path)
 	default:
-		return s.runMutation(func(state *clusterpb.StoreState) error {
-			if err := storemachine.ApplyStateCommand(state, index, command); err != nil {
-				return err
-			}
-			return s.commitState(state)
+		return s.UpdateState(func(state *clusterpb.StoreState) error {
+			return storemachine.ApplyStateCommand(state, index, command)
 		})
 	}
 }
@@ -34,30 +31,43 @@ func (s *Store) Advance(index uint64) error {
 	return s.ApplyCommand(index, &clusterpb.Command{Kind: &clusterpb.Command_VerifyPartition{}}, nil)
 }
 
-// BeginRepair starts a repair whose changes begin after changesThrough. The store keeps its records
-// and coverage, and applies no log entry until FinishRepair.
-func (s *Store) BeginRepair(changesThrough uint64) error {
+// FinishRepair ends the repair at the peer's state, and is durable on return.
+func (s *Store) FinishRepair(peer *clusterpb.StoreState) error {
+	err := s.UpdateState(func(state *clusterpb.StoreState) error { return storemachine.FinishRepair(state, peer) })
+	if err != nil {
+		return err
+	}
+	return s.Flush()
+}
+
+// UpdateState implements move.Store.
+func (s *Store) UpdateState(update func(state *clusterpb.StoreState) error) error {
 	return s.runMutation(func(state *clusterpb.StoreState) error {
-		storemachine.BeginRepair(state, changesThrough)
-		return s.commitState(state)
+		if err := update(state); err != nil {
+			return err
+		}
+		batch, previous := s.database.NewBatch(), storemachine.CopyState(s.GetState())
+		defer batch.Close()
+		err := raiseChangeIndexFloor(batch, previous, state.ChangeIndexFloor, state.ChangeIndexTrimmedBytes)
+		if err != nil {
+			return err
+		}
+		return s.commitBatch(batch, state)
 	})
 }
 
-// FinishRepair ends the repair at the peer's state, and is durable on return. The change index
-// restarts at the peer's applied index, because a repair does not record the keys that it writes.
-func (s *Store) FinishRepair(peer *clusterpb.StoreState) error {
-	return s.runMutation(func(state *clusterpb.StoreState) error {
-		if err := storemachine.FinishRepair(state, peer); err != nil {
-			return err
-		}
-		batch := s.database.NewBatch()
-		defer batch.Close()
-		if err := raiseChangeIndexFloor(batch, state, state.AppliedIndex, state.ChangeIndexAddedBytes); err != nil {
-			return err
-		}
-		if err := s.commitBatch(batch, state); err != nil {
-			return err
-		}
-		return s.flushDatabase()
-	})
+// FillReport implements move.Store.
+func (s *Store) FillReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
+	report.StoredBytes, report.HasDamagedTable = s.GetStoredBytes(), s.GetDamagedTableCount() > 0
+	if !report.HasDamagedTable {
+		report.ReadBackIndex = s.GetScrubProgress().Completed.StartIndex
+	}
+	if report.State == nil {
+		return
+	}
+	report.WrittenBytesPerSecond, report.ChangeIndexLimitBytes = s.GetWriteRate(), s.GetRetainedChangeIndexLimit()
+	if request.GetChangesAfter() != 0 {
+		// A store that cannot be read lists no changes. It has recorded the damage itself, and is repaired.
+		report.ChangeBacklog, _ = s.MeasureChangeBacklog(request.ChangesAfter, request.EstimateWrittenBytes)
+	}
 }

@@ -41,7 +41,8 @@ func (s *testStore) writeBatch(random *rand.Rand) []IndexedWrite {
 	for range 1 + random.IntN(8) {
 		index += 1 + random.Uint64N(3)
 		write := generateWrite(random, s.model)
-		writes, expected = append(writes, IndexedWrite{index, write}), append(expected, s.model.applyWrite(write))
+		writes, expected = append(writes, IndexedWrite{Index: index, Write: write}), append(expected,
+			s.model.applyWrite(write))
 	}
 	results, err := s.ApplyWrites(writes)
 	requireNoError(s.t, err)

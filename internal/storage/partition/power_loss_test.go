@@ -19,6 +19,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/staging"
@@ -37,7 +38,7 @@ func openTestNode(t *testing.T, fs vfs.FS) *testNode {
 	log, err := raftlog.Open(fs, "/log")
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = log.Close() })
-	area, err := staging.Open(fs, "/staging")
+	area, err := staging.Open(durablefs.Adapt(fs), "/staging")
 	requireNoError(t, err)
 	return &testNode{testStore: openTestStore(t, fs), log: log, area: area}
 }
@@ -78,7 +79,7 @@ func (n *testNode) applyCommand(index uint64, command *clusterpb.Command) {
 	case *clusterpb.Command_Ingest:
 		err = n.ApplyTransfer(index, kind.Ingest.Transfer, n.getStagedPath)
 	default:
-		_, err = n.ApplyWrites([]IndexedWrite{{index, command.GetWrite()}})
+		_, err = n.ApplyWrites([]IndexedWrite{{Index: index, Write: command.GetWrite()}})
 	}
 	requireNoError(n.t, err)
 }
@@ -332,7 +333,8 @@ func TestPowerLossDuringRepair(t *testing.T) {
 			requireNoError(t, node.BeginRepair(node.getIndex()))
 			for _, keyRange := range []*clusterpb.KeyRange{newRange("m", ""), newRange("", "m")} {
 				run.applyRepair(peer.exportChunk(keyRange, 1<<20))
-				peer.write(append(generateMutations(random), newPut("large", generateBytes(random, move.MaxInlineBytes)))...)
+				peer.write(append(generateMutations(random),
+					newPut("large", generateBytes(random, move.MaxInlineBytes)))...)
 				run.applyRepair(peer.exportChanges(node.GetState().Repair.ChangesThrough, 0, 1<<20))
 			}
 			requireNoError(t, node.FinishRepair(peer.GetState()))

@@ -25,36 +25,21 @@ import (
 // ingestFilePrefix begins the names of the temporary inputs of an ingest in the store's directory.
 const ingestFilePrefix = "ingest-"
 
-// ListNeededFiles returns the staged files that applying transfer now would open.
-func (s *Store) ListNeededFiles(transfer *clusterpb.Transfer) []*clusterpb.File {
-	return storemachine.ListNeededFiles(s.GetState(), transfer)
-}
-
-// ApplyTransfer applies the log entry at index: the chunks and the change batch of transfer that
-// the move's checkpoint accepts. Rejected parts are no-ops.
+// ApplyTransfer implements move.Store. A store under repair cannot restore a key range, so a damaged table then
+// gives ErrDamaged.
 //
 // A missing or damaged file gives a *move.FileError and changes nothing. A change batch is verified in
 // full. Of a chunk only the size, the table structure and the key bounds are checked, because
 // staging has verified its checksum.
 func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path move.PathFunc) error {
-	return s.runMutation(func(state *clusterpb.StoreState) error {
-		if err := storemachine.CheckNextIndex(state, index); err != nil {
+	isRepair := s.GetState().Repair != nil && index == s.GetState().AppliedIndex
+	err := s.runMutation(func(state *clusterpb.StoreState) error {
+		if err := storemachine.CheckNextIndex(state, index); err != nil && !isRepair {
 			return err
 		}
 		return s.applyTransfer(state, index, transfer, path)
 	})
-}
-
-// ApplyRepair is ApplyTransfer for the repair's checkpoint. The applied index does not change. A store under repair
-// cannot restore a key range, so a damaged table gives ErrDamaged.
-func (s *Store) ApplyRepair(transfer *clusterpb.Transfer, path move.PathFunc) error {
-	err := s.runMutation(func(state *clusterpb.StoreState) error {
-		if state.Repair == nil {
-			return storemachine.ErrNoRepair
-		}
-		return s.applyTransfer(state, state.AppliedIndex, transfer, path)
-	})
-	if errors.Is(err, ErrRangeDamaged) {
+	if isRepair && errors.Is(err, ErrRangeDamaged) {
 		return s.classifyError(fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
 	return err

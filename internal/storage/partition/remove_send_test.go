@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 	"github.com/porchester-graph/bulkmover/move/staging"
 )
 
@@ -25,9 +26,9 @@ func TestReceiverRejectsFileThatRemoveTruncatedDuringItsSend(t *testing.T) {
 		return area.Stage(t.Context(), storeID, file,
 			func() (io.ReadCloser, error) { return io.NopCloser(input), nil }, unpaced)
 	}
-	sender, err := staging.Open(vfs.Default, t.TempDir())
+	sender, err := staging.Open(filesystem.System, t.TempDir())
 	requireNoError(t, err)
-	receiver, err := staging.Open(vfs.Default, t.TempDir())
+	receiver, err := staging.Open(filesystem.System, t.TempDir())
 	requireNoError(t, err)
 	storeDirectory := t.TempDir()
 	requireNoError(t, stageFile(sender, bytes.NewReader(content)))

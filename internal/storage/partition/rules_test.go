@@ -51,8 +51,8 @@ func TestAppliedIndexesAreRefused(t *testing.T) {
 	store := newSource(t)
 	store.write(newPut("a", nil))
 	state, write := store.GetState(), &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{newPut("b", nil)}}
-	_, repeatedErr := store.ApplyWrites([]IndexedWrite{{2, write}})
-	_, descendingErr := store.ApplyWrites([]IndexedWrite{{4, write}, {3, write}})
+	_, repeatedErr := store.ApplyWrites([]IndexedWrite{{Index: 2, Write: write}})
+	_, descendingErr := store.ApplyWrites([]IndexedWrite{{Index: 4, Write: write}, {Index: 3, Write: write}})
 	for position, err := range []error{
 		repeatedErr, descendingErr, store.Advance(2), store.BeginMove(1, 0), store.Create(3),
 		store.ApplyTransfer(2, nil, getStagedPath),
@@ -122,7 +122,7 @@ func TestExportRequiresCoverage(t *testing.T) {
 	destination.receive(source.exportChunk(newRange("", "m"), 1<<20))
 	requireNoError(t, destination.tryExportChunk(newRange("", "m")))
 	requireError(t, destination.tryExportChunk(newRange("", "n")), storemachine.ErrNotCovered)
-	_, err := destination.ApplyWrites([]IndexedWrite{{9, &clusterpb.Write{}}})
+	_, err := destination.ApplyWrites([]IndexedWrite{{Index: 9, Write: &clusterpb.Write{}}})
 	requireError(t, err, storemachine.ErrNotCovered)
 }
 

@@ -86,7 +86,7 @@ func BenchmarkThousandStores(b *testing.B) {
 				write := &clusterpb.Write{
 					Mutations: []*bulkmoverpb.Mutation{newPut(formatKey(keyIndex), generateBytes(random, 10_000))},
 				}
-				_, err = store.ApplyWrites([]IndexedWrite{{store.GetState().AppliedIndex + 1, write}})
+				_, err = store.ApplyWrites([]IndexedWrite{{Index: store.GetState().AppliedIndex + 1, Write: write}})
 			}
 			return err
 		})

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -92,7 +92,7 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 	if err != nil {
 		return fmt.Errorf("%w: %w", errCheckInterrupted, err)
 	}
-	_ = durablefs.SetDirectIO(file, true) // It fails on a file system in memory, which has no disk to read.
+	_ = filesystem.SetDirectIO(file, true) // It fails on a file system in memory, which has no disk to read.
 	input := tableInput{
 		&directReader{ctx: ctx, pacer: pacer, file: file, sizeBytes: info.Size(), window: window[:0]},
 		info.Size(),

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -34,6 +35,15 @@ func (s *Store) NewView() (*View, error) { return s.newView(false) }
 // An export from it defers the store's compactions.
 func (s *Store) NewExportView() (*View, error) {
 	return s.newView(true)
+}
+
+// OpenView implements move.Store.
+func (s *Store) OpenView() (move.View, error) {
+	view, err := s.NewExportView()
+	if err != nil {
+		return nil, err
+	}
+	return view, nil
 }
 
 func (s *Store) newView(hasSnapshot bool) (*View, error) {

@@ -7,15 +7,13 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // IndexedWrite is a client write with its log index.
-type IndexedWrite struct {
-	Index uint64
-	Write *clusterpb.Write
-}
+type IndexedWrite = move.IndexedWrite
 
 // WriteResult is the outcome of a write.
 type WriteResult = storemachine.WriteResult

@@ -24,6 +24,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
 	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/staging"
 )
@@ -182,7 +183,7 @@ func (d *Directory) replayStore(ctx context.Context, storeID uint64, store *part
 	if err != nil {
 		return err
 	}
-	area, err := staging.Open(vfs.Default, filepath.Dir(stagedDirectory))
+	area, err := staging.Open(filesystem.System, filepath.Dir(stagedDirectory))
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
 
 // permittedRoles has one method of each service, and a second of Admin, whose reads need a lower role.
@@ -124,7 +125,7 @@ func (c *testCluster) callMethod(t *testing.T, connection *grpc.ClientConn, meth
 	ctx, cancel := context.WithCancel(newStepContext(t))
 	defer cancel()
 	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method,
-		grpc.PerRPCCredentials(target))
+		grpc.PerRPCCredentials(grpcpeer.CallTarget(target)))
 	if err != nil {
 		return false, err
 	}

@@ -6,8 +6,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/replica"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -15,12 +15,12 @@ import (
 // startDigestComparison schedules the proposals of SampleDigests and the comparisons, at a real replica's intervals.
 func (n *node) startDigestComparison() {
 	command := &clusterpb.Command{Kind: &clusterpb.Command_SampleDigests{SampleDigests: &clusterpb.SampleDigests{}}}
-	n.runPeriodically(replica.DigestSampleInterval, func() {
+	n.runPeriodically(move.DigestSampleInterval, func() {
 		if n.isLeader() {
 			n.proposeCommand(command, func(proto.Message, error) {})
 		}
 	})
-	n.runPeriodically(replica.DigestComparisonInterval, func() {
+	n.runPeriodically(move.DigestComparisonInterval, func() {
 		for _, id := range listKeys(n.copies) {
 			n.copies[id].compareSample()
 		}
@@ -44,9 +44,10 @@ func (c *storeCopy) compareSample() {
 			others = append(others, peer.copies[c.id].machine.GetSample())
 		}
 	}
-	if own := c.machine.GetSample(); own != nil && slices.ContainsFunc(others, func(other *clusterpb.DigestSample) bool {
-		return other.GetAppliedIndex() == own.AppliedIndex
-	}) {
+	if own := c.machine.GetSample(); own != nil &&
+		slices.ContainsFunc(others, func(other *clusterpb.DigestSample) bool {
+			return other.GetAppliedIndex() == own.AppliedIndex
+		}) {
 		c.node.counts["samples compared"]++
 	}
 	switch c.machine.CompareSample(others, catalog.CountVoters(c.node.members)) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/replica"
+	"github.com/porchester-graph/bulkmover/move"
 )
 
 const (
@@ -14,7 +14,7 @@ const (
 	// coldKey is large, so the workload never overwrites it.
 	coldKey = 0
 	// maxDetectionDelay is the bound in the guarantees.
-	maxDetectionDelay = replica.DigestSampleInterval + replica.DigestComparisonInterval + 100*time.Millisecond
+	maxDetectionDelay = move.DigestSampleInterval + move.DigestComparisonInterval + 100*time.Millisecond
 )
 
 // The oracle fails the run if any read returns the corrupted record.
@@ -52,7 +52,8 @@ func TestDivergentReplicaIsRepairedUnderWrites(t *testing.T) {
 		runScenario(t, newConfig(seed, 4), 5*time.Millisecond, func(s *simulation) {
 			s.runFor(s.drawDuration(time.Second, 10*time.Second))
 			model := s.models[0]
-			divergent, id := drawElement(s.random, model.owner.nodes...), model.owner.reference.GetPartition(model.name).StoreId
+			divergent, id := drawElement(s.random, model.owner.nodes...),
+				model.owner.reference.GetPartition(model.name).StoreId
 			// Reads are wrong until the divergence is found, so the oracle checks only the later ones.
 			divergent.stores[id].corruptRecord(coldKey)
 			divergent.stores[id].isReadUnchecked = true

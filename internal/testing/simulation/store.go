@@ -96,7 +96,9 @@ func (s *store) getKeyBounds(keyRange *clusterpb.KeyRange) (start, end int) {
 }
 
 // updateSummary applies partition.AddRecord or RemoveRecord, and replaces the size by the modelled one.
-func (s *store) updateSummary(summary *clusterpb.Summary, changed record, update func(*clusterpb.Summary, []byte, []byte)) {
+func (s *store) updateSummary(
+	summary *clusterpb.Summary, changed record, update func(*clusterpb.Summary, []byte, []byte),
+) {
 	if changed.value != 0 {
 		keyCount, logicalBytes := summary.KeyCount, summary.LogicalBytes
 		update(summary, encodeKey(changed.key), encodeValue(changed.value))
@@ -202,7 +204,8 @@ func (s *store) writeRecords(records []record) {
 	}
 	s.changeIndex = append(s.changeIndex, changeRecord{state.AppliedIndex, keys})
 	// The size is the same fraction of the real limit, and none of it counts as trimmed.
-	state.ChangeIndexAddedBytes = partition.RetainedChangeIndexBytes * uint64(len(s.changeIndex)) / uint64(s.retainedChangeIndexLimit)
+	state.ChangeIndexAddedBytes = partition.RetainedChangeIndexBytes * uint64(len(s.changeIndex)) / uint64(
+		s.retainedChangeIndexLimit)
 }
 
 // applyTransfer leaves the store durable if it has ingested a chunk.
@@ -247,7 +250,7 @@ func (s *store) finishRepair(peer *clusterpb.StoreState) error {
 	}
 	s.requireAccepted(err)
 	s.isCorrupted = false
-	state.ChangeIndexFloor, state.ChangeIndexAddedBytes, s.changeIndex = state.AppliedIndex, 0, nil
+	state.ChangeIndexAddedBytes, state.ChangeIndexTrimmedBytes, s.changeIndex = 0, 0, nil
 	s.flush()
 	return nil
 }

@@ -1,35 +1,34 @@
-package storecopy
+package move
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
-	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
-const (
-	errorBackoff        = 250 * time.Millisecond
-	minFreeBytesForOpen = 1 << 20
-)
+const errorBackoff = 250 * time.Millisecond
 
-// StoreReplica is this node's replica of one store. Comments call it a copy, to tell it from the Raft replica.
+// StoreReplica is one member's replica of one store. Comments call it a copy, to tell it from the Replica.
+//
+// Each copy applies its own queue on its own goroutine, so one that waits for a file, is under repair or fails
+// delays no other. Such a copy is lagging: it serves nothing, and is not counted as durable. Package storemachine
+// decides each step, and the copy performs it.
 type StoreReplica struct {
-	set    *Set
-	id     uint64
-	logger *slog.Logger
+	replica *Replica
+	id      uint64
+	logger  *slog.Logger
 
-	// ctx ends when the store is removed or the set is closed; stopped is closed once run returns.
+	// ctx ends when the store is removed or the replica is closed; stopped is closed once run returns.
 	ctx     context.Context
 	cancel  context.CancelFunc
 	stopped chan struct{}
@@ -39,7 +38,7 @@ type StoreReplica struct {
 
 	// store is nil until it is opened, and if it cannot be. Only run's goroutine and the repair that
 	// it waits for replace or mutate it.
-	store     atomic.Pointer[partition.Store]
+	store     atomic.Pointer[Store]
 	isDamaged atomic.Bool
 	// usable is non-nil while the store is exact at its applied index and follows the log. A repair sets it to nil,
 	// and then to a new pointer. So if a read finds the same pointer before and after, no repair overlapped it.
@@ -49,20 +48,31 @@ type StoreReplica struct {
 	isFailing atomic.Bool
 	// isDisputed mirrors the machine's IsDisputed.
 	isDisputed atomic.Bool
-	// pendingTask is nil unless runTask is waiting for run's goroutine.
+	// pendingTask is nil unless RunTask is waiting for run's goroutine.
 	pendingTask atomic.Pointer[task]
 
 	mutex sync.Mutex
 	// machine decides every step. Only withMachine uses it.
 	machine *storemachine.Machine
 	// snapshots holds the views that VerifyPartition commands took, by index.
-	snapshots map[uint64]*partition.View
+	snapshots map[uint64]View
 }
 
-type usablePeriod struct{ store *partition.Store }
+type usablePeriod struct{ store Store }
+
+// GetID returns the store's ID.
+func (c *StoreReplica) GetID() uint64 { return c.id }
+
+// getOpenStore returns the store, which may be under repair, or nil.
+func (c *StoreReplica) getOpenStore() Store {
+	if store := c.store.Load(); store != nil {
+		return *store
+	}
+	return nil
+}
 
 // GetStore returns the store if it is usable, and otherwise nil. It can be behind the catalog.
-func (c *StoreReplica) GetStore() *partition.Store {
+func (c *StoreReplica) GetStore() Store {
 	if c == nil {
 		return nil
 	}
@@ -77,42 +87,40 @@ func (c *StoreReplica) IsLagging() bool {
 	return c.isRepairing.Load() || c.isWaitingForFile.Load() || c.isFailing.Load() || c.isDisputed.Load()
 }
 
-// FillReport sets the fields of report that describe the copy.
-func (c *StoreReplica) FillReport(report *clusterpb.StoreReport) {
-	report.WaitingForFile = c.isWaitingForFile.Load()
-	store := c.store.Load()
+// IsDisputed reports whether another replica has another digest, and no majority confirms this one.
+func (c *StoreReplica) IsDisputed() bool { return c.isDisputed.Load() }
+
+// FillReport sets the fields of report that describe the copy. The copy and request may be nil.
+func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
+	if c == nil {
+		return
+	}
+	report.WaitingForFile, report.IsDisputed = c.isWaitingForFile.Load(), c.isDisputed.Load()
+	store := c.getOpenStore()
 	if store == nil {
 		return
 	}
 	state := store.GetState()
-	report.CopiedBytes, report.StoredBytes = state.Summary.GetLogicalBytes(), store.GetStoredBytes()
-	report.HasFullCoverage, report.IsDisputed = keyrange.IsFull(state.Coverage), c.isDisputed.Load()
-	if report.HasDamagedTable = store.GetDamagedTableCount() > 0; report.HasDamagedTable {
-		// A copy that the damage stops waits for the file that replaces the table.
-		report.WaitingForFile = report.WaitingForFile || c.isFailing.Load()
-	} else {
-		report.ReadBackIndex = store.GetScrubProgress().Completed.StartIndex
-	}
+	report.CopiedBytes, report.HasFullCoverage = state.Summary.GetLogicalBytes(), keyrange.IsFull(state.Coverage)
 	if c.GetStore() == store && state.Repair == nil && state.AppliedIndex > 0 {
-		report.State, report.WrittenBytesPerSecond = state, store.GetWriteRate()
+		report.State = state
 	}
+	store.FillReport(request, report)
+	// A copy that the damage stops waits for the file that replaces the table.
+	report.WaitingForFile = report.WaitingForFile || report.HasDamagedTable && c.isFailing.Load()
 }
 
-func (c *StoreReplica) hasApplied(index uint64) bool {
+// HasApplied reports whether the copy is usable and has applied index.
+func (c *StoreReplica) HasApplied(index uint64) bool {
 	store := c.GetStore()
 	return store != nil && store.GetState().AppliedIndex >= index
-}
-
-// WaitForChange returns when the copy has applied index, is removed, or ctx ends.
-func (c *StoreReplica) WaitForChange(ctx context.Context, index uint64) error {
-	return c.changed.WaitUntil(ctx, func() bool { return c.hasApplied(index) || c.ctx.Err() != nil })
 }
 
 // waitForIndex returns the usable period in which the copy has applied index. It refuses once the
 // copy is lagging or removed.
 func (c *StoreReplica) waitForIndex(ctx context.Context, index uint64) (*usablePeriod, error) {
 	if err := c.changed.WaitUntil(ctx, func() bool {
-		return c.hasApplied(index) || c.IsLagging() || c.ctx.Err() != nil
+		return c.HasApplied(index) || c.IsLagging() || c.ctx.Err() != nil
 	}); err != nil {
 		return nil, err
 	}
@@ -123,26 +131,26 @@ func (c *StoreReplica) waitForIndex(ctx context.Context, index uint64) (*usableP
 }
 
 func (c *StoreReplica) newUnavailableError() error {
-	return bulkmoverpb.NewUnavailable("this replica's copy of store %d is lagging or removed", c.id)
+	return messagepb.NewUnavailable("this replica's copy of store %d is lagging or removed", c.id)
 }
 
 // Read calls read with the store once it has applied index. The caller must discard what it read
 // unless Read returns nil.
-func (c *StoreReplica) Read(ctx context.Context, index uint64, read func(*partition.Store) error) error {
+func (c *StoreReplica) Read(ctx context.Context, index uint64, read func(Store) error) error {
 	if c.isDisputed.Load() {
-		return bulkmoverpb.NewUnavailable("this replica's copy of store %d differs from another replica's", c.id)
+		return messagepb.NewUnavailable("this replica's copy of store %d differs from another replica's", c.id)
 	}
 	return c.useStore(ctx, index, read)
 }
 
 // useStore is Read without the refusal of a disputed copy. It is for exports and flushes, which answer no client.
-func (c *StoreReplica) useStore(ctx context.Context, index uint64, read func(*partition.Store) error) error {
+func (c *StoreReplica) useStore(ctx context.Context, index uint64, read func(Store) error) error {
 	period, err := c.waitForIndex(ctx, index)
 	if err != nil {
 		return err
 	}
 	err = read(period.store)
-	if errors.Is(err, partition.ErrDamaged) || errors.Is(err, partition.ErrRangeDamaged) {
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrRangeDamaged) {
 		notify.Wake(c.wake)
 		return c.newUnavailableError()
 	}
@@ -152,11 +160,11 @@ func (c *StoreReplica) useStore(ctx context.Context, index uint64, read func(*pa
 	return err
 }
 
-// OpenView returns a snapshot for an export, at or past index.
-func (c *StoreReplica) OpenView(ctx context.Context, index uint64) (*partition.View, error) {
-	var view *partition.View
-	err := c.useStore(ctx, index, func(store *partition.Store) (err error) {
-		view, err = store.NewExportView()
+// openView returns a snapshot for an export, at or past index.
+func (c *StoreReplica) openView(ctx context.Context, index uint64) (View, error) {
+	var view View
+	err := c.useStore(ctx, index, func(store Store) (err error) {
+		view, err = store.OpenView()
 		return err
 	})
 	if err != nil && view != nil {
@@ -169,14 +177,14 @@ func (c *StoreReplica) OpenView(ctx context.Context, index uint64) (*partition.V
 // flushThrough makes the copy durable through index, at which its last command was lastIndex. It does
 // nothing if the copy is lagging.
 func (c *StoreReplica) flushThrough(ctx context.Context, index, lastIndex uint64) error {
-	err := c.useStore(ctx, lastIndex, func(store *partition.Store) error {
+	err := c.useStore(ctx, lastIndex, func(store Store) error {
 		if store.GetDurableIndex() >= lastIndex {
 			return nil
 		}
 		return store.Flush()
 	})
 	if err != nil {
-		if bulkmoverpb.GetRefusal(err) != nil {
+		if messagepb.GetRefusal(err) != nil {
 			return nil
 		}
 		return err
@@ -192,7 +200,7 @@ func (c *StoreReplica) run() {
 		switch {
 		case err == nil || c.ctx.Err() != nil:
 			c.isFailing.Store(false)
-		case errors.Is(err, partition.ErrDamaged):
+		case errors.Is(err, ErrDamaged):
 			c.logger.Error("the store is damaged and will be copied again", "error", err)
 			c.isDamaged.Store(true)
 		default:
@@ -212,7 +220,7 @@ func (c *StoreReplica) run() {
 
 // step opens the store, repairs it, applies one batch of commands or waits for one.
 func (c *StoreReplica) step() error {
-	store := c.store.Load()
+	store := c.getOpenStore()
 	if store == nil && !c.isDamaged.Load() {
 		return c.openStore()
 	}
@@ -251,20 +259,15 @@ func (c *StoreReplica) step() error {
 }
 
 func (c *StoreReplica) openStore() error {
-	if err := c.set.openSlots.Acquire(c.ctx, 1); err != nil {
+	if err := c.replica.openSlots.Acquire(c.ctx, 1); err != nil {
 		return err
 	}
-	defer c.set.openSlots.Release(1)
-	// Open writes a manifest, and would wait for the space without a way to cancel it.
-	if usage, err := c.set.config.FS.GetDiskUsage(c.set.config.Directory); err == nil &&
-		usage.AvailBytes < minFreeBytesForOpen {
-		return fmt.Errorf("the disk has %d bytes free; opening a store needs %d", usage.AvailBytes, minFreeBytesForOpen)
-	}
-	store, err := c.set.config.Engine.Open(c.set.getDirectory(c.id))
+	defer c.replica.openSlots.Release(1)
+	store, err := c.replica.config.Storage.OpenStore(c.id)
 	if err == nil {
 		// The log replay decides the limit; until then nothing that a move needs may be trimmed.
 		store.SetRetainChanges(true)
-		c.store.Store(store)
+		c.store.Store(&store)
 	}
 	return err
 }
@@ -272,21 +275,8 @@ func (c *StoreReplica) openStore() error {
 func (c *StoreReplica) closeStore() {
 	c.closeSnapshots()
 	if store := c.store.Swap(nil); store != nil {
-		if err := store.Close(); err != nil {
+		if err := (*store).Close(); err != nil {
 			c.logger.Error("closing the store failed", "error", err)
 		}
-	}
-}
-
-// FillChangeIndexReport sets the fields of report that describe the change index, if the copy is usable.
-func (c *StoreReplica) FillChangeIndexReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
-	store := c.store.Load()
-	if store == nil || report.State == nil {
-		return
-	}
-	report.ChangeIndexLimitBytes = store.GetRetainedChangeIndexLimit()
-	if request.ChangesAfter != 0 {
-		// A store that cannot be read lists no changes. It has recorded the damage itself, and is repaired.
-		report.ChangeBacklog, _ = store.MeasureChangeBacklog(request.ChangesAfter, request.EstimateWrittenBytes)
 	}
 }

@@ -1,4 +1,4 @@
-package storecopy
+package move
 
 import (
 	"sync/atomic"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 func (c *StoreReplica) fetchMissingFile(index uint64, file *clusterpb.File, stagedBytesPerSecond uint64) error {
 	c.isWaitingForFile.Store(true)
 	c.changed.Broadcast()
-	addresses := c.set.group.GetPeers().ListAddresses()
+	addresses := c.replica.GetPeers().ListAddresses()
 	for offset := range addresses {
 		// The first peer varies with the file, which spreads the load.
 		address := addresses[(file.ChecksumLow%uint64(len(addresses))+uint64(offset))%uint64(len(addresses))]
@@ -30,13 +31,14 @@ func (c *StoreReplica) fetchMissingFile(index uint64, file *clusterpb.File, stag
 			StoreId: c.id, File: file, Holder: address.Encode(), Priority: clusterpb.Priority_PRIORITY_REPAIR,
 			MinBytesPerSecond: fetchRateFactor * stagedBytesPerSecond,
 		}
-		if c.set.config.Downloader.StageFile(c.ctx, request, new(atomic.Uint64)) == nil {
+		if c.replica.config.Bulk.StageFile(c.ctx, request, new(atomic.Uint64)) == nil {
 			return nil
 		}
 	}
 	for _, address := range addresses {
 		request := &clusterpb.WatchStoreRequest{StoreId: c.id}
-		report, err := callPeer[*clusterpb.StoreReport](c.ctx, c.set, address, request, peerCallTimeout)
+		report, err := transfer.CallOnce[*clusterpb.StoreReport](c.ctx, c.replica.config.CallPeer,
+			address, request, peerCallTimeout)
 		if err == nil && report.GetState().GetAppliedIndex() >= index {
 			c.dropCommands(index)
 			return nil

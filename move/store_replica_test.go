@@ -1,4 +1,4 @@
-package storecopy
+package move_test
 
 import (
 	"context"
@@ -19,7 +19,9 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
@@ -33,13 +35,19 @@ const (
 )
 
 // isolatedGroup has no peers and no readable log, so a repair starts and never ends.
-type isolatedGroup struct{}
+type isolatedGroup struct{ move.Group }
 
-func (isolatedGroup) GetPeers() *clusterpb.GroupAddress { return &clusterpb.GroupAddress{} }
+func (isolatedGroup) GetGroupAddress() *clusterpb.GroupAddress { return &clusterpb.GroupAddress{} }
 
 func (isolatedGroup) ReadCommand(uint64) (*clusterpb.Command, error) {
 	return nil, errors.New("the log is corrupt")
 }
+
+// storage is a directory on a disk without a limit.
+type storage struct{ partition.Directory }
+
+func (storage) FillDiskReport(*clusterpb.StoreReport)         {}
+func (storage) CheckSpaceForStaging(clusterpb.Priority) error { return nil }
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
@@ -57,18 +65,18 @@ func waitUntil(t *testing.T, condition string, isTrue func() bool) {
 	}
 }
 
-func openSet(t testing.TB, fs vfs.FS, directory string) (set *Set, closeSet func()) {
+func openReplica(t testing.TB, fs vfs.FS, directory string) (replica *move.Replica, closeReplica func()) {
 	t.Helper()
-	area, err := staging.Open(fs, filepath.Join(directory, "staging"))
+	area, err := staging.Open(durablefs.Adapt(fs), filepath.Join(directory, "staging"))
 	requireNoError(t, err)
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	engine := partition.NewEngine(partition.EngineConfig{FS: fs, Logger: logger})
-	set = NewSet(Config{
-		FS: fs, Directory: filepath.Join(directory, "stores"), Engine: engine, Staging: area,
-		Budget: pacing.NewBudget(pacing.Config{Logger: logger}), Logger: logger,
-	}, isolatedGroup{})
-	return set, func() {
-		set.Close()
+	replica = move.New(move.Config{
+		Group: isolatedGroup{}, Staging: area, Budget: pacing.NewBudget(pacing.Config{Logger: logger}), Logger: logger,
+		Storage: storage{partition.Directory{Engine: engine, Path: filepath.Join(directory, "stores")}},
+	})
+	return replica, func() {
+		replica.Close()
 		engine.Close()
 	}
 }
@@ -84,22 +92,22 @@ func newWriteEntry(index uint64) storemachine.Entry {
 func createStore(t *testing.T) string {
 	t.Helper()
 	directory := t.TempDir()
-	set, closeSet := openSet(t, vfs.Default, directory)
-	defer closeSet()
-	set.Enqueue(testStoreID,
+	replica, closeReplica := openReplica(t, vfs.Default, directory)
+	defer closeReplica()
+	replica.Enqueue(testStoreID,
 		storemachine.Entry{Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{}}})
 	for index := uint64(2); index <= testLastIndex; index++ {
-		set.Enqueue(testStoreID, newWriteEntry(index))
-		requireNoError(t, set.Flush(t.Context(), index, map[uint64]uint64{testStoreID: index}))
+		replica.Enqueue(testStoreID, newWriteEntry(index))
+		requireNoError(t, replica.Flush(t.Context(), index, map[uint64]uint64{testStoreID: index}))
 	}
-	if status := set.GetStatus(testLastIndex); status.DurableIndex != testLastIndex || len(status.LaggingIDs) > 0 {
+	if status := replica.GetStatus(testLastIndex); status.DurableIndex != testLastIndex || len(status.LaggingIDs) > 0 {
 		t.Fatalf("the status after a flush is %+v; expected durable index %d", status, testLastIndex)
 	}
 	return directory
 }
 
 // countKeys reads every record, as of testLastIndex or later.
-func countKeys(ctx context.Context, local *StoreReplica) (keyCount int, err error) {
+func countKeys(ctx context.Context, local *move.StoreReplica) (keyCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, testTimeout)
 	defer cancel()
 	view, err := local.OpenView(ctx, testLastIndex)
@@ -107,13 +115,13 @@ func countKeys(ctx context.Context, local *StoreReplica) (keyCount int, err erro
 		return 0, err
 	}
 	defer view.Close()
-	err = view.Scan(nil, nil, func(_, _ []byte) bool { keyCount++; return true })
+	err = view.(*partition.View).Scan(nil, nil, func(_, _ []byte) bool { keyCount++; return true })
 	return keyCount, err
 }
 
-func hasDamagedTable(local *StoreReplica) bool {
+func hasDamagedTable(local *move.StoreReplica) bool {
 	report := &clusterpb.StoreReport{}
-	local.FillReport(report)
+	local.FillReport(nil, report)
 	return report.HasDamagedTable
 }
 
@@ -144,14 +152,14 @@ func TestDamagedFileGivesExactCopyOrRepair(t *testing.T) {
 				if damaged != nil {
 					requireNoError(t, os.WriteFile(path, damaged, 0o644))
 				}
-				set, closeSet := openSet(t, vfs.Default, directory)
-				defer closeSet()
-				set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
-				local := set.Get(testStoreID)
+				replica, closeReplica := openReplica(t, vfs.Default, directory)
+				defer closeReplica()
+				replica.RestoreCopies(map[uint64]uint64{testStoreID: testLastIndex})
+				local := replica.GetCopy(testStoreID)
 				if keyCount, err := countKeys(t.Context(), local); err != nil {
 					waitUntil(t, "a repair after "+err.Error(), func() bool {
-						return set.Maintain(t.Context(), true) == nil &&
-							(local.isRepairing.Load() || hasDamagedTable(local))
+						return replica.CollectFiles(t.Context()) == nil &&
+							(local.IsRepairing() || hasDamagedTable(local))
 					})
 				} else if keyCount != testLastIndex-1 {
 					t.Errorf("the copy serves %d keys; expected %d", keyCount, testLastIndex-1)
@@ -188,13 +196,13 @@ func (fs *fullFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 func TestDiskThatFillsDuringOpenDelaysIt(t *testing.T) {
 	fs := &fullFS{FS: vfs.Default}
 	fs.isFull.Store(true)
-	set, closeSet := openSet(t, fs, createStore(t))
-	defer closeSet()
-	set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
+	replica, closeReplica := openReplica(t, fs, createStore(t))
+	defer closeReplica()
+	replica.RestoreCopies(map[uint64]uint64{testStoreID: testLastIndex})
 	waitUntil(t, "a second attempt", func() bool { return fs.failureCount.Load() > 1 })
 	fs.isFull.Store(false)
 	waitUntil(t, "a complete read", func() bool {
-		keyCount, err := countKeys(t.Context(), set.Get(testStoreID))
+		keyCount, err := countKeys(t.Context(), replica.GetCopy(testStoreID))
 		return err == nil && keyCount == testLastIndex-1
 	})
 }
@@ -202,10 +210,10 @@ func TestDiskThatFillsDuringOpenDelaysIt(t *testing.T) {
 func TestFailingCopyIsLaggingUntilItRecovers(t *testing.T) {
 	fs := &fullFS{FS: vfs.Default, isReported: true}
 	fs.isFull.Store(true)
-	set, closeSet := openSet(t, fs, createStore(t))
-	defer closeSet()
-	set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
-	local := set.Get(testStoreID)
+	replica, closeReplica := openReplica(t, fs, createStore(t))
+	defer closeReplica()
+	replica.RestoreCopies(map[uint64]uint64{testStoreID: testLastIndex})
+	local := replica.GetCopy(testStoreID)
 	if _, err := countKeys(t.Context(), local); bulkmoverpb.GetRefusal(err) == nil || !local.IsLagging() {
 		t.Fatalf("a read of a store that cannot be opened returned %v; expected a refusal from a lagging copy", err)
 	}
@@ -217,20 +225,22 @@ func TestFailingCopyIsLaggingUntilItRecovers(t *testing.T) {
 }
 
 func TestMissingCommandStartsRepair(t *testing.T) {
-	for name, skipCommand := range map[string]func(*Set){
-		"a snapshot is past it": func(set *Set) { set.Restore(map[uint64]uint64{testStoreID: testLastIndex + 1}) },
-		"the log cannot be read": func(set *Set) {
-			set.Enqueue(testStoreID, storemachine.Entry{Index: testLastIndex + 1})
+	for name, skipCommand := range map[string]func(*move.Replica){
+		"a snapshot is past it": func(replica *move.Replica) {
+			replica.RestoreCopies(map[uint64]uint64{testStoreID: testLastIndex + 1})
+		},
+		"the log cannot be read": func(replica *move.Replica) {
+			replica.Enqueue(testStoreID, storemachine.Entry{Index: testLastIndex + 1})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			set, closeSet := openSet(t, vfs.Default, createStore(t))
-			defer closeSet()
-			set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
-			skipCommand(set)
-			set.Enqueue(testStoreID, newWriteEntry(testLastIndex+2))
-			waitUntil(t, "a repair", set.Get(testStoreID).isRepairing.Load)
-			if status := set.GetStatus(testLastIndex + 2); status.AppliedIndex > testLastIndex ||
+			replica, closeReplica := openReplica(t, vfs.Default, createStore(t))
+			defer closeReplica()
+			replica.RestoreCopies(map[uint64]uint64{testStoreID: testLastIndex})
+			skipCommand(replica)
+			replica.Enqueue(testStoreID, newWriteEntry(testLastIndex+2))
+			waitUntil(t, "a repair", replica.GetCopy(testStoreID).IsRepairing)
+			if status := replica.GetStatus(testLastIndex + 2); status.AppliedIndex > testLastIndex ||
 				len(status.LaggingIDs) != 1 {
 				t.Errorf("the status is %+v; expected one lagging store and no index past %d", status, testLastIndex)
 			}
@@ -239,13 +249,13 @@ func TestMissingCommandStartsRepair(t *testing.T) {
 }
 
 func TestIdleStoreDoesNotPinTheLog(t *testing.T) {
-	set, closeSet := openSet(t, vfs.Default, createStore(t))
-	defer closeSet()
-	set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
-	waitUntil(t, "durable index 100", func() bool { return set.GetStatus(100).DurableIndex == 100 })
-	set.Enqueue(testStoreID, newWriteEntry(101))
-	waitUntil(t, "applied index 200", func() bool { return set.GetStatus(200).AppliedIndex == 200 })
-	if status := set.GetStatus(200); status.DurableIndex != 100 {
+	replica, closeReplica := openReplica(t, vfs.Default, createStore(t))
+	defer closeReplica()
+	replica.RestoreCopies(map[uint64]uint64{testStoreID: testLastIndex})
+	waitUntil(t, "durable index 100", func() bool { return replica.GetStatus(100).DurableIndex == 100 })
+	replica.Enqueue(testStoreID, newWriteEntry(101))
+	waitUntil(t, "applied index 200", func() bool { return replica.GetStatus(200).AppliedIndex == 200 })
+	if status := replica.GetStatus(200); status.DurableIndex != 100 {
 		t.Errorf("the durable index is %d with an unflushed write at index 101; expected 100", status.DurableIndex)
 	}
 }
@@ -253,22 +263,22 @@ func TestIdleStoreDoesNotPinTheLog(t *testing.T) {
 // Pebble reports a read past the end of an open table as io.EOF, not as corruption.
 func TestTableTruncatedWhileOpenStartsRepair(t *testing.T) {
 	directory := createStore(t)
-	set, closeSet := openSet(t, vfs.Default, directory)
-	defer closeSet()
-	set.Restore(map[uint64]uint64{testStoreID: testLastIndex})
+	replica, closeReplica := openReplica(t, vfs.Default, directory)
+	defer closeReplica()
+	replica.RestoreCopies(map[uint64]uint64{testStoreID: testLastIndex})
 	entry, random := newWriteEntry(testLastIndex+1), rand.NewChaCha8([32]byte{})
 	for index := range 1000 {
 		mutation := &bulkmoverpb.Mutation{Key: fmt.Append(nil, "large", index), Value: make([]byte, 1000)}
 		_, _ = random.Read(mutation.Value)
 		entry.Command.GetWrite().Mutations = append(entry.Command.GetWrite().Mutations, mutation)
 	}
-	set.Enqueue(testStoreID, entry)
-	requireNoError(t, set.Flush(t.Context(), entry.Index, map[uint64]uint64{testStoreID: entry.Index}))
-	local := set.Get(testStoreID)
+	replica.Enqueue(testStoreID, entry)
+	requireNoError(t, replica.Flush(t.Context(), entry.Index, map[uint64]uint64{testStoreID: entry.Index}))
+	local := replica.GetCopy(testStoreID)
 	// A scan of one record opens the table. The record cache would answer a Get without opening it.
 	view, err := local.OpenView(t.Context(), entry.Index)
 	requireNoError(t, err)
-	requireNoError(t, view.Scan([]byte("large0"), nil, func(_, _ []byte) bool { return false }))
+	requireNoError(t, view.(*partition.View).Scan([]byte("large0"), nil, func(_, _ []byte) bool { return false }))
 	view.Close()
 	tables, err := filepath.Glob(filepath.Join(directory, "stores", "*", "*.sst"))
 	requireNoError(t, err)
@@ -280,5 +290,5 @@ func TestTableTruncatedWhileOpenStartsRepair(t *testing.T) {
 	if keyCount, err := countKeys(t.Context(), local); !errors.Is(err, partition.ErrDamaged) {
 		t.Fatalf("the scan returned %d keys and error %v; expected %v", keyCount, err, partition.ErrDamaged)
 	}
-	waitUntil(t, "a repair", func() bool { return set.Maintain(t.Context(), true) == nil && local.isRepairing.Load() })
+	waitUntil(t, "a repair", func() bool { return replica.CollectFiles(t.Context()) == nil && local.IsRepairing() })
 }

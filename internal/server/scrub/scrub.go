@@ -1,9 +1,11 @@
-package storecopy
+// Package scrub reads a node's stores back from the disk, and restores the key ranges that it finds damaged.
+package scrub
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -13,14 +15,15 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 // The measurements behind these values are in journal/scrub.md.
 const (
-	// DefaultScrubInterval is the time from the end of one pass over a store to the start of the next.
-	DefaultScrubInterval = 7 * 24 * time.Hour
+	// DefaultInterval is the time from the end of one pass over a store to the start of the next.
+	DefaultInterval = 7 * 24 * time.Hour
 	// maxFirstScrubDelay is how long a store that has never been read in full stays open before its first pass.
 	maxFirstScrubDelay = time.Hour
 	// periodicScrubBytesPerSecond limits a periodic pass further than pacing does, because nothing waits for it.
@@ -32,17 +35,12 @@ const (
 	scrubErrorBackoff      = 5 * time.Second
 )
 
-// PartitionFinder returns the catalog's record of the partition that store id holds or receives. It returns nil for
-// the store that a source has kept after a move.
-type PartitionFinder func(id uint64) *clusterpb.PartitionRecord
-
 // Scrubber reads a replica's stored files back from the disk, and restores the key ranges that are found damaged.
 //
 // It reads a store once after the move that brought it, which is the read-back that the source waits for before it
 // deletes its copy. It reads the store back again after any damage, and otherwise at intervals.
 type Scrubber struct {
-	set                          *Set
-	findPartition                PartitionFinder
+	config                       *config
 	interval                     time.Duration
 	periodicLimit, readBackLimit *rate.Limiter
 	// A pass and the restore of the damage that it finds alternate, and each wakes the other.
@@ -54,14 +52,47 @@ type Scrubber struct {
 	oldestCheckUnixMs    atomic.Int64
 }
 
-// NewScrubber returns a scrubber for the copies of set. An interval of 0 selects DefaultScrubInterval.
-func NewScrubber(set *Set, findPartition PartitionFinder, interval time.Duration) *Scrubber {
+type config struct {
+	move.Config
+	Copies *move.Replica
+}
+
+// storeCopy is one copy with what its restore needs.
+type storeCopy struct {
+	*move.StoreReplica
+	config *config
+}
+
+func (c storeCopy) getLogger() *slog.Logger { return c.config.Logger.With("store", c.GetID()) }
+
+// New returns a scrubber for copies, which were created with moveConfig and are in a partition.Directory. An
+// interval of 0 selects DefaultInterval.
+func New(copies *move.Replica, moveConfig move.Config, interval time.Duration) *Scrubber {
 	return &Scrubber{
-		set: set, findPartition: findPartition, interval: cmp.Or(interval, DefaultScrubInterval),
+		config: &config{moveConfig, copies}, interval: cmp.Or(interval, DefaultInterval),
 		periodicLimit: rate.NewLimiter(periodicScrubBytesPerSecond, periodicScrubBytesPerSecond/16),
 		readBackLimit: rate.NewLimiter(readBackBytesPerSecond, periodicScrubBytesPerSecond/16),
 		wakeScrub:     make(chan struct{}, 1), wakeRestores: make(chan struct{}, 1),
 	}
+}
+
+func (s *Scrubber) listCopies() (copies []storeCopy) {
+	for _, local := range s.config.Copies.ListCopies() {
+		copies = append(copies, storeCopy{local, s.config})
+	}
+	return copies
+}
+
+// findPartition returns the catalog's record of the partition that store id holds or receives. It returns nil for
+// the store that a source has kept after a move.
+func (s *Scrubber) findPartition(id uint64) (record *clusterpb.PartitionRecord) {
+	s.config.Copies.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		record = current.GetPartition(current.GetStore(id).GetPartition())
+	})
+	if record.GetStoreId() != id {
+		return nil
+	}
+	return record
 }
 
 // GetStatus returns the status of the scrub.
@@ -70,8 +101,8 @@ func (s *Scrubber) GetStatus() *bulkmoverpb.ScrubStatus {
 		ReadBackPendingBytes: s.readBackPendingBytes.Load(), CheckedBytes: s.checkedBytes.Load(),
 		OldestCheckUnixMs: s.oldestCheckUnixMs.Load(), RestoredRangeCount: s.restoredRangeCount.Load(),
 	}
-	for _, local := range s.set.listCopies() {
-		if store := local.GetStore(); store != nil {
+	for _, local := range s.listCopies() {
+		if store := partition.GetUsable(local.StoreReplica); store != nil {
 			status.DamagedTableCount += uint64(store.GetDamagedTableCount())
 		}
 	}
@@ -80,7 +111,7 @@ func (s *Scrubber) GetStatus() *bulkmoverpb.ScrubStatus {
 
 // scrubJob is a store whose pass is running or due.
 type scrubJob struct {
-	local *StoreReplica
+	local storeCopy
 	store *partition.Store
 	// isReadBack is true for the pass that follows a move or the discovery of damage, and false for a periodic one.
 	isReadBack bool
@@ -101,7 +132,7 @@ func (s *Scrubber) RunScrub(ctx context.Context) error {
 		if err := s.advanceJob(ctx, job); errors.Is(err, partition.ErrRangeDamaged) {
 			notify.Wake(s.wakeRestores)
 		} else if err != nil && ctx.Err() == nil && !errors.Is(err, partition.ErrClosed) {
-			job.local.logger.Error("the scrub failed, and will be retried", "error", err)
+			job.local.getLogger().Error("the scrub failed, and will be retried", "error", err)
 			_ = notify.Sleep(ctx, scrubErrorBackoff)
 		}
 	}
@@ -112,8 +143,8 @@ func (s *Scrubber) RunScrub(ctx context.Context) error {
 func (s *Scrubber) selectJob() (selected *scrubJob) {
 	var pendingBytes uint64
 	var oldestCheckUnixMs int64
-	for _, local := range s.set.listCopies() {
-		store, record := local.GetStore(), s.findPartition(local.id)
+	for _, local := range s.listCopies() {
+		store, record := partition.GetUsable(local.StoreReplica), s.findPartition(local.GetID())
 		if store == nil || record.GetState() == catalog.Incoming {
 			continue
 		}
@@ -132,7 +163,7 @@ func (s *Scrubber) selectJob() (selected *scrubJob) {
 		}
 		isDue := job.isReadBack || progress.Running.StartIndex != 0 || time.Since(job.checkedAt) >= interval
 		// A pass continues past a damaged table only once that is replaced.
-		canRun := local.hasApplied(job.minIndex) && store.GetDamagedTableCount() == 0
+		canRun := local.HasApplied(job.minIndex) && store.GetDamagedTableCount() == 0
 		if isDue && canRun && (selected == nil || job.isMoreUrgent(selected)) {
 			selected = job
 		}
@@ -161,7 +192,7 @@ func getUnreadBytes(store *partition.Store, minIndex uint64) uint64 {
 func (s *Scrubber) advanceJob(ctx context.Context, job *scrubJob) error {
 	pacer := scrubPacer{
 		scrubber: s,
-		budget:   s.set.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: job.local.id}),
+		budget:   s.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: job.local.GetID()}),
 	}
 	pacer.isPeriodic = !job.isReadBack
 	for startedAt := time.Now(); time.Since(startedAt) < scrubPollInterval; {
@@ -169,7 +200,7 @@ func (s *Scrubber) advanceJob(ctx context.Context, job *scrubJob) error {
 			return err
 		}
 		if job.store.GetScrubProgress().Running.StartIndex == 0 {
-			job.local.logger.Info("every table was read back intact", "is_periodic", pacer.isPeriodic)
+			job.local.getLogger().Info("every table was read back intact", "is_periodic", pacer.isPeriodic)
 			break
 		}
 	}

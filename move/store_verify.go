@@ -1,31 +1,29 @@
-package storecopy
+package move
 
 import (
 	"context"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
-	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 )
 
 const (
-	// snapshotLifetime is how long a snapshot waits for its Verify call.
+	// snapshotLifetime is how long a snapshot waits for its VerifyStore call.
 	snapshotLifetime    = 30 * time.Second
 	maxWaitingSnapshots = 16
 )
 
-// takeSnapshot applies a VerifyPartition command.
-func (c *StoreReplica) takeSnapshot(store *partition.Store, index uint64) error {
-	// The view precedes the new applied index, so that Verify finds it once that index is visible.
-	view, err := store.NewView()
+// takeSnapshot keeps a view for the VerifyPartition command at index, which store has not applied yet.
+func (c *StoreReplica) takeSnapshot(store Store, index uint64) error {
+	view, err := store.OpenView()
 	if err != nil {
 		return err
 	}
 	c.mutex.Lock()
 	if c.snapshots == nil {
-		c.snapshots = map[uint64]*partition.View{}
+		c.snapshots = map[uint64]View{}
 	}
 	if c.snapshots[index] == nil && len(c.snapshots) < maxWaitingSnapshots {
 		c.snapshots[index] = view
@@ -38,10 +36,10 @@ func (c *StoreReplica) takeSnapshot(store *partition.Store, index uint64) error 
 			expired.Close()
 		}
 	})
-	return store.Advance(index)
+	return nil
 }
 
-func (c *StoreReplica) removeSnapshot(index uint64) *partition.View {
+func (c *StoreReplica) removeSnapshot(index uint64) View {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view := c.snapshots[index]
@@ -58,20 +56,21 @@ func (c *StoreReplica) closeSnapshots() {
 	clear(c.snapshots)
 }
 
-// Verify rescans the snapshot that the VerifyPartition command at index took.
-func (c *StoreReplica) Verify(ctx context.Context, index uint64) (*clusterpb.VerifyStoreResponse, error) {
+// verifySnapshot rescans the snapshot that the VerifyPartition command at index took.
+func (c *StoreReplica) verifySnapshot(ctx context.Context, index uint64) (*clusterpb.VerifyStoreResponse, error) {
 	if _, err := c.waitForIndex(ctx, index); err != nil {
 		return nil, err
 	}
 	view := c.removeSnapshot(index)
 	if view == nil {
-		return nil, bulkmoverpb.NewUnavailable("this replica holds no snapshot of store %d at index %d", c.id, index)
+		return nil, messagepb.NewUnavailable("this replica holds no snapshot of store %d at index %d", c.id, index)
 	}
 	defer view.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	scanned, err := view.ComputeSummary(ctx, c.set.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
+	scanned, err := view.ComputeSummary(ctx,
+		c.replica.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
 	if err != nil {
 		return nil, err
 	}

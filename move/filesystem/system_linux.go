@@ -1,15 +1,14 @@
-package durablefs
+package filesystem
 
 import (
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
 // SetDirectIO sets or clears O_DIRECT, with which the reads and writes of file bypass the page cache. It fails on
 // a file system that has no direct I/O.
-func SetDirectIO(file vfs.File, isDirect bool) error {
+func SetDirectIO(file File, isDirect bool) error {
 	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
 	flags &^= unix.O_DIRECT
 	if isDirect {
@@ -22,4 +21,8 @@ func SetDirectIO(file vfs.File, isDirect bool) error {
 		return fmt.Errorf("set O_DIRECT to %t: %w", isDirect, err)
 	}
 	return nil
+}
+
+func (f systemFile) Preallocate(offset, length int64) error {
+	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }

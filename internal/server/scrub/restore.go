@@ -1,4 +1,4 @@
-package storecopy
+package scrub
 
 import (
 	"context"
@@ -8,16 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
+	peerCallTimeout     = time.Second
 	restorePollInterval = 100 * time.Millisecond
 	// restoreExportTimeout covers the export of one chunk at the lowest pacing rate.
 	restoreExportTimeout = time.Minute
@@ -38,18 +38,18 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 	for ; ctx.Err() == nil; _ = notify.WaitForWakeup(ctx, s.wakeRestores, restorePollInterval) {
 		previousRetries := retries
 		retries = map[uint64]retry{}
-		for _, local := range s.set.listCopies() {
-			store := local.GetStore()
-			if store == nil || store.GetDamagedTableCount() == 0 || local.isDisputed.Load() {
+		for _, local := range s.listCopies() {
+			store := partition.GetUsable(local.StoreReplica)
+			if store == nil || store.GetDamagedTableCount() == 0 || local.IsDisputed() {
 				continue
 			}
-			previous := previousRetries[local.id]
+			previous := previousRetries[local.GetID()]
 			if time.Now().Before(previous.at) {
-				retries[local.id] = previous
+				retries[local.GetID()] = previous
 			} else if err := s.restoreStore(ctx, local, store); err != nil && ctx.Err() == nil {
 				backoff := min(max(2*previous.backoff, restorePollInterval), maxRestoreBackoff)
-				retries[local.id] = retry{at: time.Now().Add(backoff), backoff: backoff}
-				local.logger.Error("restoring a damaged key range failed, and will be retried", "error", err)
+				retries[local.GetID()] = retry{at: time.Now().Add(backoff), backoff: backoff}
+				local.getLogger().Error("restoring a damaged key range failed, and will be retried", "error", err)
 			}
 		}
 	}
@@ -57,7 +57,7 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 }
 
 // restoreStore tries once to replace each damaged part of store.
-func (s *Scrubber) restoreStore(ctx context.Context, local *StoreReplica, store *partition.Store) error {
+func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *partition.Store) error {
 	damage, err := store.ListDamage()
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func (s *Scrubber) restoreStore(ctx context.Context, local *StoreReplica, store 
 		}
 	}
 	for _, keyRange := range damage.Ranges {
-		if local.GetStore() != store {
+		if partition.GetUsable(local.StoreReplica) != store {
 			break // A repair follows the previous restore.
 		}
 		if err := s.restoreRange(ctx, local, store, keyRange); err != nil {
@@ -79,7 +79,7 @@ func (s *Scrubber) restoreStore(ctx context.Context, local *StoreReplica, store 
 			continue
 		}
 		s.restoredRangeCount.Add(1)
-		local.logger.Info("a damaged key range was replaced")
+		local.getLogger().Info("a damaged key range was replaced")
 	}
 	_, err = store.ListDamage() // It forgets the tables that were replaced.
 	notify.Wake(s.wakeScrub)
@@ -88,23 +88,22 @@ func (s *Scrubber) restoreStore(ctx context.Context, local *StoreReplica, store 
 
 // restoreMetadata replaces the damaged tables that hold no records. Damaged write results need a repair. Without an
 // intact peer the copy stays as it is, so that one replica can still export; later writes then evict those results.
-func (c *StoreReplica) restoreMetadata(ctx context.Context, store *partition.Store) error {
-	err := c.runTask(ctx, store, store.ResetMetadata)
+func (c storeCopy) restoreMetadata(ctx context.Context, store *partition.Store) error {
+	err := c.RunTask(ctx, store, func(func()) error { return store.ResetMetadata() })
 	if !errors.Is(err, partition.ErrRangeDamaged) {
 		return err
 	}
 	if !slices.ContainsFunc(c.listPeerExporters(ctx), func(peer exporter) bool { return peer.isIntact }) {
 		return fmt.Errorf("the write results are damaged, and no replica is intact: %w", err)
 	}
-	return c.runTask(ctx, store, func() error {
-		c.isRepairing.Store(true)
-		c.usable.Store(nil)
+	return c.RunTask(ctx, store, func(stopServing func()) error {
+		stopServing()
 		return store.DiscardMetadata()
 	})
 }
 
 func (s *Scrubber) restoreRange(
-	ctx context.Context, local *StoreReplica, store *partition.Store, keyRange *clusterpb.KeyRange,
+	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
 ) error {
 	restore := store.NewRestore(keyRange)
 	defer restore.Close()
@@ -122,22 +121,21 @@ func (s *Scrubber) restoreRange(
 			return err
 		}
 		// This returns early if the damage keeps the copy from applying a write. A replay then brings it to that index.
-		_, _ = local.waitForIndex(ctx, restore.GetMaxIndex())
+		_ = local.Read(ctx, restore.GetMaxIndex(), func(move.Store) error { return nil })
 	}
-	return local.runTask(ctx, store, func() error {
+	return local.RunTask(ctx, store, func(stopServing func()) error {
 		if !isLeftToRepair && len(restore.ListMissingRanges()) > 0 {
 			return errors.New("the store has received a part of the range meanwhile")
 		}
 		if !restore.NeedsRepair() {
 			return restore.Apply()
 		}
-		local.isRepairing.Store(true)
-		local.usable.Store(nil)
+		stopServing()
 		if err := restore.Apply(); err != nil || isLeftToRepair {
 			return err
 		}
 		if err := local.replayEntries(store, restore); err != nil {
-			local.logger.Info("the log cannot bring the copy to its restored range; a repair does", "error", err)
+			local.getLogger().Info("the log cannot bring the copy to its restored range; a repair does", "error", err)
 		}
 		return nil
 	})
@@ -158,33 +156,33 @@ type exporter struct {
 // fetchMissingRanges adds chunks until restore lacks nothing. A chunk ends before its exporter's first damaged block,
 // so the range is complete if each block is intact in some copy.
 func (s *Scrubber) fetchMissingRanges(
-	ctx context.Context, local *StoreReplica, restore *partition.Restore, peers []exporter,
+	ctx context.Context, local storeCopy, restore *partition.Restore, peers []exporter,
 ) error {
-	exporters := append(peers, exporter{address: s.set.config.Address, storeID: local.id})
+	exporters := append(peers, exporter{address: s.config.Address, storeID: local.GetID()})
 	for missing := restore.ListMissingRanges(); len(missing) > 0; missing = restore.ListMissingRanges() {
 		err := local.fetchChunk(ctx, restore, missing[0], exporters)
 		if err == nil {
 			continue
 		}
-		sources := local.listSourceExporters(ctx, s.findPartition(local.id))
+		sources := local.listSourceExporters(ctx, s.findPartition(local.GetID()))
 		if sourceErr := local.fetchChunk(ctx, restore, missing[0], sources); sourceErr != nil {
 			return fmt.Errorf("no replica has the records from key %q on: %w; the source of the last move: %w",
 				missing[0].Start, err, sourceErr)
 		}
-		local.logger.Warn("no replica has a key range intact; it was fetched from the source of the last move")
+		local.getLogger().Warn("no replica has a key range intact; it was fetched from the source of the last move")
 	}
 	return nil
 }
 
 // listPeerExporters returns the other members that have a usable and undisputed copy, the intact ones first.
-func (c *StoreReplica) listPeerExporters(ctx context.Context) (peers []exporter) {
-	for _, address := range c.set.group.GetPeers().ListAddresses() {
-		report, err := callPeer[*clusterpb.StoreReport](ctx, c.set, address,
-			&clusterpb.WatchStoreRequest{StoreId: c.id}, peerCallTimeout)
+func (c storeCopy) listPeerExporters(ctx context.Context) (peers []exporter) {
+	for _, address := range c.config.Copies.GetPeers().ListAddresses() {
+		report, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, address,
+			&clusterpb.WatchStoreRequest{StoreId: c.GetID()}, peerCallTimeout)
 		if err != nil || report.State == nil || report.IsDisputed {
 			continue
 		}
-		if peer := (exporter{address: address, storeID: c.id, isIntact: !report.HasDamagedTable}); peer.isIntact {
+		if peer := (exporter{address: address, storeID: c.GetID(), isIntact: !report.HasDamagedTable}); peer.isIntact {
 			peers = slices.Insert(peers, 0, peer)
 		} else {
 			peers = append(peers, peer)
@@ -194,7 +192,7 @@ func (c *StoreReplica) listPeerExporters(ctx context.Context) (peers []exporter)
 }
 
 // listSourceExporters returns the nodes that still keep the source's copy of the move that record names.
-func (c *StoreReplica) listSourceExporters(
+func (c storeCopy) listSourceExporters(
 	ctx context.Context, record *clusterpb.PartitionRecord,
 ) (sources []exporter) {
 	incoming := record.GetIncoming()
@@ -203,7 +201,8 @@ func (c *StoreReplica) listSourceExporters(
 	}
 	for _, address := range incoming.Source.ListAddresses() {
 		request := &clusterpb.GetOutgoingMoveRequest{MoveId: incoming.Id}
-		response, _ := callPeer[*clusterpb.GetOutgoingMoveResponse](ctx, c.set, address, request, peerCallTimeout)
+		response, _ := transfer.CallOnce[*clusterpb.GetOutgoingMoveResponse](ctx, c.config.CallPeer, address,
+			request, peerCallTimeout)
 		if move := response.GetMove(); move.GetSummary() != nil && !move.Finished {
 			sources = append(sources, exporter{
 				address:          address,
@@ -217,7 +216,7 @@ func (c *StoreReplica) listSourceExporters(
 }
 
 // fetchChunk adds the start of keyRange to restore, from the first of exporters that can read it.
-func (c *StoreReplica) fetchChunk(
+func (c storeCopy) fetchChunk(
 	ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, exporters []exporter,
 ) error {
 	if len(exporters) == 0 {
@@ -234,17 +233,18 @@ func (c *StoreReplica) fetchChunk(
 	return errors.Join(errs...)
 }
 
-func (c *StoreReplica) fetchChunkFrom(
+func (c storeCopy) fetchChunkFrom(
 	ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, from exporter,
 ) error {
 	request := &clusterpb.ExportRequest{
 		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Range{Range: keyRange},
-		Priority: clusterpb.Priority_PRIORITY_REPAIR, MaxChunkBytes: c.set.config.MaxChunkBytes,
+		Priority: clusterpb.Priority_PRIORITY_REPAIR, MaxChunkBytes: c.config.Mover.MaxChunkBytes,
 	}
 	if from.activatedIndex == 0 {
 		request.MinIndex = restore.GetMinIndex()
 	}
-	response, err := callPeer[*clusterpb.ExportResponse](ctx, c.set, from.address, request, restoreExportTimeout)
+	response, err := transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, from.address, request,
+		restoreExportTimeout)
 	if err != nil {
 		return err
 	}
@@ -252,12 +252,12 @@ func (c *StoreReplica) fetchChunkFrom(
 	if chunk.File != nil {
 		defer c.releaseChunkFile(ctx, from.address, chunk.File)
 		staged := &clusterpb.StageFileRequest{
-			StoreId:  c.id,
+			StoreId:  c.GetID(),
 			File:     chunk.File,
 			Holder:   from.address.Encode(),
 			Priority: request.Priority,
 		}
-		if err := c.set.config.Downloader.StageFile(ctx, staged, new(atomic.Uint64)); err != nil {
+		if err := c.config.Bulk.StageFile(ctx, staged, new(atomic.Uint64)); err != nil {
 			return err
 		}
 	}
@@ -270,24 +270,12 @@ func (c *StoreReplica) fetchChunkFrom(
 		}
 		state = &clusterpb.StoreState{AppliedIndex: from.activatedIndex}
 	}
-	return c.discardDamagedFile(restore.AddChunk(chunk, state, c.getStagedPath))
+	return c.UseStagedFiles(func(getPath move.PathFunc) error { return restore.AddChunk(chunk, state, getPath) })
 }
 
 // releaseChunkFile frees a restore's file in staging and at its exporter, which otherwise frees it after a timeout.
-func (c *StoreReplica) releaseChunkFile(ctx context.Context, address clusterpb.PeerAddress, file *clusterpb.File) {
-	c.set.config.Staging.MarkApplied(c.id, file)
-	_, _ = callPeer[*bulkmoverpb.Empty](ctx, c.set, address,
+func (c storeCopy) releaseChunkFile(ctx context.Context, address clusterpb.PeerAddress, file *clusterpb.File) {
+	c.config.Staging.MarkApplied(c.GetID(), file)
+	_, _ = transfer.CallOnce[*bulkmoverpb.Empty](ctx, c.config.CallPeer, address,
 		&clusterpb.ReleaseExportRequest{File: file}, peerCallTimeout)
-}
-
-// callPeer sends request to the Peer service at address.
-func callPeer[Response proto.Message](
-	ctx context.Context, set *Set, address clusterpb.PeerAddress, request proto.Message, timeout time.Duration,
-) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	call := transfer.Call{Address: address, Request: request, ReportProgress: func(uint64) {}}
-	response, err := transfer.NewPeerExecutor(set.config.Pool)(ctx, call)
-	typed, _ := response.(Response)
-	return typed, err
 }

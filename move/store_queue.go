@@ -1,4 +1,4 @@
-package storecopy
+package move
 
 import (
 	"cmp"
@@ -20,14 +20,14 @@ func (c *StoreReplica) withMachine(use func(machine *storemachine.Machine)) {
 	previousBytes := c.machine.GetQueuedBytes()
 	use(c.machine)
 	if addedBytes := c.machine.GetQueuedBytes() - previousBytes; addedBytes != 0 {
-		c.set.queuedBytes.Add(addedBytes)
+		c.replica.queuedBytes.Add(addedBytes)
 	}
 	c.isDisputed.Store(c.machine.IsDisputed())
 }
 
 func (c *StoreReplica) enqueueEntry(entry storemachine.Entry) {
 	c.withMachine(func(machine *storemachine.Machine) {
-		if c.set.queuedBytes.Load() > cmp.Or(c.set.config.MaxQueuedBytes, defaultMaxQueuedBytes) ||
+		if c.replica.queuedBytes.Load() > cmp.Or(c.replica.config.MaxQueuedBytes, defaultMaxQueuedBytes) ||
 			c.IsLagging() && machine.GetQueuedBytes() > maxLaggingQueuedBytes {
 			entry.Command = nil
 		}

@@ -1,4 +1,4 @@
-package storecopy
+package move_test
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/staging"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
@@ -42,45 +43,45 @@ func TestStagedChangeBatchIsKeptUntilAFlush(t *testing.T) {
 }
 
 func checkStagedChangeBatch(t *testing.T, isPrepared bool) {
-	set, closeSet := openSet(t, vfs.Default, t.TempDir())
-	defer closeSet()
-	changes, content := exportStagedChanges(t, set.config.Engine)
+	replica, closeReplica := openReplica(t, vfs.Default, t.TempDir())
+	defer closeReplica()
+	changes, content := exportStagedChanges(t, replica.GetConfig().Storage.(storage).Engine)
 	open := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil }
-	area := set.config.Staging
+	area := replica.GetConfig().Staging.(*staging.Area)
 	requireNoError(t, area.Stage(t.Context(), testStoreID, changes.File, open, pacing.Unlimited{}))
 	begin, ingest := &clusterpb.BeginIncoming{StartIndex: 1}, &clusterpb.Ingest{
 		Transfer: &clusterpb.Transfer{Changes: changes},
 	}
-	set.Enqueue(testStoreID, storemachine.Entry{
+	replica.Enqueue(testStoreID, storemachine.Entry{
 		Index: 1, Command: &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}},
 	})
-	set.Enqueue(testStoreID,
+	replica.Enqueue(testStoreID,
 		storemachine.Entry{Index: 2, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
 	// The state of index 3 follows the bookkeeping of index 2.
 	ingest = &clusterpb.Ingest{Transfer: &clusterpb.Transfer{}}
-	set.Enqueue(testStoreID,
+	replica.Enqueue(testStoreID,
 		storemachine.Entry{Index: 3, Command: &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}})
-	local := set.Get(testStoreID)
+	local := replica.GetCopy(testStoreID)
 	waitUntil(t, "the commands are applied", func() bool {
-		return local.hasApplied(3) && local.getRequiredIndex() == 3
+		return local.HasApplied(3) && local.GetRequiredIndex() == 3
 	})
 
 	isKept := func() bool {
 		requireNoError(t, area.Collect(t.Context(), time.Now().Add(time.Hour),
-			func(uint64) bool { return local.isIdle() }, pacing.Unlimited{}))
+			func(uint64) bool { return local.IsIdle() }, pacing.Unlimited{}))
 		return area.Has(testStoreID, changes.File)
 	}
 	if durableIndex := local.GetStore().GetDurableIndex(); durableIndex >= 2 || !isKept() {
 		t.Fatalf("expected a durable index below 2 and a staged file; the index is %d", durableIndex)
 	}
 	if isPrepared {
-		set.Enqueue(testStoreID, storemachine.Entry{Index: 4, Command: &clusterpb.Command{
+		replica.Enqueue(testStoreID, storemachine.Entry{Index: 4, Command: &clusterpb.Command{
 			Kind: &clusterpb.Command_Ingest{Ingest: &clusterpb.Ingest{PrepareAttempt: 1}},
 		}})
 	}
 	waitUntil(t, "the file is released", func() bool {
 		if !isPrepared {
-			requireNoError(t, set.Maintain(t.Context(), true))
+			requireNoError(t, replica.CollectFiles(t.Context()))
 		}
 		return !isKept()
 	})

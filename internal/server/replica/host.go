@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/grpcpeer"
+	"github.com/porchester-graph/bulkmover/move/transfer"
+)
+
+// storage is the node's move.Storage. The replica measures the disk, which the stores share with its log.
+type storage struct {
+	partition.Directory
+	*Replica
+}
+
+// newMoveConfig makes the replica a host of package move.
+func (r *Replica) newMoveConfig() move.Config {
+	config := r.config
+	execute := grpcpeer.NewExecutor(func(address clusterpb.PeerAddress) (grpc.ClientConnInterface, error) {
+		return config.Pool.Get(address, transport.ClassControl)
+	})
+	return move.Config{
+		Address: clusterpb.NewPeerAddress(config.Group, config.NodeID, config.Address),
+		Group:   r,
+		Storage: storage{partition.Directory{Engine: config.Engine, Path: r.getStoresDirectory()}, r},
+		CallPeer: func(ctx context.Context, call transfer.Call) (proto.Message, error) {
+			if call.UnreachableLeaderID != 0 {
+				ctx = transport.WithUnreachableNode(ctx, call.UnreachableLeaderID)
+			}
+			return execute(ctx, call)
+		},
+		Bulk: config.Bulk, Staging: config.Staging, Budget: config.Budget, Logger: config.Logger,
+		Mover: config.Mover, NewWarmer: config.NewWarmer, MaxQueuedBytes: config.Resources.ApplyQueueBytes,
+	}
+}

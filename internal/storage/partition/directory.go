@@ -1,0 +1,55 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+const minFreeBytesForOpen = 1 << 20
+
+// Directory has one subdirectory for each store, named after its ID. Its methods are those of move.Storage.
+type Directory struct {
+	Engine *Engine
+	Path   string
+}
+
+func (d Directory) getStorePath(id uint64) string {
+	return d.Engine.fs.PathJoin(d.Path, strconv.FormatUint(id, 10))
+}
+
+// OpenStore returns a *Store.
+func (d Directory) OpenStore(id uint64) (move.Store, error) {
+	// Open writes a manifest, and would wait for the space without a way to cancel it.
+	if usage, err := d.Engine.fs.GetDiskUsage(d.Path); err == nil && usage.AvailBytes < minFreeBytesForOpen {
+		return nil, fmt.Errorf("the disk has %d bytes free; opening a store needs %d",
+			usage.AvailBytes, minFreeBytesForOpen)
+	}
+	return d.Engine.Open(d.getStorePath(id))
+}
+
+// RemoveStore deletes the subdirectory of store id.
+func (d Directory) RemoveStore(ctx context.Context, id uint64, pacer pacing.Pacer) error {
+	return d.Engine.Remove(ctx, d.getStorePath(id), pacer)
+}
+
+// ListStores returns the stores that have a subdirectory.
+func (d Directory) ListStores() (ids []uint64, _ error) {
+	names, err := d.Engine.fs.List(d.Path)
+	for _, name := range names {
+		if id, err := strconv.ParseUint(strings.TrimSuffix(name, RemovedSuffix), 10, 64); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// GetUsable returns the store of a copy that a Directory holds, or nil unless it is usable.
+func GetUsable(local *move.StoreReplica) *Store {
+	store, _ := local.GetStore().(*Store)
+	return store
+}

@@ -1,0 +1,44 @@
+package move
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
+)
+
+// The tests use package partition, which imports this one, so they are external. These methods give them the copies
+// without the catalog.
+
+const MaxConcurrentOpens = maxConcurrentOpens
+
+func (r *Replica) Enqueue(id uint64, entry storemachine.Entry) {
+	r.getOrStartCopy(id, 0).enqueueEntry(entry)
+}
+func (r *Replica) RestoreCopies(lastIndexes map[uint64]uint64)  { r.restoreCopies(lastIndexes) }
+func (r *Replica) RequestSamples(lastIndexes map[uint64]uint64) { r.requestSamples(lastIndexes) }
+func (r *Replica) GetSamples() *clusterpb.DigestSamples         { return r.getSamples() }
+func (r *Replica) GetConfig() *Config                           { return &r.config }
+func (r *Replica) GetOpenSlots() *semaphore.Weighted            { return r.openSlots }
+func (r *Replica) CollectFiles(ctx context.Context) error       { return r.collectFiles(ctx, true) }
+
+func (r *Replica) CompareSamples(members []*clusterpb.DigestSamples, voterCount int) {
+	r.compareSamples(members, voterCount)
+}
+
+func (c *StoreReplica) GetReplica() *Replica     { return c.replica }
+func (c *StoreReplica) GetRequiredIndex() uint64 { return c.getRequiredIndex() }
+func (c *StoreReplica) IsRepairing() bool        { return c.isRepairing.Load() }
+func (c *StoreReplica) IsDamaged() bool          { return c.isDamaged.Load() }
+func (c *StoreReplica) IsIdle() bool             { return c.isIdle() }
+
+func (c *StoreReplica) OpenView(ctx context.Context, index uint64) (View, error) {
+	return c.openView(ctx, index)
+}
+
+func (r *Replica) GetRequiredReadIndex(name string, readIndex uint64) (uint64, error) {
+	owned, err := r.catalog.ResolveRead(name)
+	return r.getRequiredIndexLocked(owned, readIndex), err
+}

@@ -1,0 +1,203 @@
+package move
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/transfer"
+)
+
+const (
+	// catchUpTimeout is how long a call waits for this replica to reach the index that it names.
+	catchUpTimeout   = 2 * time.Second
+	maxWatchWaitMs   = 1000
+	maxPlannedRanges = 256
+)
+
+// PeerService answers the calls of other Replicas, and those of its own. Its host carries each call from a
+// transfer.Executor to the method that takes its request. api/clustergrpc/services.proto describes the methods.
+type PeerService interface {
+	Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error)
+	TransferLeader(context.Context, *messagepb.TransferLeaderRequest) (*messagepb.Empty, error)
+	GetOutgoingMove(context.Context, *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error)
+	GetDigestSamples(context.Context, *clusterpb.GetDigestSamplesRequest) (*clusterpb.DigestSamples, error)
+	VerifyStore(context.Context, *clusterpb.VerifyStoreRequest) (*clusterpb.VerifyStoreResponse, error)
+	WatchStore(context.Context, *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error)
+	SplitRange(context.Context, *clusterpb.SplitRangeRequest) (*clusterpb.SplitRangeResponse, error)
+	ReleaseExport(context.Context, *clusterpb.ReleaseExportRequest) (*messagepb.Empty, error)
+	LimitStagingRate(context.Context, *clusterpb.LimitStagingRateRequest) (*messagepb.Empty, error)
+	// Export and StageFile have no bound on their duration. They count the bytes done in their last argument, which
+	// the host passes to the caller's Call.ReportProgress a few times a second. A call without progress is cancelled.
+	Export(context.Context, *clusterpb.ExportRequest, *atomic.Uint64) (*clusterpb.ExportResponse, error)
+	StageFile(context.Context, *clusterpb.StageFileRequest, *atomic.Uint64) error
+}
+
+// GetPeerService returns the service that the host must make reachable at Config.Address.
+func (r *Replica) GetPeerService() PeerService { return peerService{r} }
+
+type peerService struct{ *Replica }
+
+func (s peerService) Propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.ProposeResponse, error) {
+	result, err := s.config.Group.Propose(ctx, command)
+	return &clusterpb.ProposeResponse{
+		Index: result.Index, StoreId: result.StoreID, StoreLastIndex: result.StoreLastIndex,
+	}, err
+}
+
+func (s peerService) TransferLeader(
+	ctx context.Context, request *messagepb.TransferLeaderRequest,
+) (*messagepb.Empty, error) {
+	return &messagepb.Empty{}, s.config.Group.TransferLeader(ctx, request.NodeId)
+}
+
+func (s peerService) GetOutgoingMove(
+	ctx context.Context, request *clusterpb.GetOutgoingMoveRequest,
+) (*clusterpb.GetOutgoingMoveResponse, error) {
+	if request.RequireLeader {
+		if err := s.config.Group.ConfirmLeader(ctx); err != nil {
+			return nil, err
+		}
+	}
+	response := &clusterpb.GetOutgoingMoveResponse{}
+	s.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
+		response.Move, response.AppliedIndex = current.GetMove(request.MoveId), appliedIndex
+	})
+	if response.Move != nil {
+		response.Progress = s.DescribeMove(response.Move)
+	}
+	return response, nil
+}
+
+func (s peerService) GetDigestSamples(
+	context.Context, *clusterpb.GetDigestSamplesRequest,
+) (*clusterpb.DigestSamples, error) {
+	return s.getSamples(), nil
+}
+
+// waitForCopy returns the copy of store id, after a short wait for the catalog to list it.
+func (s peerService) waitForCopy(ctx context.Context, id uint64) (local *StoreReplica, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	if s.WaitUntil(ctx, func() bool { local = s.GetCopy(id); return local != nil }) != nil {
+		return nil, messagepb.NewUnavailable("node %d has no store %d", s.config.Address.GetNodeID(), id)
+	}
+	return local, nil
+}
+
+func (s peerService) VerifyStore(
+	ctx context.Context, request *clusterpb.VerifyStoreRequest,
+) (*clusterpb.VerifyStoreResponse, error) {
+	local, err := s.waitForCopy(ctx, request.StoreId)
+	if err != nil {
+		return nil, err
+	}
+	return local.verifySnapshot(ctx, request.Index)
+}
+
+func (s peerService) WatchStore(
+	ctx context.Context, request *clusterpb.WatchStoreRequest,
+) (*clusterpb.StoreReport, error) {
+	changed := s.changed.GetChannel()
+	report, local := s.buildStoreReport(request)
+	if request.WaitMs == 0 || report.State.GetAppliedIndex() > request.AfterIndex {
+		return report, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(min(request.WaitMs, maxWatchWaitMs))*time.Millisecond)
+	defer cancel()
+	// A change of the catalog or of the leader ends the wait too.
+	go func() {
+		defer cancel()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}()
+	if local != nil {
+		_ = local.changed.WaitUntil(ctx,
+			func() bool { return local.HasApplied(request.AfterIndex+1) || local.ctx.Err() != nil })
+	} else {
+		<-ctx.Done()
+	}
+	report, _ = s.buildStoreReport(request)
+	return report, nil
+}
+
+// buildStoreReport also returns the copy that it describes, which may be nil.
+func (s peerService) buildStoreReport(
+	request *clusterpb.WatchStoreRequest,
+) (report *clusterpb.StoreReport, local *StoreReplica) {
+	report = &clusterpb.StoreReport{
+		LeaderNodeId: s.config.Group.GetLeadership().NodeID, LimitedBy: s.config.Budget.GetLimit(),
+	}
+	s.config.Storage.FillDiskReport(report)
+	s.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
+		report.CatalogIndex, report.Members = appliedIndex, current.GetMembers()
+		report.Partition = current.GetPartition(request.Partition)
+		storeID := cmp.Or(request.StoreId, report.Partition.GetStoreId())
+		report.Store, local = current.GetStore(storeID), s.GetCopy(storeID)
+	})
+	local.FillReport(request, report)
+	return report, local
+}
+
+func (s peerService) SplitRange(
+	ctx context.Context, request *clusterpb.SplitRangeRequest,
+) (*clusterpb.SplitRangeResponse, error) {
+	local, err := s.waitForCopy(ctx, request.StoreId)
+	if err != nil {
+		return nil, err
+	}
+	response := &clusterpb.SplitRangeResponse{}
+	return response, local.Read(ctx, 0, func(store Store) (err error) {
+		response.Ranges, err = store.SplitRange(request.Range, transfer.ChunkBytes, maxPlannedRanges)
+		return err
+	})
+}
+
+func (s peerService) Export(
+	ctx context.Context, request *clusterpb.ExportRequest, readBytes *atomic.Uint64,
+) (*clusterpb.ExportResponse, error) {
+	local, err := s.waitForCopy(ctx, request.StoreId)
+	if err != nil {
+		return nil, err
+	}
+	openView := func() (View, error) {
+		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		return local.openView(ctx, request.MinIndex)
+	}
+	pacer := pacing.Counting{Pacer: s.config.Budget.NewReadPacer(request), AdmittedBytes: readBytes}
+	return s.config.Bulk.Export(ctx, request, openView, pacer)
+}
+
+func (s peerService) ReleaseExport(
+	_ context.Context, request *clusterpb.ReleaseExportRequest,
+) (*messagepb.Empty, error) {
+	s.config.Bulk.Release(request.File)
+	return &messagepb.Empty{}, nil
+}
+
+func (s peerService) StageFile(
+	ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64,
+) error {
+	if _, err := s.waitForCopy(ctx, request.StoreId); err != nil {
+		return err
+	}
+	if err := s.config.Storage.CheckSpaceForStaging(request.Priority); err != nil {
+		return err
+	}
+	return s.config.Bulk.StageFile(ctx, request, arrivedBytes)
+}
+
+func (s peerService) LimitStagingRate(
+	_ context.Context, request *clusterpb.LimitStagingRateRequest,
+) (*messagepb.Empty, error) {
+	s.config.Bulk.LimitStagingRate(request)
+	return &messagepb.Empty{}, nil
+}

@@ -1,0 +1,192 @@
+package move
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
+)
+
+const (
+	maxConcurrentOpens = 16
+	// maxConcurrentRepairs bounds the memory and staging space that repairs use.
+	maxConcurrentRepairs = 8
+	maxConcurrentFlushes = 4
+)
+
+// GetCopy returns the copy of store id, or nil.
+func (r *Replica) GetCopy(id uint64) *StoreReplica {
+	r.copiesMutex.RLock()
+	defer r.copiesMutex.RUnlock()
+	return r.copies[id]
+}
+
+// ListCopies returns the copy of each store in the catalog.
+func (r *Replica) ListCopies() []*StoreReplica {
+	r.copiesMutex.RLock()
+	defer r.copiesMutex.RUnlock()
+	return slices.Collect(maps.Values(r.copies))
+}
+
+// getOrStartCopy returns the copy of store id. A new one needs no command up to lastIndex from the log.
+func (r *Replica) getOrStartCopy(id, lastIndex uint64) *StoreReplica {
+	if existing := r.GetCopy(id); existing != nil {
+		return existing
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	started := &StoreReplica{
+		replica: r, id: id, logger: r.config.Logger.With("store", id), ctx: ctx, cancel: cancel,
+		stopped: make(chan struct{}), wake: make(chan struct{}, 1), machine: storemachine.New(lastIndex),
+	}
+	r.copiesMutex.Lock()
+	r.copies[id] = started
+	r.copiesMutex.Unlock()
+	r.running.Go(started.run)
+	return started
+}
+
+// restoreCopies makes the copies match a catalog snapshot, given the last index of each of its stores.
+func (r *Replica) restoreCopies(lastIndexes map[uint64]uint64) {
+	for _, existing := range r.ListCopies() {
+		if _, isKept := lastIndexes[existing.id]; !isKept {
+			r.removeStore(existing.id)
+		}
+	}
+	for id, lastIndex := range lastIndexes {
+		r.getOrStartCopy(id, lastIndex).skipMissedCommands(lastIndex)
+	}
+}
+
+// removeStore stops the copy of store id, and deletes its files in the background.
+func (r *Replica) removeStore(id uint64) {
+	r.copiesMutex.Lock()
+	defer r.copiesMutex.Unlock()
+	if r.removing[id] {
+		return
+	}
+	removed := r.copies[id]
+	delete(r.copies, id)
+	r.removing[id] = true
+	r.running.Go(func() {
+		if removed != nil {
+			removed.cancel()
+			<-removed.stopped
+		}
+		pacer := r.config.Budget.NewDeletionPacer()
+		err := r.config.Staging.RemoveStore(r.ctx, id, pacer)
+		if err == nil {
+			err = r.config.Storage.RemoveStore(r.ctx, id, pacer)
+		}
+		if err != nil && r.ctx.Err() == nil {
+			r.config.Logger.Error("deleting a store failed", "store", id, "error", err)
+		}
+		r.copiesMutex.Lock()
+		defer r.copiesMutex.Unlock()
+		delete(r.removing, id)
+	})
+}
+
+// removeOrphans deletes the stores that an interrupted removal left. It needs a current catalog: one that is
+// replaying the log may not list an existing store yet.
+func (r *Replica) removeOrphans() error {
+	ids, err := r.config.Storage.ListStores()
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		for _, id := range append(ids, r.config.Staging.ListStores()...) {
+			if current.GetStore(id) == nil {
+				r.removeStore(id)
+			}
+		}
+	})
+	return err
+}
+
+// collectFiles releases and removes staged files, and starts the repair of stores that were found damaged.
+// Unapplied files are removed only if isCatalogCurrent, since a missed command may name them.
+func (r *Replica) collectFiles(ctx context.Context, isCatalogCurrent bool) error {
+	for _, existing := range r.ListCopies() {
+		if store := existing.GetStore(); store != nil && store.IsDamaged() {
+			notify.Wake(existing.wake)
+		} else if store != nil {
+			existing.flushAppliedFiles(store, storemachine.UnflushedFileTimeout)
+		}
+	}
+	isIdle := func(id uint64) bool {
+		existing := r.GetCopy(id)
+		return isCatalogCurrent && (existing == nil || existing.isIdle())
+	}
+	return r.config.Staging.Collect(ctx, time.Now(), isIdle, r.config.Budget.NewDeletionPacer())
+}
+
+// Status summarizes the copies.
+type Status struct {
+	// Every copy has applied its commands through AppliedIndex. Those outside LaggingIDs have also
+	// flushed them through DurableIndex.
+	AppliedIndex, DurableIndex uint64
+	LaggingIDs                 []uint64
+}
+
+// GetStatus returns the status, given an index through which Apply has received every entry.
+func (r *Replica) GetStatus(enqueuedIndex uint64) Status {
+	status := Status{AppliedIndex: enqueuedIndex, DurableIndex: enqueuedIndex}
+	for _, existing := range r.ListCopies() {
+		appliedIndex, durableIndex := existing.getProgress(enqueuedIndex)
+		status.AppliedIndex = min(status.AppliedIndex, appliedIndex)
+		if existing.IsLagging() {
+			status.LaggingIDs = append(status.LaggingIDs, existing.id)
+		} else {
+			status.DurableIndex = min(status.DurableIndex, durableIndex)
+		}
+	}
+	slices.Sort(status.LaggingIDs)
+	return status
+}
+
+// Flush makes each copy that is not lagging durable through index, given the last index that each
+// store had at index, from Catalog.GetLastIndexes. The host may truncate its log at an index once a majority of
+// the members holds each store through it, by their GetStatus.
+func (r *Replica) Flush(ctx context.Context, index uint64, lastIndexes map[uint64]uint64) error {
+	var flushes errgroup.Group
+	flushes.SetLimit(maxConcurrentFlushes)
+	for id, lastIndex := range lastIndexes {
+		if existing := r.GetCopy(id); existing != nil {
+			flushes.Go(func() error { return existing.flushThrough(ctx, index, lastIndex) })
+		}
+	}
+	return flushes.Wait()
+}
+
+// SkipTruncatedCommands tells the copies that are behind these indexes that the log no longer holds
+// their commands, so that their queues stay as bounded as the log.
+func (r *Replica) SkipTruncatedCommands(lastIndexes map[uint64]uint64) {
+	for id, lastIndex := range lastIndexes {
+		if existing := r.GetCopy(id); existing != nil && !existing.HasApplied(lastIndex) {
+			existing.dropCommands(lastIndex)
+		}
+	}
+}
+
+// SkipCommandsUnderRepair removes the commands through lastIndexes from the queues of the copies that are under
+// repair, whose repairs then end at or after those indexes. It bounds the queues while the log cannot be truncated.
+func (r *Replica) SkipCommandsUnderRepair(lastIndexes map[uint64]uint64) {
+	for id, lastIndex := range lastIndexes {
+		if existing := r.GetCopy(id); existing != nil && existing.isRepairing.Load() {
+			existing.dropCommands(lastIndex)
+		}
+	}
+}
+
+// ListBehind returns the stores whose copies have not applied the log through index. enqueuedIndex is as in GetStatus.
+func (r *Replica) ListBehind(index, enqueuedIndex uint64) (storeIDs []uint64) {
+	for _, existing := range r.ListCopies() {
+		if appliedIndex, _ := existing.getProgress(enqueuedIndex); appliedIndex < index {
+			storeIDs = append(storeIDs, existing.id)
+		}
+	}
+	return storeIDs
+}
