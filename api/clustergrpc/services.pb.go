@@ -26,7 +26,7 @@ var File_clustergrpc_services_proto protoreflect.FileDescriptor
 
 const file_clustergrpc_services_proto_rawDesc = "" +
 	"\n" +
-	"\x1aclustergrpc/services.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x14clusterpb/peer.proto\x1a\x17clusterpb/witness.proto2]\n" +
+	"\x1aclustergrpc/services.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x14clusterpb/peer.proto\x1a\x1eclusterpb/group_progress.proto2]\n" +
 	"\rRaftTransport\x12L\n" +
 	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x1f.bulkmover.cluster.v1.RaftBatch(\x010\x012\xc1\r\n" +
 	"\x04Peer\x12Z\n" +
@@ -51,8 +51,8 @@ const file_clustergrpc_services_proto_rawDesc = "" +
 	"\x06Export\x12#.bulkmover.cluster.v1.ExportRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12P\n" +
 	"\rReleaseExport\x12*.bulkmover.cluster.v1.ReleaseExportRequest\x1a\x13.bulkmover.v1.Empty\x12Y\n" +
 	"\tStageFile\x12&.bulkmover.cluster.v1.StageFileRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12V\n" +
-	"\x10LimitStagingRate\x12-.bulkmover.cluster.v1.LimitStagingRateRequest\x1a\x13.bulkmover.v1.Empty2x\n" +
-	"\x0eControlWitness\x12f\n" +
+	"\x10LimitStagingRate\x12-.bulkmover.cluster.v1.LimitStagingRateRequest\x1a\x13.bulkmover.v1.Empty2z\n" +
+	"\x10ProgressRecorder\x12f\n" +
 	"\x10GetGroupProgress\x12-.bulkmover.cluster.v1.GetGroupProgressRequest\x1a#.bulkmover.cluster.v1.GroupProgressB7Z5github.com/porchester-graph/bulkmover/api/clustergrpcb\x06proto3"
 
 var file_clustergrpc_services_proto_goTypes = []any{
@@ -110,7 +110,7 @@ var file_clustergrpc_services_proto_depIdxs = []int32{
 	16, // 18: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
 	17, // 19: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
 	18, // 20: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
-	19, // 21: bulkmover.cluster.v1.ControlWitness.GetGroupProgress:input_type -> bulkmover.cluster.v1.GetGroupProgressRequest
+	19, // 21: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:input_type -> bulkmover.cluster.v1.GetGroupProgressRequest
 	0,  // 22: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
 	1,  // 23: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
 	8,  // 24: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
@@ -132,7 +132,7 @@ var file_clustergrpc_services_proto_depIdxs = []int32{
 	8,  // 40: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
 	29, // 41: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
 	8,  // 42: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	30, // 43: bulkmover.cluster.v1.ControlWitness.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
+	30, // 43: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
 	22, // [22:44] is the sub-list for method output_type
 	0,  // [0:22] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name

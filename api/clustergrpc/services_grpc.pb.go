@@ -1002,107 +1002,107 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	ControlWitness_GetGroupProgress_FullMethodName = "/bulkmover.cluster.v1.ControlWitness/GetGroupProgress"
+	ProgressRecorder_GetGroupProgress_FullMethodName = "/bulkmover.cluster.v1.ProgressRecorder/GetGroupProgress"
 )
 
-// ControlWitnessClient is the client API for ControlWitness service.
+// ProgressRecorderClient is the client API for ProgressRecorder service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// ControlWitness tells a data node how far the control group has seen its group's logs advance. The
+// ProgressRecorder tells a data node how far the control group has seen its group's logs advance. The
 // control group's leader serves it.
-type ControlWitnessClient interface {
+type ProgressRecorderClient interface {
 	GetGroupProgress(ctx context.Context, in *clusterpb.GetGroupProgressRequest, opts ...grpc.CallOption) (*clusterpb.GroupProgress, error)
 }
 
-type controlWitnessClient struct {
+type progressRecorderClient struct {
 	cc grpc.ClientConnInterface
 }
 
-func NewControlWitnessClient(cc grpc.ClientConnInterface) ControlWitnessClient {
-	return &controlWitnessClient{cc}
+func NewProgressRecorderClient(cc grpc.ClientConnInterface) ProgressRecorderClient {
+	return &progressRecorderClient{cc}
 }
 
-func (c *controlWitnessClient) GetGroupProgress(ctx context.Context, in *clusterpb.GetGroupProgressRequest, opts ...grpc.CallOption) (*clusterpb.GroupProgress, error) {
+func (c *progressRecorderClient) GetGroupProgress(ctx context.Context, in *clusterpb.GetGroupProgressRequest, opts ...grpc.CallOption) (*clusterpb.GroupProgress, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(clusterpb.GroupProgress)
-	err := c.cc.Invoke(ctx, ControlWitness_GetGroupProgress_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ProgressRecorder_GetGroupProgress_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-// ControlWitnessServer is the server API for ControlWitness service.
-// All implementations must embed UnimplementedControlWitnessServer
+// ProgressRecorderServer is the server API for ProgressRecorder service.
+// All implementations must embed UnimplementedProgressRecorderServer
 // for forward compatibility.
 //
-// ControlWitness tells a data node how far the control group has seen its group's logs advance. The
+// ProgressRecorder tells a data node how far the control group has seen its group's logs advance. The
 // control group's leader serves it.
-type ControlWitnessServer interface {
+type ProgressRecorderServer interface {
 	GetGroupProgress(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
-	mustEmbedUnimplementedControlWitnessServer()
+	mustEmbedUnimplementedProgressRecorderServer()
 }
 
-// UnimplementedControlWitnessServer must be embedded to have
+// UnimplementedProgressRecorderServer must be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
 // pointer dereference when methods are called.
-type UnimplementedControlWitnessServer struct{}
+type UnimplementedProgressRecorderServer struct{}
 
-func (UnimplementedControlWitnessServer) GetGroupProgress(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error) {
+func (UnimplementedProgressRecorderServer) GetGroupProgress(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetGroupProgress not implemented")
 }
-func (UnimplementedControlWitnessServer) mustEmbedUnimplementedControlWitnessServer() {}
-func (UnimplementedControlWitnessServer) testEmbeddedByValue()                        {}
+func (UnimplementedProgressRecorderServer) mustEmbedUnimplementedProgressRecorderServer() {}
+func (UnimplementedProgressRecorderServer) testEmbeddedByValue()                          {}
 
-// UnsafeControlWitnessServer may be embedded to opt out of forward compatibility for this service.
-// Use of this interface is not recommended, as added methods to ControlWitnessServer will
+// UnsafeProgressRecorderServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ProgressRecorderServer will
 // result in compilation errors.
-type UnsafeControlWitnessServer interface {
-	mustEmbedUnimplementedControlWitnessServer()
+type UnsafeProgressRecorderServer interface {
+	mustEmbedUnimplementedProgressRecorderServer()
 }
 
-func RegisterControlWitnessServer(s grpc.ServiceRegistrar, srv ControlWitnessServer) {
-	// If the following call panics, it indicates UnimplementedControlWitnessServer was
+func RegisterProgressRecorderServer(s grpc.ServiceRegistrar, srv ProgressRecorderServer) {
+	// If the following call panics, it indicates UnimplementedProgressRecorderServer was
 	// embedded by pointer and is nil.  This will cause panics if an
 	// unimplemented method is ever invoked, so we test this at initialization
 	// time to prevent it from happening at runtime later due to I/O.
 	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
 		t.testEmbeddedByValue()
 	}
-	s.RegisterService(&ControlWitness_ServiceDesc, srv)
+	s.RegisterService(&ProgressRecorder_ServiceDesc, srv)
 }
 
-func _ControlWitness_GetGroupProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ProgressRecorder_GetGroupProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(clusterpb.GetGroupProgressRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ControlWitnessServer).GetGroupProgress(ctx, in)
+		return srv.(ProgressRecorderServer).GetGroupProgress(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ControlWitness_GetGroupProgress_FullMethodName,
+		FullMethod: ProgressRecorder_GetGroupProgress_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControlWitnessServer).GetGroupProgress(ctx, req.(*clusterpb.GetGroupProgressRequest))
+		return srv.(ProgressRecorderServer).GetGroupProgress(ctx, req.(*clusterpb.GetGroupProgressRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-// ControlWitness_ServiceDesc is the grpc.ServiceDesc for ControlWitness service.
+// ProgressRecorder_ServiceDesc is the grpc.ServiceDesc for ProgressRecorder service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
-var ControlWitness_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "bulkmover.cluster.v1.ControlWitness",
-	HandlerType: (*ControlWitnessServer)(nil),
+var ProgressRecorder_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "bulkmover.cluster.v1.ProgressRecorder",
+	HandlerType: (*ProgressRecorderServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
 			MethodName: "GetGroupProgress",
-			Handler:    _ControlWitness_GetGroupProgress_Handler,
+			Handler:    _ProgressRecorder_GetGroupProgress_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -606,7 +606,7 @@ var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/witness.proto\"\xc6\x03\n" +
+	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x1eclusterpb/group_progress.proto\"\xc6\x03\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\alast_id\x18\x02 \x01(\x04H\x00R\x06lastId\x129\n" +
@@ -700,7 +700,7 @@ func file_clusterpb_control_proto_init() {
 	if File_clusterpb_control_proto != nil {
 		return
 	}
-	file_clusterpb_witness_proto_init()
+	file_clusterpb_group_progress_proto_init()
 	file_clusterpb_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*ControlRecord_LastId)(nil),
 		(*ControlRecord_Group)(nil),

@@ -2198,7 +2198,7 @@ var File_clusterpb_peer_proto protoreflect.FileDescriptor
 
 const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x17clusterpb/witness.proto\"'\n" +
+	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xa0\a\n" +
 	"\rReplicaStatus\x12\x17\n" +
@@ -2496,7 +2496,7 @@ func file_clusterpb_peer_proto_init() {
 	file_clusterpb_catalog_proto_init()
 	file_clusterpb_leadership_proto_init()
 	file_clusterpb_store_proto_init()
-	file_clusterpb_witness_proto_init()
+	file_clusterpb_group_progress_proto_init()
 	file_clusterpb_peer_proto_msgTypes[18].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),

@@ -30,8 +30,8 @@ type group struct {
 	caller *transport.GroupCaller
 	// leader calls the group's leader through caller.
 	leader clustergrpc.PeerClient
-	// witness is the session's.
-	witness *witness
+	// recorder is the session's.
+	recorder *progressRecorder
 	// wakeup requests an early poll.
 	wakeup chan struct{}
 	// record is guarded by session.mutex. That of the control group is not stored.
@@ -69,13 +69,13 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 	}
 	caller := s.Pool.NewGroupCaller(listPeerAddresses(record.Id, record.Nodes))
 	added := &group{
-		id:      record.Id,
-		caller:  caller,
-		leader:  clustergrpc.NewPeerClient(caller),
-		witness: s.witness,
-		wakeup:  make(chan struct{}, 1),
-		record:  record,
-		polled:  make(chan struct{}),
+		id:       record.Id,
+		caller:   caller,
+		leader:   clustergrpc.NewPeerClient(caller),
+		recorder: s.recorder,
+		wakeup:   make(chan struct{}, 1),
+		record:   record,
+		polled:   make(chan struct{}),
 	}
 	s.groups[record.Id] = added
 	s.workers.Go(func() { s.runGroupPolls(added) })
@@ -146,7 +146,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	if target.id == controlGroupID {
 		return status, nil
 	}
-	s.witness.recordStatus(status)
+	s.recorder.recordStatus(status)
 	return status, s.fenceStaleEpochs(target, status)
 }
 
@@ -170,7 +170,7 @@ func (g *group) proposeCommand(ctx context.Context, command *clusterpb.Command) 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response, err := g.leader.Propose(ctx, command)
-	g.witness.raiseCommittedIndex(g.id, response.GetIndex())
+	g.recorder.raiseCommittedIndex(g.id, response.GetIndex())
 	return err
 }
 

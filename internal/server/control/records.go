@@ -32,7 +32,7 @@ type changeSet struct {
 	moves   map[uint64]*clusterpb.MoveRecord
 	// groupChanges replaces the stored list unless it is nil.
 	groupChanges []*clusterpb.GroupChange
-	// loadedProgress is filled only by decodeRecord. The witness stores its records outside transactions.
+	// loadedProgress is filled only by decodeRecord. The recorder stores its records outside transactions.
 	loadedProgress map[uint64]*clusterpb.GroupProgress
 	// intent is the handle of the creation or drop that the change begins; nil if none.
 	intent *partitionIntent

@@ -32,7 +32,7 @@ func (s *Service) AcceptRestore(
 	if err != nil {
 		return nil, err
 	}
-	if !isRestoreInProgress(current.witness.getProgress(target.id)) {
+	if !isRestoreInProgress(current.recorder.getProgress(target.id)) {
 		if err := current.checkRestorable(ctx, target); err != nil {
 			return nil, err
 		}
@@ -42,7 +42,7 @@ func (s *Service) AcceptRestore(
 	}
 	ctx, cancel := current.newCallContext(ctx, restoreTimeout)
 	defer cancel()
-	for isRestoreInProgress(current.witness.getProgress(target.id)) {
+	for isRestoreInProgress(current.recorder.getProgress(target.id)) {
 		notify.Wake(target.wakeup)
 		if notify.Sleep(ctx, retryInterval) != nil {
 			return nil, newOutcomeUnknown(
@@ -94,9 +94,9 @@ func (s *session) beginRestore(groupID uint64) error {
 	if s.ctx.Err() != nil {
 		return s.newEndedRefusal()
 	}
-	progress := proto.CloneOf(s.witness.getProgress(groupID))
+	progress := proto.CloneOf(s.recorder.getProgress(groupID))
 	incarnations, restoreCount := map[uint64]bool{}, progress.RestoreCount
-	for _, report := range s.witness.listFenceReports(groupID) {
+	for _, report := range s.recorder.listFenceReports(groupID) {
 		incarnations[report.Incarnation], restoreCount = true, max(restoreCount, report.RestoreCount)
 	}
 	delete(incarnations, 0)
@@ -113,16 +113,16 @@ func (s *session) beginRestore(groupID uint64) error {
 		return newOutcomeUnknown("the control group did not confirm the request, which may still take effect: %s",
 			getMessage(err))
 	}
-	s.witness.mutex.Lock()
-	defer s.witness.mutex.Unlock()
-	s.witness.progress[groupID] = progress
+	s.recorder.mutex.Lock()
+	defer s.recorder.mutex.Unlock()
+	s.recorder.progress[groupID] = progress
 	return nil
 }
 
 // fenceStaleEpochs completes an accepted restore, if status shows that the group has yet to. The group refuses
 // reads and writes until then.
 func (s *session) fenceStaleEpochs(target *group, status *bulkmoverpb.GroupStatus) error {
-	progress := s.witness.getProgress(target.id)
+	progress := s.recorder.getProgress(target.id)
 	isPending := status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount
 	if !isPending || !hasCheckedLeader(status) {
 		return nil

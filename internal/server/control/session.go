@@ -22,9 +22,9 @@ type session struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	// loadTime and witness are set before the session serves a call.
+	// loadTime and recorder are set before the session serves a call.
 	loadTime time.Time
-	witness  *witness
+	recorder *progressRecorder
 
 	// writeMutex serializes transactions and is held across Store.Write. Lock it before mutex.
 	writeMutex sync.Mutex
@@ -113,7 +113,7 @@ func (s *session) loadRecords() error {
 		return err
 	}
 	records.groups[controlGroupID] = s.getControlRecord()
-	s.loadTime, s.witness = time.Now(), newWitness(records.loadedProgress)
+	s.loadTime, s.recorder = time.Now(), newProgressRecorder(records.loadedProgress)
 	s.workers.Go(s.runProgressSaves)
 	s.applyChanges(records)
 	s.Logger.Info("loaded the control records", "term", s.term, "group_count", len(records.groups),
@@ -206,9 +206,11 @@ func (s *session) applyMove(id uint64, record *clusterpb.MoveRecord) {
 			s.moveIDByRequestID[record.RequestId] = id
 		}
 		if hasEnded(record) {
-			index, _ := slices.BinarySearchFunc(s.endedMoveIDs, record.Move, func(otherID uint64, move *bulkmoverpb.Move) int {
-				return cmp.Or(cmp.Compare(s.moves[otherID].Move.EndedUnixMs, move.EndedUnixMs), cmp.Compare(otherID, move.Id))
-			})
+			index, _ := slices.BinarySearchFunc(s.endedMoveIDs, record.Move,
+				func(otherID uint64, move *bulkmoverpb.Move) int {
+					return cmp.Or(cmp.Compare(s.moves[otherID].Move.EndedUnixMs, move.EndedUnixMs),
+						cmp.Compare(otherID, move.Id))
+				})
 			s.endedMoveIDs = slices.Insert(s.endedMoveIDs, index, id)
 		} else {
 			s.openMoveIDs = insertSorted(s.openMoveIDs, id)

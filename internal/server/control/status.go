@@ -62,7 +62,8 @@ func describeLeaderlessNode(
 			node.Voter, node.ReplicaId = known.Voter, known.ReplicaId
 		}
 	}
-	node.Id, node.Address, node.Live, node.Current, node.Ready = address.Id, address.Address, answer != nil, false, false
+	node.Id, node.Address, node.Live, node.Current, node.Ready =
+		address.Id, address.Address, answer != nil, false, false
 	return node
 }
 
@@ -101,7 +102,7 @@ func (s *Service) GetStatus(
 	for index, target := range groups {
 		refreshes.Go(func() {
 			poll := target.waitForPoll(refreshContext, minStartTime)
-			status.Groups[index] = current.witness.addFenceReasons(current.buildGroupStatus(target, poll))
+			status.Groups[index] = current.recorder.addFenceReasons(current.buildGroupStatus(target, poll))
 		})
 	}
 	refreshes.Wait()

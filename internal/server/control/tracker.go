@@ -220,7 +220,7 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 		return nil, err
 	}
 	if response.Move.GetDecision() == clusterpb.OutgoingMove_DECISION_COMMITTED {
-		s.witness.raiseCommittedIndex(tracker.source.id, response.AppliedIndex)
+		s.recorder.raiseCommittedIndex(tracker.source.id, response.AppliedIndex)
 	}
 	outgoing, progress := response.Move, cmp.Or(response.Progress, &bulkmoverpb.MoveProgress{})
 	switch {

@@ -37,7 +37,7 @@ func (n *node) newPeerServer(config transport.Config) *grpc.Server {
 func (n *node) registerPeerServices(server *grpc.Server) {
 	grpcpeer.Register(server, peerServer{grpcpeer.Server{PeerService: n.replica.GetMoves().GetPeerService()}, n})
 	if n.control != nil {
-		clustergrpc.RegisterControlWitnessServer(server, control.WitnessServer{Service: n.control})
+		clustergrpc.RegisterProgressRecorderServer(server, control.RecorderServer{Service: n.control})
 	}
 	n.replica.RegisterRaftReceiver(server)
 }

@@ -32,13 +32,13 @@ func (r *Replica) getLogState() (*clusterpb.LogState, error) {
 	return state, err
 }
 
-// checkLogState returns errLostState if state lacks something that witness saw the replica acknowledge.
-func checkLogState(state *clusterpb.LogState, acknowledged *clusterpb.AcknowledgedState, witness string) error {
+// checkLogState returns errLostState if state lacks something that observer saw the replica acknowledge.
+func checkLogState(state *clusterpb.LogState, acknowledged *clusterpb.AcknowledgedState, observer string) error {
 	hasLostVote := state.Term == acknowledged.GetTerm() && acknowledged.GetVote() != 0 &&
 		state.Vote != acknowledged.GetVote()
 	if state.Term < acknowledged.GetTerm() || state.LastIndex < acknowledged.GetMatchIndex() || hasLostVote {
 		return fmt.Errorf("%w: its log has term %d and index %d, and %s saw term %d and index %d",
-			errLostState, state.Term, state.LastIndex, witness, acknowledged.GetTerm(), acknowledged.GetMatchIndex())
+			errLostState, state.Term, state.LastIndex, observer, acknowledged.GetTerm(), acknowledged.GetMatchIndex())
 	}
 	return nil
 }

@@ -140,7 +140,7 @@ func (r *Replica) resumeLog(answers peerAnswers) (waitReason string, err error) 
 	}
 	// Some log of a majority has every committed entry. If none reaches the committed index, a disk is old.
 	lastIndex = max(lastIndex, answers.lastIndex)
-	if committedIndex := r.getWitnessedCommitIndex(); lastIndex < committedIndex {
+	if committedIndex := r.getRecordedCommitIndex(); lastIndex < committedIndex {
 		waitReason = fmt.Sprintf(
 			"a disk of the group is old: the control group saw index %d committed, and the logs end at %d",
 			committedIndex, lastIndex)

@@ -63,8 +63,8 @@ type Config struct {
 	// Resources is nil for the budget of defaultLimits.
 	Resources *resources.Budget
 	Logger    *slog.Logger
-	// GetGroupProgress calls the control group. It is nil in that group, whose replicas have only each other as
-	// witnesses.
+	// GetGroupProgress calls the control group. It is nil in that group, whose replicas check their logs
+	// only with each other.
 	GetGroupProgress func(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
 	// DiskProbe times the Engine's reads from the disk. It is nil if nothing does.
 	DiskProbe *leadership.DiskProbe
@@ -98,7 +98,7 @@ type Replica struct {
 	moves    *move.Replica
 	scrubber *scrub.Scrubber
 	peers    *peerSet
-	control  controlWitness
+	control  controlRecord
 	sender   *transport.RaftSender
 
 	// stopped is closed when the Raft loop has ended or will never start.

@@ -44,7 +44,7 @@ var permittedRoles = map[string][]string{
 	"/bulkmover.v1.Admin/GetStatus":                                  {"monitor", "admin", "node"},
 	"/bulkmover.v1.Admin/CancelMove":                                 {"admin", "node"},
 	"/bulkmover.cluster.v1.Peer/GetGroupStatus":                      {"node"},
-	"/bulkmover.cluster.v1.ControlWitness/GetGroupProgress":          {"node"},
+	"/bulkmover.cluster.v1.ProgressRecorder/GetGroupProgress":        {"node"},
 	"/bulkmover.cluster.v1.RaftTransport/Send":                       {"node"},
 }
 
@@ -157,8 +157,8 @@ func TestEachServiceChecksTheCertificate(t *testing.T) {
 			connection := openConnection(t, node.Address, credentials.NewTLS(config))
 			for method, roles := range permittedRoles {
 				isSent, err := c.callMethod(t, connection, method)
-				// Only the control group serves ControlWitness.
-				isServed := node.Group == 0 || !strings.Contains(method, "ControlWitness")
+				// Only the control group serves ProgressRecorder.
+				isServed := node.Group == 0 || !strings.Contains(method, "ProgressRecorder")
 				isMissing := isServed && status.Code(err) == codes.Unimplemented
 				isDenied := status.Code(err) == codes.PermissionDenied
 				if !isSent || isMissing || isDenied == slices.Contains(roles, role) {

@@ -17,8 +17,8 @@ import (
 const stopDelay = 100 * time.Millisecond
 
 // changeDisk calls change while the node is down. If the log can become older without being empty, the
-// node starts with its peers up: an old disk whose witnesses are down cannot be detected.
-func (f *fault) changeDisk(needsWitnesses bool, change func() error) error {
+// node starts with its peers up: an old disk whose peers are down cannot be detected.
+func (f *fault) changeDisk(needsPeers bool, change func() error) error {
 	if err := f.cluster.KillNode(f.node.ID); err != nil {
 		return err
 	}
@@ -26,8 +26,8 @@ func (f *fault) changeDisk(needsWitnesses bool, change func() error) error {
 		return err
 	}
 	f.waitForOutage()
-	if needsWitnesses {
-		if err := f.protectWitnesses(f.node); err != nil {
+	if needsPeers {
+		if err := f.protectPeers(f.node); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ type nodeSet struct {
 	leaders map[uint64]uint64
 	// claimed has the nodes with a fault, and degradedGroups the groups in which one lacks data.
 	claimed, degradedGroups map[uint64]bool
-	// protectedGroups take no new fault, because an old log needs its witnesses.
+	// protectedGroups take no new fault, because an old log is detected by its peers.
 	protectedGroups map[uint64]bool
 	// allowedExits maps a node that may exit to the end of its log then.
 	allowedExits map[uint64]*regexp.Regexp
@@ -102,8 +102,8 @@ func (s *nodeSet) claim(random *rand.Rand, group uint64, losesData bool) (node l
 	}
 }
 
-// protectWitnesses returns once node's peers have no fault. They get none until node is released.
-func (r *run) protectWitnesses(node localcluster.Node) error {
+// protectPeers returns once node's peers have no fault. They get none until node is released.
+func (r *run) protectPeers(node localcluster.Node) error {
 	r.nodes.update(func() { r.nodes.protectedGroups[node.Group] = true })
 	return r.waitUntil(fmt.Sprintf("the peers of node %d have no fault", node.ID), func(ctx context.Context) error {
 		for _, peer := range r.listPeers(node) {

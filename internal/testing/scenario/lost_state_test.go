@@ -24,15 +24,15 @@ func (c *testCluster) backUpDisk(id uint64) (restoreDisk func()) {
 	}
 }
 
-// waitUntilWitnessed waits until both peers of a node know that it has acknowledged its present log.
-func (c *testCluster) waitUntilWitnessed(id uint64) {
+// waitUntilPeersRecordLog waits until both peers of a node know that it has acknowledged its present log.
+func (c *testCluster) waitUntilPeersRecordLog(id uint64) {
 	c.t.Helper()
 	status := c.getReplicaStatus(id)
 	for _, peer := range listPeers(id) {
 		c.waitUntil(func() error {
-			witness := c.getReplicaStatus(peer).AcknowledgedStates[status.ReplicaId]
-			return checkCondition(witness.GetMatchIndex() >= status.AppliedIndex,
-				"node %d has witness %v; expected index %d", peer, witness, status.AppliedIndex)
+			acknowledged := c.getReplicaStatus(peer).AcknowledgedStates[status.ReplicaId]
+			return checkCondition(acknowledged.GetMatchIndex() >= status.AppliedIndex,
+				"node %d has recorded %v; expected index %d", peer, acknowledged, status.AppliedIndex)
 		})
 	}
 }
@@ -55,7 +55,7 @@ func TestNodeWithLostStateRejoins(t *testing.T) {
 				node := listInitialMembers(group)[0]
 				c.waitUntilCurrent(group)
 				c.runCommand("leader transfer %d --to %d", group, node)
-				c.waitUntilWitnessed(node)
+				c.waitUntilPeersRecordLog(node)
 				replicaID := c.getReplicaStatus(node).ReplicaId
 				c.applyToNodes(c.destroyNode, node)
 				if loss == "old disk" {
@@ -97,9 +97,9 @@ func TestNodeWithLostStateFormsNoMajority(t *testing.T) {
 			restoreDisk := c.backUpDisk(damaged)
 			c.waitUntilCurrent(sourceGroup)
 			// This write gives the lagging node the evidence that the backup is old.
-			records.putRecord("witnessed", "value")
+			records.putRecord("recorded", "value")
 			c.checkReplicas(records.partition, sourceGroup)
-			c.waitUntilWitnessed(damaged)
+			c.waitUntilPeersRecordLog(damaged)
 			c.applyToNodes(c.PauseNode, lagging)
 			c.isolateNode(lagging, listPeers(lagging))
 			records.putRecord("key", "new")

@@ -44,8 +44,8 @@ func (c *testCluster) waitUntilRecorded(ids ...uint64) {
 	for _, id := range ids {
 		status := c.getReplicaStatus(id)
 		c.waitUntil(func() error {
-			witness := clustergrpc.NewControlWitnessClient(c.getConnection(c.getLeader(controlGroup)))
-			progress, err := witness.GetGroupProgress(
+			recorder := clustergrpc.NewProgressRecorderClient(c.getConnection(c.getLeader(controlGroup)))
+			progress, err := recorder.GetGroupProgress(
 				c.newContext(),
 				&clusterpb.GetGroupProgressRequest{Group: status.Group},
 			)
@@ -191,7 +191,7 @@ func TestGroupRestartsWithoutControlGroup(t *testing.T) {
 	}
 }
 
-// No available witness knows of the lost write, so two nodes continue without it. The third still has it.
+// No available node knows of the lost write, so two nodes continue without it. The third still has it.
 func TestDivergentLogIsFenced(t *testing.T) {
 	c := startCluster(t)
 	records := c.newRecordSet("resident", sourceGroup)

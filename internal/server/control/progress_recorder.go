@@ -28,10 +28,10 @@ const (
 
 func formatProgressKey(groupID uint64) string { return fmt.Sprintf("progress/%020d", groupID) }
 
-// witness records how far each data group's logs have advanced, so that a starting node can tell that its disk is
-// old even while its peers are down. It learns that from the polls, and causes no calls of its own. See
+// progressRecorder records how far each data group's logs have advanced, so that a starting node can tell that its disk
+// is old even while its peers are down. It learns that from the polls, and causes no calls of its own. See
 // journal/old-disks.md.
-type witness struct {
+type progressRecorder struct {
 	mutex sync.Mutex
 	// progress has an immutable record by group ID. That of a removed group stays, for nodes that are restored later.
 	progress map[uint64]*clusterpb.GroupProgress
@@ -46,19 +46,19 @@ type fenceReport struct {
 	receivedAt time.Time
 }
 
-func newWitness(loaded map[uint64]*clusterpb.GroupProgress) *witness {
-	return &witness{progress: loaded, saved: maps.Clone(loaded), fenceReports: map[uint64]fenceReport{}}
+func newProgressRecorder(loaded map[uint64]*clusterpb.GroupProgress) *progressRecorder {
+	return &progressRecorder{progress: loaded, saved: maps.Clone(loaded), fenceReports: map[uint64]fenceReport{}}
 }
 
 // getProgress returns an empty record for a group that has not reported.
-func (w *witness) getProgress(groupID uint64) *clusterpb.GroupProgress {
+func (w *progressRecorder) getProgress(groupID uint64) *clusterpb.GroupProgress {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return cmp.Or(w.progress[groupID], &clusterpb.GroupProgress{Group: groupID})
 }
 
 // editProgress replaces a group's record by an edited copy, unless that is equal.
-func (w *witness) editProgress(groupID uint64, edit func(*clusterpb.GroupProgress)) {
+func (w *progressRecorder) editProgress(groupID uint64, edit func(*clusterpb.GroupProgress)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	previous := cmp.Or(w.progress[groupID], &clusterpb.GroupProgress{Group: groupID})
@@ -71,7 +71,7 @@ func (w *witness) editProgress(groupID uint64, edit func(*clusterpb.GroupProgres
 
 // raiseCommittedIndex records an index that a group has reported as committed. A change of ownership is
 // recorded this way before it is acknowledged, because the next poll can come too late.
-func (w *witness) raiseCommittedIndex(groupID, index uint64) {
+func (w *progressRecorder) raiseCommittedIndex(groupID, index uint64) {
 	w.editProgress(groupID, func(progress *clusterpb.GroupProgress) {
 		if progress.MembersIndex > 0 {
 			progress.CommittedIndex = max(progress.CommittedIndex, index)
@@ -88,7 +88,7 @@ func hasCheckedLeader(status *bulkmoverpb.GroupStatus) bool {
 }
 
 // recordStatus merges the answer to a poll into its group's record.
-func (w *witness) recordStatus(status *bulkmoverpb.GroupStatus) {
+func (w *progressRecorder) recordStatus(status *bulkmoverpb.GroupStatus) {
 	w.editProgress(status.Id, func(progress *clusterpb.GroupProgress) {
 		switch {
 		case !hasCheckedLeader(status) || slices.Contains(progress.SupersededIncarnations, status.Incarnation):
@@ -122,7 +122,7 @@ func resetProgress(progress *clusterpb.GroupProgress, incarnation, restoreCount 
 }
 
 // recordFenceReport keeps request if its node is fenced, and otherwise forgets that node's earlier one.
-func (w *witness) recordFenceReport(request *clusterpb.GetGroupProgressRequest) {
+func (w *progressRecorder) recordFenceReport(request *clusterpb.GetGroupProgressRequest) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.fenceReports, request.NodeId)
@@ -132,7 +132,7 @@ func (w *witness) recordFenceReport(request *clusterpb.GetGroupProgressRequest) 
 }
 
 // listFenceReports returns the recent reports of a group's fenced nodes, by node ID.
-func (w *witness) listFenceReports(groupID uint64) map[uint64]fenceReport {
+func (w *progressRecorder) listFenceReports(groupID uint64) map[uint64]fenceReport {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	reports := map[uint64]fenceReport{}
@@ -147,7 +147,7 @@ func (w *witness) listFenceReports(groupID uint64) map[uint64]fenceReport {
 }
 
 // addFenceReasons returns status, or a copy of it that has the reason of each fenced node.
-func (w *witness) addFenceReasons(status *bulkmoverpb.GroupStatus) *bulkmoverpb.GroupStatus {
+func (w *progressRecorder) addFenceReasons(status *bulkmoverpb.GroupStatus) *bulkmoverpb.GroupStatus {
 	reports := w.listFenceReports(status.Id)
 	if len(reports) > 0 {
 		status = proto.CloneOf(status)
@@ -159,7 +159,7 @@ func (w *witness) addFenceReasons(status *bulkmoverpb.GroupStatus) *bulkmoverpb.
 }
 
 // listUnsavedProgress returns the records that have changed since they were stored.
-func (w *witness) listUnsavedProgress() (records []*clusterpb.GroupProgress) {
+func (w *progressRecorder) listUnsavedProgress() (records []*clusterpb.GroupProgress) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for groupID, progress := range w.progress {
@@ -176,7 +176,7 @@ func (s *session) runProgressSaves() {
 	var previousError error
 	for notify.Sleep(s.ctx, progressSaveInterval) == nil {
 		s.writeMutex.Lock()
-		err := s.saveProgress(s.witness.listUnsavedProgress()...)
+		err := s.saveProgress(s.recorder.listUnsavedProgress()...)
 		s.writeMutex.Unlock()
 		if err != nil && previousError == nil && s.ctx.Err() == nil {
 			s.Logger.Warn("cannot store the progress of the data groups", "error", err)
@@ -202,30 +202,30 @@ func (s *session) saveProgress(groups ...*clusterpb.GroupProgress) error {
 	if err := s.writeMutations(mutations); err != nil {
 		return err
 	}
-	s.witness.mutex.Lock()
-	defer s.witness.mutex.Unlock()
+	s.recorder.mutex.Lock()
+	defer s.recorder.mutex.Unlock()
 	for _, progress := range groups {
-		s.witness.saved[progress.Group] = progress
+		s.recorder.saved[progress.Group] = progress
 	}
 	return nil
 }
 
-// WitnessServer implements clustergrpc.ControlWitnessServer.
-type WitnessServer struct {
-	clustergrpc.UnsafeControlWitnessServer
+// RecorderServer implements clustergrpc.ProgressRecorderServer.
+type RecorderServer struct {
+	clustergrpc.UnsafeProgressRecorderServer
 	Service *Service
 }
 
 // GetGroupProgress returns the record of the caller's group, and notes whether the caller is fenced.
-func (w WitnessServer) GetGroupProgress(
+func (w RecorderServer) GetGroupProgress(
 	ctx context.Context, request *clusterpb.GetGroupProgressRequest,
 ) (*clusterpb.GroupProgress, error) {
 	current, err := w.Service.getConfirmedSession(ctx)
 	if err != nil {
 		return nil, err
 	}
-	current.witness.recordFenceReport(request)
-	return current.witness.getProgress(request.Group), nil
+	current.recorder.recordFenceReport(request)
+	return current.recorder.getProgress(request.Group), nil
 }
 
 // GetControlRoute gives a data node the node IDs that its calls to the control group must name.

@@ -19,8 +19,8 @@ const (
 	controlCallTimeout = 2 * time.Second
 )
 
-// controlWitness is a data replica's view of the control group's record of its logs. See journal/old-disks.md.
-type controlWitness struct {
+// controlRecord is a data replica's view of the control group's record of its logs. See journal/old-disks.md.
+type controlRecord struct {
 	// progress is the latest answer; nil until there is one.
 	progress atomic.Pointer[clusterpb.GroupProgress]
 	// hasCallEnded is set once any call has been answered or has failed.
@@ -140,8 +140,8 @@ func (r *Replica) canTrustLeader() bool {
 	})
 }
 
-// getWitnessedCommitIndex returns the highest index that the control group knows to be committed, or 0.
-func (r *Replica) getWitnessedCommitIndex() uint64 {
+// getRecordedCommitIndex returns the highest index that the control group knows to be committed, or 0.
+func (r *Replica) getRecordedCommitIndex() uint64 {
 	progress := r.control.progress.Load()
 	if progress.GetIncarnation() != r.getIncarnation() || progress.GetRestoreCount() != r.peers.restoreCount {
 		return 0

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: clusterpb/witness.proto
+// source: clusterpb/group_progress.proto
 
 package clusterpb
 
@@ -35,7 +35,7 @@ type AcknowledgedState struct {
 
 func (x *AcknowledgedState) Reset() {
 	*x = AcknowledgedState{}
-	mi := &file_clusterpb_witness_proto_msgTypes[0]
+	mi := &file_clusterpb_group_progress_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +47,7 @@ func (x *AcknowledgedState) String() string {
 func (*AcknowledgedState) ProtoMessage() {}
 
 func (x *AcknowledgedState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_witness_proto_msgTypes[0]
+	mi := &file_clusterpb_group_progress_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +60,7 @@ func (x *AcknowledgedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgedState.ProtoReflect.Descriptor instead.
 func (*AcknowledgedState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_witness_proto_rawDescGZIP(), []int{0}
+	return file_clusterpb_group_progress_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *AcknowledgedState) GetTerm() uint64 {
@@ -98,7 +98,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_clusterpb_witness_proto_msgTypes[1]
+	mi := &file_clusterpb_group_progress_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +110,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_witness_proto_msgTypes[1]
+	mi := &file_clusterpb_group_progress_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +123,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_witness_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_group_progress_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LogState) GetTerm() uint64 {
@@ -176,7 +176,7 @@ type GroupProgress struct {
 
 func (x *GroupProgress) Reset() {
 	*x = GroupProgress{}
-	mi := &file_clusterpb_witness_proto_msgTypes[2]
+	mi := &file_clusterpb_group_progress_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +188,7 @@ func (x *GroupProgress) String() string {
 func (*GroupProgress) ProtoMessage() {}
 
 func (x *GroupProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_witness_proto_msgTypes[2]
+	mi := &file_clusterpb_group_progress_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +201,7 @@ func (x *GroupProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupProgress.ProtoReflect.Descriptor instead.
 func (*GroupProgress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_witness_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_group_progress_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GroupProgress) GetGroup() uint64 {
@@ -268,7 +268,7 @@ type GetGroupProgressRequest struct {
 
 func (x *GetGroupProgressRequest) Reset() {
 	*x = GetGroupProgressRequest{}
-	mi := &file_clusterpb_witness_proto_msgTypes[3]
+	mi := &file_clusterpb_group_progress_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +280,7 @@ func (x *GetGroupProgressRequest) String() string {
 func (*GetGroupProgressRequest) ProtoMessage() {}
 
 func (x *GetGroupProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_witness_proto_msgTypes[3]
+	mi := &file_clusterpb_group_progress_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +293,7 @@ func (x *GetGroupProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupProgressRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_witness_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_group_progress_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetGroupProgressRequest) GetGroup() uint64 {
@@ -331,11 +331,11 @@ func (x *GetGroupProgressRequest) GetFenceReason() string {
 	return ""
 }
 
-var File_clusterpb_witness_proto protoreflect.FileDescriptor
+var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
-const file_clusterpb_witness_proto_rawDesc = "" +
+const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/witness.proto\x12\x14bulkmover.cluster.v1\"\\\n" +
+	"\x1eclusterpb/group_progress.proto\x12\x14bulkmover.cluster.v1\"\\\n" +
 	"\x11AcknowledgedState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1f\n" +
@@ -366,26 +366,26 @@ const file_clusterpb_witness_proto_rawDesc = "" +
 	"\ffence_reason\x18\x05 \x01(\tR\vfenceReasonB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
-	file_clusterpb_witness_proto_rawDescOnce sync.Once
-	file_clusterpb_witness_proto_rawDescData []byte
+	file_clusterpb_group_progress_proto_rawDescOnce sync.Once
+	file_clusterpb_group_progress_proto_rawDescData []byte
 )
 
-func file_clusterpb_witness_proto_rawDescGZIP() []byte {
-	file_clusterpb_witness_proto_rawDescOnce.Do(func() {
-		file_clusterpb_witness_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_clusterpb_witness_proto_rawDesc), len(file_clusterpb_witness_proto_rawDesc)))
+func file_clusterpb_group_progress_proto_rawDescGZIP() []byte {
+	file_clusterpb_group_progress_proto_rawDescOnce.Do(func() {
+		file_clusterpb_group_progress_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_clusterpb_group_progress_proto_rawDesc), len(file_clusterpb_group_progress_proto_rawDesc)))
 	})
-	return file_clusterpb_witness_proto_rawDescData
+	return file_clusterpb_group_progress_proto_rawDescData
 }
 
-var file_clusterpb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_clusterpb_witness_proto_goTypes = []any{
+var file_clusterpb_group_progress_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_clusterpb_group_progress_proto_goTypes = []any{
 	(*AcknowledgedState)(nil),       // 0: bulkmover.cluster.v1.AcknowledgedState
 	(*LogState)(nil),                // 1: bulkmover.cluster.v1.LogState
 	(*GroupProgress)(nil),           // 2: bulkmover.cluster.v1.GroupProgress
 	(*GetGroupProgressRequest)(nil), // 3: bulkmover.cluster.v1.GetGroupProgressRequest
 	nil,                             // 4: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
 }
-var file_clusterpb_witness_proto_depIdxs = []int32{
+var file_clusterpb_group_progress_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.GroupProgress.acknowledged_states:type_name -> bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
 	0, // 1: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
 	2, // [2:2] is the sub-list for method output_type
@@ -395,26 +395,26 @@ var file_clusterpb_witness_proto_depIdxs = []int32{
 	0, // [0:2] is the sub-list for field type_name
 }
 
-func init() { file_clusterpb_witness_proto_init() }
-func file_clusterpb_witness_proto_init() {
-	if File_clusterpb_witness_proto != nil {
+func init() { file_clusterpb_group_progress_proto_init() }
+func file_clusterpb_group_progress_proto_init() {
+	if File_clusterpb_group_progress_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_witness_proto_rawDesc), len(file_clusterpb_witness_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_group_progress_proto_rawDesc), len(file_clusterpb_group_progress_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_clusterpb_witness_proto_goTypes,
-		DependencyIndexes: file_clusterpb_witness_proto_depIdxs,
-		MessageInfos:      file_clusterpb_witness_proto_msgTypes,
+		GoTypes:           file_clusterpb_group_progress_proto_goTypes,
+		DependencyIndexes: file_clusterpb_group_progress_proto_depIdxs,
+		MessageInfos:      file_clusterpb_group_progress_proto_msgTypes,
 	}.Build()
-	File_clusterpb_witness_proto = out.File
-	file_clusterpb_witness_proto_goTypes = nil
-	file_clusterpb_witness_proto_depIdxs = nil
+	File_clusterpb_group_progress_proto = out.File
+	file_clusterpb_group_progress_proto_goTypes = nil
+	file_clusterpb_group_progress_proto_depIdxs = nil
 }

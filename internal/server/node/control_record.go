@@ -19,5 +19,5 @@ func (n *node) getGroupProgress(
 		return nil, err
 	}
 	leader := n.pool.NewGroupCaller(clusterpb.ListRouteAddresses(route))
-	return clustergrpc.NewControlWitnessClient(leader).GetGroupProgress(ctx, request)
+	return clustergrpc.NewProgressRecorderClient(leader).GetGroupProgress(ctx, request)
 }

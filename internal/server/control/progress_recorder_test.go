@@ -24,7 +24,7 @@ func newProgressStatus(groupID, index uint64) *bulkmoverpb.GroupStatus {
 	return status
 }
 
-func TestWitnessKeepsItsEvidence(t *testing.T) {
+func TestProgressRecorderKeepsItsEvidence(t *testing.T) {
 	for name, edit := range map[string]func(*bulkmoverpb.GroupStatus){
 		"an unchecked leader": func(status *bulkmoverpb.GroupStatus) {
 			status.Nodes[0].SyncedTerm, status.Incarnation = 0, 8
@@ -40,7 +40,7 @@ func TestWitnessKeepsItsEvidence(t *testing.T) {
 		},
 		"a superseded group": func(status *bulkmoverpb.GroupStatus) { status.Incarnation = 7 },
 	} {
-		w, status := newWitness(map[uint64]*clusterpb.GroupProgress{}), newProgressStatus(1, 10)
+		w, status := newProgressRecorder(map[uint64]*clusterpb.GroupProgress{}), newProgressStatus(1, 10)
 		w.recordStatus(&bulkmoverpb.GroupStatus{Id: 1, LeaderNodeId: 4, Incarnation: 7, Nodes: status.Nodes})
 		status.RestoreCount = 1
 		w.recordStatus(status)
@@ -54,9 +54,9 @@ func TestWitnessKeepsItsEvidence(t *testing.T) {
 	}
 }
 
-func TestWitnessStoresOnlyChangedGroups(t *testing.T) {
+func TestProgressRecorderStoresOnlyChangedGroups(t *testing.T) {
 	const groupCount, index, maxSaveBytes = 333, 1 << 40, 64 << 10
-	loaded := newWitness(map[uint64]*clusterpb.GroupProgress{})
+	loaded := newProgressRecorder(map[uint64]*clusterpb.GroupProgress{})
 	for groupID := range uint64(groupCount) {
 		loaded.recordStatus(newProgressStatus(groupID+1, index))
 	}
@@ -67,7 +67,7 @@ func TestWitnessStoresOnlyChangedGroups(t *testing.T) {
 	if t.Logf("the records of %d groups are %d bytes", groupCount, saveBytes); saveBytes > maxSaveBytes {
 		t.Errorf("the limit is %d bytes", maxSaveBytes)
 	}
-	w := newWitness(loaded.progress)
+	w := newProgressRecorder(loaded.progress)
 	w.recordStatus(newProgressStatus(1, index))
 	w.recordStatus(newProgressStatus(2, index+1))
 	w.raiseCommittedIndex(3, index+1)
@@ -78,7 +78,7 @@ func TestWitnessStoresOnlyChangedGroups(t *testing.T) {
 func TestOwnershipChangeIsRecordedBeforeItsAcknowledgement(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, Config{})
-	w, source := c.waitForSession().session.Load().witness, c.groups[1]
+	w, source := c.waitForSession().session.Load().recorder, c.groups[1]
 	w.recordStatus(newProgressStatus(1, 1))
 	requireRecorded := func() {
 		t.Helper()
