@@ -16,8 +16,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/bench/benchmark"
 )
 
-func init() { registerCommand(newBenchCommand) }
-
 // benchClusterFlags are the flags that "bench" and "bench traffic" share.
 type benchClusterFlags struct {
 	config     *benchmark.ClusterConfig

@@ -13,8 +13,6 @@ import (
 
 const day = 24 * time.Hour
 
-func init() { registerCommand(newCertsCommand) }
-
 func newCertsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "certs", Short: "Create a CA and certificates for mutual TLS"}
 	cmd.AddCommand(newCreateAuthorityCommand(), newIssueCommand(), newShowCertificateCommand())

@@ -15,8 +15,6 @@ const (
 	maxPlannedGroups = 3000
 )
 
-func init() { registerCommand(newClusterCommand) }
-
 func newClusterCommand() *cobra.Command {
 	var d deployment
 	var hosts []string

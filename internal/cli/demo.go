@@ -18,8 +18,6 @@ import (
 // demoMaxRate keeps the move on the screen for long enough to watch it.
 const demoMaxRate = 10e6
 
-func init() { registerCommand(newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",

@@ -18,8 +18,6 @@ import (
 // defaultBasePort puts the control group at defaultEndpoints.
 const defaultBasePort = 7000
 
-func init() { registerCommand(newDevCommand) }
-
 func newDevCommand() *cobra.Command {
 	var config localcluster.Config
 	cmd := &cobra.Command{

@@ -12,8 +12,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-func init() { registerCommand(newExportCommand) }
-
 const (
 	// exportBlockBytes is the size at which a block of records is passed to an encoder.
 	exportBlockBytes = 256 << 10

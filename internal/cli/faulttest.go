@@ -16,8 +16,6 @@ import (
 // maxConcurrentFaults is the number of nodes, each of which takes one fault at a time.
 const maxConcurrentFaults = 12
 
-func init() { registerCommand(newFaultTestCommand) }
-
 func newFaultTestCommand() *cobra.Command {
 	var config faulttest.Config
 	cmd := &cobra.Command{

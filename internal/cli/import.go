@@ -13,8 +13,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
-func init() { registerCommand(newImportCommand) }
-
 // maxImportWrites is the number of batches in flight.
 const maxImportWrites = 16
 

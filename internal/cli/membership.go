@@ -6,11 +6,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-func init() {
-	registerCommand(newGroupCommand)
-	registerCommand(newLeaderCommand)
-}
-
 // newNodeSubcommands returns the subcommands of "node" that change a group's membership.
 func newNodeSubcommands() []*cobra.Command {
 	return []*cobra.Command{newNodeAddCommand(), newNodeReplaceCommand(), newNodeRemoveCommand()}

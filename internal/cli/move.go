@@ -13,8 +13,6 @@ import (
 	"github.com/porchester-graph/bulkmover/client"
 )
 
-func init() { registerCommand(newMoveCommand) }
-
 // maxConcurrentUpdates is the default limit on the running moves of a cluster.
 const maxConcurrentUpdates = 128
 

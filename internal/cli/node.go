@@ -18,8 +18,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
-func init() { registerCommand(newNodeCommand) }
-
 // logCloseTimeout is how long an exiting node waits for standard error to take its last log lines.
 const logCloseTimeout = time.Second
 

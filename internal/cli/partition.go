@@ -9,8 +9,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-func init() { registerCommand(newPartitionCommand) }
-
 type partitionView struct {
 	Name         string   `json:"name"`
 	CreationID   uint64   `json:"creation_id"`
@@ -102,7 +100,8 @@ func newPartitionCreateCommand() *cobra.Command {
 }
 
 func runPartitionList(in *invocation) error {
-	response, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true})
+	response, err := in.client.Admin().ListPartitions(in.ctx,
+		&bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true})
 	if err != nil {
 		return err
 	}

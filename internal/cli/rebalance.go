@@ -13,8 +13,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
 
-func init() { registerCommand(newRebalanceCommand) }
-
 // planFlags are the flags of the commands that choose moves.
 type planFlags struct {
 	metric           rebalance.Metric

@@ -12,13 +12,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
-func init() {
-	registerCommand(newPutCommand)
-	registerCommand(newGetCommand)
-	registerCommand(newDeleteCommand)
-	registerCommand(newScanCommand)
-}
-
 // argumentEncoding is the --base64 flag: how keys and values are spelled on the command line.
 type argumentEncoding struct{ isBase64 bool }
 

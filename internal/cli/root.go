@@ -23,13 +23,6 @@ const (
 	exitUsage   = 2
 )
 
-var commandConstructors []func() *cobra.Command
-
-// registerCommand adds a top-level command. Each command's file calls it from init.
-func registerCommand(constructor func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, constructor)
-}
-
 // usageError is a mistake in the command line.
 type usageError struct{ error }
 
@@ -80,9 +73,13 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	for _, constructor := range commandConstructors {
-		root.AddCommand(constructor())
-	}
+	root.AddCommand(
+		newBenchCommand(), newCertsCommand(), newClusterCommand(), newDeleteCommand(), newDemoCommand(),
+		newDevCommand(), newExportCommand(), newFaultTestCommand(), newGetCommand(), newGroupCommand(),
+		newImportCommand(), newLeaderCommand(), newMoveCommand(), newNodeCommand(), newPartitionCommand(),
+		newPutCommand(), newRebalanceCommand(), newScanCommand(), newStatusCommand(), newTopCommand(),
+		newVersionCommand(),
+	)
 	return root
 }
 

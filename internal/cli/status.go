@@ -13,8 +13,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
-func init() { registerCommand(newStatusCommand) }
-
 type clusterView struct {
 	ClusterID string      `json:"cluster_id"`
 	Groups    []groupView `json:"groups"`

@@ -13,8 +13,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
 
-func init() { registerCommand(newTopCommand) }
-
 const clearScreenSequence = "\x1b[H\x1b[2J"
 
 type topView struct {
@@ -90,7 +88,8 @@ func (in *invocation) fetchTopView(metric rebalance.Metric, limit int) (topView,
 		clusterLoad += groupLoads[group.Id]
 	}
 	if metric == rebalance.Size {
-		listed, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true})
+		listed, err := in.client.Admin().ListPartitions(in.ctx,
+			&bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true})
 		if err != nil {
 			return topView{}, err
 		}

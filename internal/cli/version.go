@@ -8,8 +8,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/buildinfo"
 )
 
-func init() { registerCommand(newVersionCommand) }
-
 type versionView struct {
 	Version   string `json:"version"`
 	Commit    string `json:"commit"`
