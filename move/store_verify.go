@@ -2,6 +2,8 @@ package move
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -25,10 +27,16 @@ func (c *StoreReplica) takeSnapshot(store Store, index uint64) error {
 	if c.snapshots == nil {
 		c.snapshots = map[uint64]View{}
 	}
-	if c.snapshots[index] == nil && len(c.snapshots) < maxWaitingSnapshots {
+	if c.snapshots[index] == nil {
 		c.snapshots[index] = view
 	} else {
 		view.Close()
+	}
+	// A restart replays earlier commands, whose callers are gone, so the oldest snapshot is the one to give up.
+	if len(c.snapshots) > maxWaitingSnapshots {
+		oldestIndex := slices.Min(slices.Collect(maps.Keys(c.snapshots)))
+		c.snapshots[oldestIndex].Close()
+		delete(c.snapshots, oldestIndex)
 	}
 	c.mutex.Unlock()
 	time.AfterFunc(snapshotLifetime, func() {
