@@ -22,11 +22,11 @@ func TestLibraryDependsOnNoPartOfAHost(t *testing.T) {
 	const grpc = `|^google.golang.org/(grpc|genproto)`
 	const inputOutput = `|^net$|^` + modulePath + `move/(bulk|staging|filesystem)`
 	for directory, forbidden := range map[string]string{
-		".":          hostParts + grpc + inputOutput,
-		"./digest":   hostParts + grpc + inputOutput,
-		"./bulk":     hostParts + grpc,
-		"./staging":  hostParts + grpc,
-		"./grpcpeer": hostParts,
+		".":         hostParts + grpc + inputOutput,
+		"./digest":  hostParts + grpc + inputOutput,
+		"./bulk":    hostParts + grpc,
+		"./staging": hostParts + grpc,
+		"./member":  hostParts,
 	} {
 		for _, dependency := range listDependencies(t, directory) {
 			if regexp.MustCompile(forbidden).MatchString(dependency) {

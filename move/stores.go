@@ -190,3 +190,14 @@ func (r *Replica) ListBehind(index, enqueuedIndex uint64) (storeIDs []uint64) {
 	}
 	return storeIDs
 }
+
+// ContainsOwnedStore reports whether one of storeIDs holds a partition that the group serves. A member whose copy
+// of such a store is lagging should not lead.
+func (r *Replica) ContainsOwnedStore(storeIDs []uint64) bool {
+	r.catalogMutex.RLock()
+	defer r.catalogMutex.RUnlock()
+	return slices.ContainsFunc(storeIDs, func(id uint64) bool {
+		owned, err := r.catalog.ResolveRead(r.catalog.GetStore(id).GetPartition())
+		return err == nil && owned.StoreID == id
+	})
+}

@@ -150,8 +150,10 @@ type ReplicaStatus struct {
 	// durably. Restoring a snapshot does not raise it.
 	TruncatedIndex uint64 `protobuf:"varint,16,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	// As in ReplicaMetadata.
-	RestoreCount  uint64            `protobuf:"varint,17,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	Leadership    *LeadershipReport `protobuf:"bytes,20,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	RestoreCount uint64            `protobuf:"varint,17,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	Leadership   *LeadershipReport `protobuf:"bytes,20,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	// Asks the receiver to flush its stores through this index. Only package member uses it.
+	FlushIndex    uint64 `protobuf:"varint,30,opt,name=flush_index,json=flushIndex,proto3" json:"flush_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *ReplicaStatus) GetLeadership() *LeadershipReport {
 		return x.Leadership
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetFlushIndex() uint64 {
+	if x != nil {
+		return x.FlushIndex
+	}
+	return 0
 }
 
 // PacingReport connects a group's members to its leader's pacing controller.
@@ -2200,7 +2209,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xa0\a\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xc1\a\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2222,7 +2231,9 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rrestore_count\x18\x11 \x01(\x04R\frestoreCount\x12F\n" +
 	"\n" +
 	"leadership\x18\x14 \x01(\v2&.bulkmover.cluster.v1.LeadershipReportR\n" +
-	"leadership\x1an\n" +
+	"leadership\x12\x1f\n" +
+	"\vflush_index\x18\x1e \x01(\x04R\n" +
+	"flushIndex\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xc0\x02\n" +

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/sharedport"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/move/filesystem"
@@ -74,7 +75,7 @@ func startNode(t testing.TB, nodeID uint64, credentials *security.Credentials) *
 	n.Service = NewService(Config{
 		ClusterID: testClusterID, Address: n.address,
 		Network: transport.Config{
-			ClusterID: testClusterID, Address: n.address, Credentials: credentials, Dial: transport.AddBulkMarker(dial),
+			ClusterID: testClusterID, Address: n.address, Credentials: credentials, Dial: sharedport.AddBulkMarker(dial),
 		},
 		Staging: area, MemoryBytes: testMemoryBytes, Descriptors: semaphore.NewWeighted(testDescriptorCount),
 		Budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: 100e9, Logger: slog.New(slog.DiscardHandler)}),
@@ -94,7 +95,7 @@ func startNode(t testing.TB, nodeID uint64, credentials *security.Credentials) *
 }
 
 func (n *testNode) startServer(listener net.Listener) {
-	_, _, bulkListener := transport.SplitListener(listener)
+	_, _, bulkListener := sharedport.SplitListener(listener)
 	var server sync.WaitGroup
 	server.Go(func() { n.Serve(bulkListener) })
 	n.stopServer = func() {

@@ -49,6 +49,8 @@ func NewExecutor(connect func(clusterpb.PeerAddress) (grpc.ClientConnInterface, 
 			return peer.LimitStagingRate(ctx, request)
 		case *clusterpb.GetOutgoingMoveRequest:
 			return peer.GetOutgoingMove(ctx, request)
+		case *clusterpb.ReplicaStatus:
+			return peer.ExchangeStatus(ctx, request)
 		case *clusterpb.GetDigestSamplesRequest:
 			return peer.GetDigestSamples(ctx, request)
 		case *messagepb.TransferLeaderRequest:

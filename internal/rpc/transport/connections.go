@@ -261,3 +261,6 @@ func (c *limitedConnection) endTransit() {
 		c.hasDrained.Store(true)
 	}
 }
+
+// MarkAsPeer is called by sharedport.SplitListener.
+func (c *limitedConnection) MarkAsPeer() { c.hasPeerMarker.Store(true) }

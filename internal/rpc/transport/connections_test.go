@@ -19,6 +19,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/sharedport"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 )
 
@@ -71,7 +72,7 @@ func startSplitServer(t *testing.T) *splitServer {
 	s := &splitServer{t, config.Address, NewConnectionLimiter(budget, slog.New(slog.DiscardHandler)), NewCallLimiter(clients, budget)}
 	bulkmoverpb.RegisterKVServer(s.calls, echoKVServer{&blockingKVServer{}})
 	clustergrpc.RegisterPeerServer(peers, removalServer{})
-	clientListener, peerListener, _ := SplitListener(s.connections.WrapListener(listener))
+	clientListener, peerListener, _ := sharedport.SplitListener(s.connections.WrapListener(listener))
 	go func() { _ = clients.Serve(clientListener) }()
 	go func() { _ = peers.Serve(peerListener) }()
 	t.Cleanup(clients.Stop)
@@ -146,7 +147,7 @@ func TestClientsCannotTakeTheDescriptorsOfPeers(t *testing.T) {
 		}
 	}
 	peerConfig := testConfig
-	peerConfig.Dial = AddPeerMarker(dial)
+	peerConfig.Dial = sharedport.AddPeerMarker(dial)
 	for range 2 * testConnectionCount {
 		connection, err := newTestPool(t, peerConfig).Get(s.address, ClassControl)
 		requireSuccess(t, err)
@@ -255,7 +256,7 @@ func TestBatchCountsWithItsDecodedSize(t *testing.T) {
 func TestPauseDelaysClientsButNotPeers(t *testing.T) {
 	s := startSplitServer(t)
 	peerConfig := testConfig
-	peerConfig.Dial = AddPeerMarker(func(ctx context.Context, address string) (net.Conn, error) {
+	peerConfig.Dial = sharedport.AddPeerMarker(func(ctx context.Context, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	})
 	connection, err := newTestPool(t, peerConfig).Get(s.address, ClassControl)

@@ -3,12 +3,15 @@ package transport
 import (
 	"bufio"
 	"context"
-	"io"
 	"net"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/sharedport"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 )
+
+// DialFunc opens a connection to a HOST:PORT.
+type DialFunc = sharedport.DialFunc
 
 // streamReadBytes is the most that one system call reads. crypto/tls alone would make a call for each record.
 const streamReadBytes = 128 << 10
@@ -22,7 +25,7 @@ func (c Config) DialStream(ctx context.Context, address clusterpb.PeerAddress) (
 	if err != nil || c.Credentials == nil {
 		return socket, err
 	}
-	buffered := &readerConnection{socket, bufio.NewReaderSize(socket, streamReadBytes)}
+	buffered := sharedport.WithReader(socket, bufio.NewReaderSize(socket, streamReadBytes))
 	secured, _, err := c.Credentials.NewTransportCredentials().ClientHandshake(ctx, address.GetHostPort(), buffered)
 	if err != nil {
 		_ = socket.Close()
@@ -42,11 +45,3 @@ func (c Config) AcceptStream(socket net.Conn) (net.Conn, error) {
 	limited, _ := socket.(*limitedConnection)
 	return secured, limited.admitCall(peerServicePrefix)
 }
-
-// readerConnection is a connection whose reads go through reader.
-type readerConnection struct {
-	net.Conn
-	reader io.Reader
-}
-
-func (c *readerConnection) Read(data []byte) (int, error) { return c.reader.Read(data) }

@@ -10,6 +10,7 @@ import (
 	"net"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/sharedport"
 	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
@@ -113,7 +114,7 @@ func runOnce(ctx context.Context, config Config, beginShutdown context.CancelCau
 	address := clusterpb.NewPeerAddress(config.Group, config.ID, config.getAddress())
 	transportConfig := transport.Config{
 		ClusterID: config.ClusterID, Address: address, Credentials: credentials,
-		Dial: transport.AddPeerMarker(config.Dial),
+		Dial: sharedport.AddPeerMarker(config.Dial),
 	}
 	n := &node{
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig),
@@ -135,7 +136,7 @@ func runOnce(ctx context.Context, config Config, beginShutdown context.CancelCau
 		return err
 	}
 	bulkTransport := transportConfig
-	bulkTransport.Dial = transport.AddBulkMarker(config.Dial)
+	bulkTransport.Dial = sharedport.AddBulkMarker(config.Dial)
 	n.bulk = bulk.NewService(bulk.Config{
 		ClusterID: config.ClusterID, Address: address, Network: bulkTransport, Staging: n.staging, Budget: n.budget,
 		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors,

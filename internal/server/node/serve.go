@@ -17,6 +17,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/base/sharedport"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
@@ -71,7 +72,7 @@ func (n *node) serve(
 	healthServer := health.NewServer()
 	serverForClients, serverForPeers :=
 		n.newClientServer(transportConfig, healthServer), n.newPeerServer(transportConfig)
-	clientListener, peerListener, bulkListener := transport.SplitListener(n.connections.WrapListener(listener))
+	clientListener, peerListener, bulkListener := sharedport.SplitListener(n.connections.WrapListener(listener))
 	httpServer := &http.Server{Handler: n.newHTTPHandler(), ReadHeaderTimeout: 10 * time.Second}
 	running, stop := context.WithCancel(context.WithoutCancel(shutdown))
 	defer stop()

@@ -8,7 +8,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
-	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 const leaderTaskInterval = 100 * time.Millisecond
@@ -34,7 +33,7 @@ func (r *Replica) runLeaderTasks(ctx context.Context) error {
 
 // hasLaggingPartition reports whether the copy of a partition that the group owns is lagging.
 func (r *Replica) hasLaggingPartition() bool {
-	return r.containsOwnedStore(r.moves.GetStatus(0).LaggingIDs)
+	return r.moves.ContainsOwnedStore(r.moves.GetStatus(0).LaggingIDs)
 }
 
 // canLead reports whether member is live, has applied the recent log to its catalog, and holds every
@@ -43,19 +42,7 @@ func (r *Replica) hasLaggingPartition() bool {
 func (r *Replica) canLead(member *clusterpb.Member) bool {
 	status := r.peers.getStatus(member)
 	return status != nil && r.peers.getPeer(member.NodeId).isCatalogCurrent &&
-		!r.containsOwnedStore(status.LaggingStoreIds)
-}
-
-func (r *Replica) containsOwnedStore(storeIDs []uint64) (isContained bool) {
-	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		isContained = slices.ContainsFunc(storeIDs, func(id uint64) bool { return isOwnedStore(current, id) })
-	})
-	return isContained
-}
-
-func isOwnedStore(current *catalog.Catalog, id uint64) bool {
-	owned, err := current.ResolveRead(current.GetStore(id).GetPartition())
-	return err == nil && owned.StoreID == id
+		!r.moves.ContainsOwnedStore(status.LaggingStoreIds)
 }
 
 // TransferLeader hands the leadership to nodeID, or if that is 0 to any voter, a current one if possible. A leader

@@ -33,7 +33,7 @@ func (t *truncator) enforceLogCap(ctx context.Context, now time.Time) {
 	own := r.GetStatus()
 	getStatus := r.newStatusGetter(own)
 	// Index 0 excludes the stores whose majority has merely not flushed yet.
-	blockingIDs := t.selectPersistent(ListUnderReplicatedStores(own.Members, getStatus, 0), now)
+	blockingIDs := t.selectPersistent(catalog.ListUnderReplicatedStores(own.Members, getStatus, 0), now)
 	logBytes, retentionBytes := r.log.GetSizeBytes(), r.config.LogRetentionBytes
 	chargedBytes := logBytes + r.peerLogBytes.Load()
 	isOverNormalCap := chargedBytes > LogCapFactor*retentionBytes
@@ -55,7 +55,7 @@ func (t *truncator) enforceLogCap(ctx context.Context, now time.Time) {
 }
 
 // getLeastAvailableDiskBytes returns the least space that a live member has, up to maxRaisedLogCapBytes.
-func getLeastAvailableDiskBytes(members []*clusterpb.Member, getStatus StatusGetter) uint64 {
+func getLeastAvailableDiskBytes(members []*clusterpb.Member, getStatus catalog.StatusGetter) uint64 {
 	availableBytes := uint64(maxRaisedLogCapBytes)
 	for _, member := range members {
 		if status := getStatus(member); status != nil {

@@ -20,7 +20,7 @@ func (r *Replica) checkReady(own *clusterpb.ReplicaStatus) error {
 		return errors.New("the group has no leader that this node knows of")
 	case !catalog.FindMember(own.Members, r.config.NodeID).GetVoter():
 		return errors.New("the node is not a voter yet")
-	case r.containsOwnedStore(own.LaggingStoreIds):
+	case r.moves.ContainsOwnedStore(own.LaggingStoreIds):
 		return errors.New("a partition is under repair or waiting for a file")
 	case own.LeaderNodeId != r.config.NodeID && !r.hasAppliedRecentEntries(own):
 		return errors.New("the node has not applied the leader's recent entries")
@@ -36,5 +36,5 @@ func (r *Replica) hasAppliedRecentEntries(own *clusterpb.ReplicaStatus) bool {
 		return false
 	}
 	return own.Node.AppliedIndex >= leader.earlierIndex ||
-		!r.containsOwnedStore(r.moves.ListBehind(leader.earlierIndex, own.AppliedIndex))
+		!r.moves.ContainsOwnedStore(r.moves.ListBehind(leader.earlierIndex, own.AppliedIndex))
 }

@@ -7,10 +7,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// StatusGetter returns the status of a member's replica, or nil if it is not live.
-type StatusGetter func(*clusterpb.Member) *clusterpb.ReplicaStatus
-
-func (r *Replica) newStatusGetter(own *clusterpb.ReplicaStatus) StatusGetter {
+func (r *Replica) newStatusGetter(own *clusterpb.ReplicaStatus) catalog.StatusGetter {
 	return func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
 		if member.NodeId == r.config.NodeID {
 			return own
@@ -21,7 +18,7 @@ func (r *Replica) newStatusGetter(own *clusterpb.ReplicaStatus) StatusGetter {
 
 // IsTruncationSafe reports whether the replica with status own may truncate its log through index.
 func IsTruncationSafe(
-	own *clusterpb.ReplicaStatus, getStatus StatusGetter, index, logBytes, retentionBytes uint64,
+	own *clusterpb.ReplicaStatus, getStatus catalog.StatusGetter, index, logBytes, retentionBytes uint64,
 ) bool {
 	isOverRetention := logBytes > retentionBytes
 	if isOverRetention && canFollowPeerTruncation(own, getStatus, index) {
@@ -33,23 +30,20 @@ func IsTruncationSafe(
 }
 
 // canTruncate reports whether the log through index may be deleted. Normally every replica must have made
-// it durable, so that none needs repair. Past the retention a majority suffices, counted for each
-// store: a replica that acknowledges entries while its copy is lagging holds no copy.
-func canTruncate(members []*clusterpb.Member, getStatus StatusGetter, index uint64, isOverRetention bool) bool {
+// it durable, so that none needs repair. Past the retention a majority suffices.
+func canTruncate(members []*clusterpb.Member, getStatus catalog.StatusGetter, index uint64, isOverRetention bool) bool {
 	if !isOverRetention {
 		return !slices.ContainsFunc(members, func(member *clusterpb.Member) bool {
 			status := getStatus(member)
 			return member.ReplicaId != 0 && (status.GetDurableIndex() < index || len(status.LaggingStoreIds) > 0)
 		})
 	}
-	return catalog.HasMajority(members,
-		func(member *clusterpb.Member) bool { return getStatus(member).GetDurableIndex() >= index }) &&
-		len(ListUnderReplicatedStores(members, getStatus, index)) == 0
+	return catalog.IsMajorityDurable(members, getStatus, index)
 }
 
 // canFollowPeerTruncation reports whether a peer has truncated through index. That proves that a majority is
 // durable through index, even if this replica cannot reach that majority or is not part of it.
-func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index uint64) bool {
+func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus catalog.StatusGetter, index uint64) bool {
 	return slices.ContainsFunc(own.Members,
 		func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index })
 }
@@ -58,7 +52,7 @@ func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus StatusGette
 // later than this replica, so unless the leader counts these bytes, the peer's log can reach twice the cap. The
 // result is the least among the other voters that are durable through index, so that a slow minority does not
 // stop writes. It is 0 if there is no such voter.
-func getPeerLogBytes(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index uint64) uint64 {
+func getPeerLogBytes(own *clusterpb.ReplicaStatus, getStatus catalog.StatusGetter, index uint64) uint64 {
 	var sizes []uint64
 	for _, member := range own.Members {
 		status := getStatus(member)
@@ -79,20 +73,4 @@ func getPeerLogBytes(own *clusterpb.ReplicaStatus, getStatus StatusGetter, index
 		return 0
 	}
 	return slices.Min(sizes)
-}
-
-// ListUnderReplicatedStores returns the stores that lag somewhere and that no majority holds through
-// index.
-func ListUnderReplicatedStores(members []*clusterpb.Member, getStatus StatusGetter, index uint64) []uint64 {
-	var ids []uint64
-	for _, member := range members {
-		ids = append(ids, getStatus(member).GetLaggingStoreIds()...)
-	}
-	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
-		return catalog.HasMajority(members, func(member *clusterpb.Member) bool {
-			status := getStatus(member)
-			return status != nil && status.DurableIndex >= index && !slices.Contains(status.LaggingStoreIds, id)
-		})
-	})
 }

@@ -61,7 +61,8 @@ func TestTruncationRule(t *testing.T) {
 			test.canPastItOnly}; actual != expected {
 			t.Errorf("%s: truncation within and past the retention is %v; expected %v", name, actual, expected)
 		}
-		if ids := ListUnderReplicatedStores(members, getStatus, index); !slices.Equal(ids, test.underReplicated) {
+		if ids := catalog.ListUnderReplicatedStores(members, getStatus, index); !slices.Equal(ids,
+			test.underReplicated) {
 			t.Errorf("%s: the under-replicated stores are %v; expected %v", name, ids, test.underReplicated)
 		}
 	}
@@ -73,7 +74,7 @@ func TestOnlyPersistentLackOfCopiesAbandonsMove(t *testing.T) {
 		getStatus := func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
 			return []*clusterpb.ReplicaStatus{{}, lagging, third}[member.NodeId-1]
 		}
-		if actual := ListUnderReplicatedStores(newVoters(3), getStatus, 0); !slices.Equal(actual, expected) {
+		if actual := catalog.ListUnderReplicatedStores(newVoters(3), getStatus, 0); !slices.Equal(actual, expected) {
 			t.Errorf("with third status %v the blocking stores are %v; expected %v", third, actual, expected)
 		}
 	}

@@ -198,7 +198,7 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 	}
 	if !replica.IsTruncationSafe(n.getStatus(), getStatus, index, uint64(len(n.log)), uint64(n.logRetention)) {
 		if len(n.log) > replica.AbandonFactor*n.logRetention {
-			n.abortIncomingMoves(replica.ListUnderReplicatedStores(n.members, getStatus, 0))
+			n.abortIncomingMoves(catalog.ListUnderReplicatedStores(n.members, getStatus, 0))
 		}
 		return false
 	}

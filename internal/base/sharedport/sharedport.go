@@ -1,4 +1,5 @@
-package transport
+// Package sharedport lets clients, peer calls and file transfers share one port.
+package sharedport
 
 import (
 	"bytes"
@@ -41,7 +42,7 @@ func addMarker(dial DialFunc, marker byte) DialFunc {
 
 // SplitListener lets three servers share one port. Clients and peers have a gRPC server each, because that has one
 // receive window for all streams: Raft needs a large one, and clients must not have it. A marker grants no
-// permission. Closing any listener closes base.
+// permission. Closing any listener closes base. If a marked connection has a MarkAsPeer method, it is called.
 func SplitListener(base net.Listener) (clients, peers, bulk net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	newBranch := func() *branchListener {
@@ -75,13 +76,13 @@ func routeConnection(
 	case !stopClosing() || err != nil:
 		_ = connection.Close()
 	case marked[firstByte[0]] != nil:
-		if limited, isLimited := connection.(*limitedConnection); isLimited {
-			limited.hasPeerMarker.Store(true)
+		if marker, isMarkable := connection.(interface{ MarkAsPeer() }); isMarkable {
+			marker.MarkAsPeer()
 		}
 		marked[firstByte[0]].deliverResult(acceptResult{connection: connection})
 	default:
 		replayed := io.MultiReader(bytes.NewReader(firstByte), connection)
-		clients.deliverResult(acceptResult{connection: &readerConnection{connection, replayed}})
+		clients.deliverResult(acceptResult{connection: WithReader(connection, replayed)})
 	}
 }
 
@@ -121,3 +122,15 @@ func (l *branchListener) Close() error {
 	l.cancel()
 	return l.Listener.Close()
 }
+
+// WithReader returns connection with its reads going through reader.
+func WithReader(connection net.Conn, reader io.Reader) net.Conn {
+	return &readerConnection{connection, reader}
+}
+
+type readerConnection struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c *readerConnection) Read(data []byte) (int, error) { return c.reader.Read(data) }
