@@ -12,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -44,9 +45,9 @@ func (v *View) ExportChunk(
 	if chunk.File, buffer, err = builder.finish(); err != nil {
 		return nil, nil, err
 	}
-	var hasher recordHasher
+	var hasher digest.Hasher
 	err = v.store.engine.scanTable(buffer, buffer.Size(), func(key, value []byte, _ bool) {
-		hasher.computeDigest(key, value).addTo(chunk.Summary)
+		hasher.HashRecord(key, value).AddTo(chunk.Summary)
 	})
 	if err != nil {
 		buffer.Release()

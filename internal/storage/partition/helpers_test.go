@@ -74,8 +74,8 @@ func generateMutations(random *rand.Rand) []*bulkmoverpb.Mutation {
 	for index := range mutations {
 		mutations[index] = &bulkmoverpb.Mutation{Key: generateKey(random), Delete: random.IntN(4) == 0}
 		if !mutations[index].Delete {
-			mutations[index].Value = generateBytes(random,
-				[]int{0, 1, 40, 300, 300, maxCopiedRecordBytes - 2}[random.IntN(6)])
+			// Package digest hashes a record over 8 KiB by another code path.
+			mutations[index].Value = generateBytes(random, []int{0, 1, 40, 300, 300, 8<<10 - 2}[random.IntN(6)])
 		}
 	}
 	return mutations

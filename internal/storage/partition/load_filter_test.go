@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
@@ -120,7 +121,7 @@ func TestWriteFindsAKeyThatBypassedTheBatches(t *testing.T) {
 	store := newFilteredStore(t)
 	key, value := formatKey(loadedKeySpace), []byte("restored")
 	state := storemachine.CopyState(store.GetState())
-	computeRecordDigest([]byte(key), value).addTo(state.Summary)
+	digest.HashRecord([]byte(key), value).AddTo(state.Summary)
 	requireNoError(t, store.publishState(state, func() error {
 		return store.database.Set(encodeDataKey([]byte(key)), value, pebble.NoSync)
 	}))

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/move/digest"
 )
 
 const (
@@ -32,7 +34,7 @@ const (
 // trackedRecord is the latest content of a key that a batch reads or writes.
 type trackedRecord struct {
 	key    []byte
-	digest recordDigest
+	digest digest.Record
 	// value is maintained only if hasCondition or isChanged is set.
 	value                   []byte
 	hasCondition, isChanged bool
@@ -60,7 +62,7 @@ func (s *Store) prefetchRecords(records []trackedRecord, isComplete bool) error 
 	if len(records) >= minLoadKeys && isComplete {
 		absentCount := 0
 		for _, record := range candidates {
-			if record.digest.keyCount == 0 {
+			if record.digest.IsAbsent() {
 				absentCount++
 			}
 		}
@@ -123,7 +125,7 @@ func (s *Store) scanDenseRecords(records []*trackedRecord) (_ []*trackedRecord, 
 		return nil, 0, err
 	}
 	defer view.Close()
-	hasher := hasherPool.Get().(*recordHasher)
+	hasher := hasherPool.Get().(*digest.Hasher)
 	defer hasherPool.Put(hasher)
 	budgetBytes := scanBytesPerKey
 	resolveFirstRecord := func() {
@@ -155,8 +157,8 @@ func (s *Store) scanDenseRecords(records []*trackedRecord) (_ []*trackedRecord, 
 	return records, skippedBytes, err
 }
 
-func (r *trackedRecord) setStoredValue(hasher *recordHasher, value []byte) {
-	r.digest = hasher.computeDigest(r.key, value)
+func (r *trackedRecord) setStoredValue(hasher *digest.Hasher, value []byte) {
+	r.digest = hasher.HashRecord(r.key, value)
 	if r.hasCondition {
 		r.value = bytes.Clone(value)
 	}
@@ -168,7 +170,7 @@ func (r *trackedRecord) setStoredValue(hasher *recordHasher, value []byte) {
 // opens a table in every level, and reads a block of the bottom one. An iterator keeps its tables open, and also uses
 // the bottom level's filters, so it takes over after a run of absent keys, as in a load.
 func (s *Store) readRecords(records []*trackedRecord) error {
-	hasher := hasherPool.Get().(*recordHasher)
+	hasher := hasherPool.Get().(*digest.Hasher)
 	defer hasherPool.Put(hasher)
 	var dataKey []byte
 	var iterator *pebble.Iterator
@@ -196,7 +198,7 @@ func (s *Store) readRecords(records []*trackedRecord) error {
 		if err != nil {
 			return err
 		}
-		if absentCount++; record.digest.keyCount > 0 {
+		if absentCount++; !record.digest.IsAbsent() {
 			absentCount = 0
 		}
 	}

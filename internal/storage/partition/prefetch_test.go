@@ -51,7 +51,7 @@ func TestEachDenseRunOfABatchIsScanned(t *testing.T) {
 		t.Errorf("the reads cost %d bytes, expected at most %d", costBytes, maxCostBytes)
 	}
 	for _, record := range records {
-		if record.digest.keyCount == 0 {
+		if record.digest.IsAbsent() {
 			t.Fatalf("key %s was not found", record.key)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -170,9 +171,9 @@ func (v *View) drainIterator(
 func (v *View) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
 	summary := &clusterpb.Summary{Version: v.state.Summary.Version}
 	meter := pacingMeter{ctx: ctx, pacer: pacer}
-	var hasher recordHasher
+	var hasher digest.Hasher
 	err := v.scanUncached(newDataBounds(nil, nil), &meter, func(dataKey, value []byte) (bool, error) {
-		hasher.computeDigest(decodeDataKey(dataKey), value).addTo(summary)
+		hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(summary)
 		return true, meter.addBytes(len(value))
 	})
 	if err == nil {

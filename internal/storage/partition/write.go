@@ -2,15 +2,19 @@ package partition
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
+
+var hasherPool = sync.Pool{New: func() any { return new(digest.Hasher) }}
 
 // IndexedWrite is a client write with its log index.
 type IndexedWrite = move.IndexedWrite
@@ -56,7 +60,7 @@ type recordWriter struct {
 	records []*trackedRecord
 	// sortedRecords has each of those records once, in key order.
 	sortedRecords []trackedRecord
-	hasher        *recordHasher
+	hasher        *digest.Hasher
 	scratch       []byte
 }
 
@@ -96,7 +100,7 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 	batch := s.database.NewBatchWithSize(batchBytes)
 	return &recordWriter{
 		store: s, batch: batch, state: state, results: resultWriter{batch: batch},
-		records: byPosition, sortedRecords: distinct, hasher: hasherPool.Get().(*recordHasher),
+		records: byPosition, sortedRecords: distinct, hasher: hasherPool.Get().(*digest.Hasher),
 	}, nil
 }
 
@@ -109,7 +113,7 @@ func (w *recordWriter) commitRecords() error {
 			continue
 		}
 		var err error
-		if w.scratch = appendDataKey(w.scratch[:0], record.key); record.digest.keyCount == 0 {
+		if w.scratch = appendDataKey(w.scratch[:0], record.key); record.digest.IsAbsent() {
 			err = w.batch.Delete(w.scratch, nil)
 		} else {
 			err = w.batch.Set(w.scratch, record.value, nil)
@@ -160,7 +164,7 @@ func (w *recordWriter) isConditionMet(condition *clusterpb.Write_Condition) bool
 }
 
 func (r *trackedRecord) meetsCondition(condition *clusterpb.Write_Condition) bool {
-	if r.digest.keyCount == 0 {
+	if r.digest.IsAbsent() {
 		return condition.ExpectedAbsent
 	}
 	return !condition.ExpectedAbsent && bytes.Equal(r.value, condition.ExpectedValue)
@@ -171,13 +175,13 @@ func (r *trackedRecord) meetsCondition(condition *clusterpb.Write_Condition) boo
 func (w *recordWriter) applyMutations(mutations []*bulkmoverpb.Mutation) error {
 	for position, record := range w.takeRecords(len(mutations)) {
 		mutation := mutations[position]
-		record.digest.subtractFrom(w.state.Summary)
+		record.digest.SubtractFrom(w.state.Summary)
 		if record.isChanged = true; mutation.GetDelete() {
-			record.digest, record.value = recordDigest{}, nil
+			record.digest, record.value = digest.Record{}, nil
 		} else {
-			record.digest, record.value = w.hasher.computeDigest(record.key, mutation.GetValue()), mutation.GetValue()
+			record.digest, record.value = w.hasher.HashRecord(record.key, mutation.GetValue()), mutation.GetValue()
 		}
-		record.digest.addTo(w.state.Summary)
+		record.digest.AddTo(w.state.Summary)
 	}
 	if len(mutations) == 0 || w.state.Repair != nil {
 		return nil

@@ -6,9 +6,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
@@ -77,8 +77,8 @@ const corruptionEvent = "copy corrupted"
 func (s *store) corruptRecord(key int) {
 	s.counts[corruptionEvent]++
 	summary, corrupted := s.editState().Summary, record{key, s.allocateID()}
-	s.updateSummary(summary, record{key, s.values[key]}, partition.RemoveRecord)
-	s.updateSummary(summary, corrupted, partition.AddRecord)
+	s.updateSummary(summary, record{key, s.values[key]}, digest.Record.SubtractFrom)
+	s.updateSummary(summary, corrupted, digest.Record.AddTo)
 	s.setValue(corrupted)
 	s.isCorrupted = true
 	s.flush()

@@ -10,6 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
@@ -30,14 +31,14 @@ func (s *store) buildFile(records []record, results ...storemachine.StoredResult
 	}
 	checksum, file := &clusterpb.Summary{}, &clusterpb.File{}
 	for _, member := range records {
-		partition.AddRecord(checksum, append(encodeKey(member.key), s.model.name...), encodeValue(member.value))
+		digest.HashRecord(append(encodeKey(member.key), s.model.name...), encodeValue(member.value)).AddTo(checksum)
 		file.Size++
 		if member.value != 0 {
 			file.Size += s.model.getRecordBytes(member.key)
 		}
 	}
 	for _, result := range results {
-		partition.AddRecord(checksum, result.ID.Nonce[:], encodeValue(result.Position))
+		digest.HashRecord(result.ID.Nonce[:], encodeValue(result.Position)).AddTo(checksum)
 		file.Size += modelledResultBytes
 	}
 	file.ChecksumHigh, file.ChecksumLow = checksum.DigestHigh, checksum.DigestLow
@@ -47,7 +48,9 @@ func (s *store) buildFile(records []record, results ...storemachine.StoredResult
 
 // readRecords returns the first records of keyRange that fit in maxBytes, at least one, and the range
 // that they cover.
-func (s *store) readRecords(keyRange *clusterpb.KeyRange, maxBytes uint64) (records []record, covered *clusterpb.KeyRange) {
+func (s *store) readRecords(
+	keyRange *clusterpb.KeyRange, maxBytes uint64,
+) (records []record, covered *clusterpb.KeyRange) {
 	var sizeBytes uint64
 	for key, end := s.getKeyBounds(keyRange); key < end; key++ {
 		if s.values[key] == 0 {
@@ -78,7 +81,8 @@ func (s *store) splitRange(keyRange *clusterpb.KeyRange) (ranges []*clusterpb.Ke
 func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.ExportResponse, error) {
 	response := &clusterpb.ExportResponse{State: s.state}
 	if changes := request.GetChanges(); changes != nil {
-		batch, err := storemachine.BuildChangeBatch(s.state, changes, transfer.MaxChangeFileBytes, s.scanChanges, s.buildChangeFile)
+		batch, err := storemachine.BuildChangeBatch(s.state, changes, transfer.MaxChangeFileBytes,
+			s.scanChanges, s.buildChangeFile)
 		if errors.Is(err, storemachine.ErrBelowFloor) {
 			s.counts["export below the floor"]++
 			return response, nil
@@ -97,7 +101,7 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 	records, chunk.Range = s.readRecords(chunk.Range, maxBytes)
 	chunk.File = s.buildFile(records)
 	for _, member := range records {
-		s.updateSummary(chunk.Summary, member, partition.AddRecord)
+		s.updateSummary(chunk.Summary, member, digest.Record.AddTo)
 	}
 	response.Transfer = &clusterpb.Transfer{Chunks: []*clusterpb.Chunk{chunk}}
 	return response, nil

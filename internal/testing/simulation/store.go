@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -95,13 +96,13 @@ func (s *store) getKeyBounds(keyRange *clusterpb.KeyRange) (start, end int) {
 	return start, end
 }
 
-// updateSummary applies partition.AddRecord or RemoveRecord, and replaces the size by the modelled one.
+// updateSummary applies digest.Record.AddTo or SubtractFrom, and replaces the size by the modelled one.
 func (s *store) updateSummary(
-	summary *clusterpb.Summary, changed record, update func(*clusterpb.Summary, []byte, []byte),
+	summary *clusterpb.Summary, changed record, update func(digest.Record, *clusterpb.Summary),
 ) {
 	if changed.value != 0 {
 		keyCount, logicalBytes := summary.KeyCount, summary.LogicalBytes
-		update(summary, encodeKey(changed.key), encodeValue(changed.value))
+		update(digest.HashRecord(encodeKey(changed.key), encodeValue(changed.value)), summary)
 		summary.LogicalBytes = logicalBytes + (summary.KeyCount-keyCount)*s.model.getRecordBytes(changed.key)
 	}
 }
@@ -173,7 +174,7 @@ func (s *store) applyCommand(index uint64, command *clusterpb.Command) (result s
 func (s *store) importInitialRecords() {
 	for key := range s.values {
 		initial := record{key, s.model.getInitialValue(key)}
-		s.updateSummary(s.state.Summary, initial, partition.AddRecord)
+		s.updateSummary(s.state.Summary, initial, digest.Record.AddTo)
 		s.setValue(initial)
 		s.isIngested[key] = true
 	}
@@ -185,8 +186,8 @@ func (s *store) writeRecords(records []record) {
 	state := s.state
 	var keys []int
 	for _, written := range records {
-		s.updateSummary(state.Summary, record{written.key, s.values[written.key]}, partition.RemoveRecord)
-		s.updateSummary(state.Summary, written, partition.AddRecord)
+		s.updateSummary(state.Summary, record{written.key, s.values[written.key]}, digest.Record.SubtractFrom)
+		s.updateSummary(state.Summary, written, digest.Record.AddTo)
 		s.setValue(written)
 		keys = append(keys, written.key)
 		s.writtenBytes += s.model.getRecordBytes(written.key)
