@@ -38,7 +38,7 @@ func (s *session) buildLedger(groupID uint64, poll groupPoll) *diskspace.Ledger 
 	for _, id := range s.openMoveIDs {
 		destination := s.groups[s.moves[id].Move.DestinationGroup]
 		if _, isListed := polls[destination.id]; !isListed {
-			polls[destination.id], _ = destination.requestPoll(time.Time{})
+			polls[destination.id] = destination.getLatestPoll()
 			statuses = append(statuses, polls[destination.id].status)
 		}
 	}

@@ -32,7 +32,8 @@ func (s *session) balanceLeaders() {
 		for id := range cooldownEndTimes {
 			isExcluded[id] = true
 		}
-		for offer := selectLeaderOffer(groups, isExcluded); offer != nil; offer = selectLeaderOffer(groups, isExcluded) {
+		for offer := selectLeaderOffer(groups, isExcluded); offer != nil; offer = selectLeaderOffer(groups,
+			isExcluded) {
 			if err := s.offerLeadership(offer); !isRejected(err) {
 				cooldownEndTimes[offer.Group] = time.Now().Add(leaderOfferCooldown)
 				break
@@ -47,7 +48,7 @@ func (s *session) listLeaderPlacement() (groups []*bulkmoverpb.GroupStatus, isMo
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
-		if poll, _ := s.groups[id].requestPoll(time.Time{}); poll.isAnswered && id != controlGroupID {
+		if poll := s.groups[id].getLatestPoll(); poll.isAnswered && id != controlGroupID {
 			groups = append(groups, poll.status)
 		}
 	}
@@ -96,7 +97,8 @@ func selectLeaderOffer(
 		for _, node := range group.Nodes {
 			difference := leaderCounts[leaderHosts[group.Id]] - leaderCounts[getHost(node)]
 			if difference > largestDifference && node.SlowReason == "" {
-				offer, largestDifference = &bulkmoverpb.TransferLeaderRequest{Group: group.Id, NodeId: node.Id}, difference
+				offer, largestDifference =
+					&bulkmoverpb.TransferLeaderRequest{Group: group.Id, NodeId: node.Id}, difference
 			}
 		}
 	}

@@ -196,7 +196,7 @@ func (s *session) fillProjectedCores(
 		if open.DestinationGroup != move.DestinationGroup {
 			continue
 		}
-		source, _ := s.groups[open.SourceGroup].requestPoll(time.Time{})
+		source := s.groups[open.SourceGroup].getLatestPoll()
 		for _, hot := range source.status.GetHotPartitions() {
 			if hot.Name == open.Partition {
 				move.ProjectedDestinationCores += hot.Load.GetUsedCores()

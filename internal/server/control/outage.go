@@ -77,7 +77,7 @@ func (s *session) findSilentGroups(previous map[uint64]time.Time) map[uint64]tim
 	defer s.mutex.RUnlock()
 	startTimes := map[uint64]time.Time{}
 	for id, target := range s.groups {
-		poll, _ := target.requestPoll(time.Time{})
+		poll := target.getLatestPoll()
 		if poll.isAnswered || poll.startTime.IsZero() {
 			continue
 		}

@@ -119,7 +119,7 @@ func (s *session) describeGroupPartitions(
 
 // hasLeader reports whether target has answered a recent poll. It waits for one, unless the group has an outage.
 func (s *session) hasLeader(ctx context.Context, target *group) bool {
-	poll, _ := target.requestPoll(time.Time{})
+	poll := target.getLatestPoll()
 	if !poll.isAnswered && s.getOutages().includes(target.id) {
 		return false
 	}

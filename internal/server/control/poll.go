@@ -41,8 +41,8 @@ type group struct {
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	latest groupPoll
-	// polled is closed and replaced when latest changes.
-	polled chan struct{}
+	// polled announces each change of latest.
+	polled notify.Signal
 	// history has at most maxHistorySamples immutable elements, oldest first.
 	history []*bulkmoverpb.LoadSample
 }
@@ -75,7 +75,6 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 		recorder: s.recorder,
 		wakeup:   make(chan struct{}, 1),
 		record:   record,
-		polled:   make(chan struct{}),
 	}
 	s.groups[record.Id] = added
 	s.workers.Go(func() { s.runGroupPolls(added) })
@@ -104,9 +103,8 @@ func (s *session) runGroupPolls(target *group) {
 		case <-target.wakeup:
 		default:
 		}
-		close(target.polled)
-		target.polled = make(chan struct{})
 		target.mutex.Unlock()
+		target.polled.Broadcast()
 
 		interval := groupPollInterval
 		if err != nil {
@@ -198,32 +196,26 @@ func (s *session) getNodes(target *group) []*bulkmoverpb.NodeAddress {
 	return target.record.Nodes
 }
 
-// requestPoll returns the latest poll. If that started before minStartTime, it also requests another
-// and returns a channel that is closed when one ends.
-func (g *group) requestPoll(minStartTime time.Time) (groupPoll, <-chan struct{}) {
+func (g *group) getLatestPoll() groupPoll {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.latest.startTime.Before(minStartTime) {
-		return g.latest, nil
-	}
-	notify.Wake(g.wakeup)
-	return g.latest, g.polled
+	return g.latest
 }
 
 // waitForPoll returns a poll that started at or after minStartTime, or an unanswered one if ctx ends first.
-func (g *group) waitForPoll(ctx context.Context, minStartTime time.Time) groupPoll {
-	for {
-		poll, polled := g.requestPoll(minStartTime)
-		if polled == nil {
-			return poll
+func (g *group) waitForPoll(ctx context.Context, minStartTime time.Time) (poll groupPoll) {
+	err := g.polled.WaitUntil(ctx, func() bool {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		poll = g.latest
+		isTooOld := poll.startTime.Before(minStartTime)
+		if isTooOld {
+			notify.Wake(g.wakeup)
 		}
-		select {
-		case <-polled:
-		case <-ctx.Done():
-			poll.isAnswered = false
-			return poll
-		}
-	}
+		return !isTooOld
+	})
+	poll.isAnswered = poll.isAnswered && err == nil
+	return poll
 }
 
 // refreshGroup is waitForPoll within pollTimeout and the session.
