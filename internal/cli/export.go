@@ -81,7 +81,8 @@ func splitRecords(
 			return err
 		}
 		block = append(block, record)
-		if blockBytes += len(record.Key) + len(record.Value); blockBytes >= exportBlockBytes {
+		blockBytes += len(record.Key) + len(record.Value)
+		if blockBytes >= exportBlockBytes {
 			if err := visit(block, blockBytes); err != nil {
 				return err
 			}

@@ -181,7 +181,8 @@ func (m *importer) startWrite(ctx context.Context, batch *importBatch) error {
 
 func (m *importer) finishOldestWrite() error {
 	write := m.writes[0]
-	if <-write.done; write.err != nil {
+	<-write.done
+	if write.err != nil {
 		return write.err
 	}
 	m.writes[0], m.writes = nil, m.writes[1:]

@@ -97,7 +97,8 @@ func appendRestOfLine(block []byte, reader *bufio.Reader, maxBytes int) ([]byte,
 	fragments := [][]byte{block}
 	for {
 		fragment, err := reader.ReadSlice('\n')
-		if maxBytes -= len(fragment); maxBytes < 0 {
+		maxBytes -= len(fragment)
+		if maxBytes < 0 {
 			return block, errLineTooLong
 		}
 		if errors.Is(err, bufio.ErrBufferFull) {

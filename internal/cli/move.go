@@ -165,7 +165,8 @@ func (in *invocation) setAllPaused(paused bool) error {
 		updates.Go(func() error {
 			move, err := admin.UpdateMove(in.ctx, &bulkmoverpb.UpdateMoveRequest{Id: listed.Id, Paused: &paused})
 			if err != nil {
-				if move, _ = admin.GetMove(in.ctx, &bulkmoverpb.MoveRequest{Id: listed.Id}); !client.HasEnded(move) {
+				move, _ = admin.GetMove(in.ctx, &bulkmoverpb.MoveRequest{Id: listed.Id})
+				if !client.HasEnded(move) {
 					failures[index] = fmt.Errorf("move %d: %w", listed.Id, err)
 				}
 			}

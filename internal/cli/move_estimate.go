@@ -33,7 +33,8 @@ func estimateMove(plan *bulkmoverpb.Move, history []*bulkmoverpb.Move) moveEstim
 		}
 	}
 	if plan.EstimatedChangeCount > 0 {
-		changeRate := assumedChangesPerSecond * float64(plan.EstimatedTransferBytes) / float64(plan.EstimatedChangeCount)
+		changeRate := assumedChangesPerSecond * float64(plan.EstimatedTransferBytes) / float64(
+			plan.EstimatedChangeCount)
 		if changeRate < estimate.rate {
 			estimate.rate = changeRate
 			estimate.basis = fmt.Sprintf("assuming %d changed keys per second", assumedChangesPerSecond)

@@ -23,8 +23,10 @@ func (f *moveOptionFlags) addFlags(cmd *cobra.Command) *cobra.Command {
 	addDetachFlag(cmd, &f.isDetached)
 	flags := cmd.Flags()
 	flags.Var(newSizeValue(&f.maxRate), "max-rate", "limit each move to `RATE`, such as 80MB/s; 0 is no limit")
-	flags.StringVar(&f.cutover, "cutover", cutoverAutomatic, "`MODE` auto, or manual to stay caught up until 'move cutover'")
-	flags.Var((*longDurationValue)(&f.keepSource), "keep-source", "keep the source's copy this long after the cutover, such as 7d, for 'move reverse'")
+	flags.StringVar(&f.cutover, "cutover", cutoverAutomatic,
+		"`MODE` auto, or manual to stay caught up until 'move cutover'")
+	flags.Var((*longDurationValue)(&f.keepSource), "keep-source",
+		"keep the source's copy this long after the cutover, such as 7d, for 'move reverse'")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("cutover",
 		cobra.FixedCompletions([]string{cutoverAutomatic, cutoverManual}, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
@@ -37,7 +39,9 @@ func (f *moveOptionFlags) getOptions() (*bulkmoverpb.MoveOptions, error) {
 	if f.keepSource < 0 {
 		return nil, newUsageError("--keep-source is %v; it must not be negative", f.keepSource)
 	}
-	return &bulkmoverpb.MoveOptions{MaxRate: f.maxRate, HoldCutover: f.cutover == cutoverManual, KeepSourceMs: uint64(f.keepSource.Milliseconds())}, nil
+	return &bulkmoverpb.MoveOptions{
+		MaxRate: f.maxRate, HoldCutover: f.cutover == cutoverManual, KeepSourceMs: uint64(f.keepSource.Milliseconds()),
+	}, nil
 }
 
 // moveStartFlags are the flags that "move start" and "move reverse" share.
@@ -48,7 +52,8 @@ type moveStartFlags struct {
 }
 
 func (f *moveStartFlags) addFlags(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().BoolVar(&f.isDryRun, "dry-run", false, "check the move and estimate its space and time, but change nothing")
+	cmd.Flags().BoolVar(&f.isDryRun, "dry-run", false,
+		"check the move and estimate its space and time, but change nothing")
 	cmd.Flags().StringVar(&f.requestID, "request-id", "", "a repeated command with this `ID` returns the same move")
 	return f.moveOptionFlags.addFlags(cmd)
 }
@@ -71,7 +76,8 @@ with --cutover manual. Ctrl-C only detaches. The exit code is 1 if the move abor
   bulkmover move start users --to 2 --max-rate 80MB/s --cutover manual --keep-source 24h --detach`,
 		Args: requireArguments("PARTITION"),
 	}, func(in *invocation) error {
-		return flags.startMove(in, &bulkmoverpb.StartMoveRequest{Partition: in.arguments[0], DestinationGroup: destination})
+		return flags.startMove(in,
+			&bulkmoverpb.StartMoveRequest{Partition: in.arguments[0], DestinationGroup: destination})
 	})
 	cmd.Flags().Uint64Var(&destination, "to", 0, "the ID of the destination group `G`")
 	requireFlags(cmd, "to")
@@ -81,9 +87,10 @@ with --cutover manual. Ctrl-C only detaches. The exit code is 1 if the move abor
 func newMoveReverseCommand() *cobra.Command {
 	var flags moveStartFlags
 	return flags.addFlags(newMoveIDCommand(&cobra.Command{
-		Use:     "reverse ID",
-		Short:   "Return a moved partition to its source, sending only the changes",
-		Long:    "Start a move back to the source of a completed move that was started with --keep-source.\nOnly the changes since its cutover are sent, unless they have overflowed the change index; --dry-run tells.",
+		Use:   "reverse ID",
+		Short: "Return a moved partition to its source, sending only the changes",
+		Long: "Start a move back to the source of a completed move that was started with --keep-source.\nOnly the " +
+			"changes since its cutover are sent, unless they have overflowed the change index; --dry-run tells.",
 		Example: "  bulkmover move reverse 7",
 	}, func(in *invocation, id uint64) error {
 		if id == 0 {
@@ -113,7 +120,8 @@ func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMov
 }
 
 func describeMoveStart(move *bulkmoverpb.Move) string {
-	return fmt.Sprintf("Move %d: partition %q from group %d to group %d. Ctrl-C only detaches.", move.Id, move.Partition, move.SourceGroup, move.DestinationGroup)
+	return fmt.Sprintf("Move %d: partition %q from group %d to group %d. Ctrl-C only detaches.",
+		move.Id, move.Partition, move.SourceGroup, move.DestinationGroup)
 }
 
 type dryRunView struct {
@@ -138,16 +146,19 @@ func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
 	}
 	estimate := estimateMove(move, history.Moves)
 	view := dryRunView{
-		moveView: newMoveView(move), DryRun: true, EstimatedTransferBytes: move.EstimatedTransferBytes, IsFullCopy: move.IsFullCopy,
+		moveView: newMoveView(move), DryRun: true, EstimatedTransferBytes: move.EstimatedTransferBytes,
+		IsFullCopy:    move.IsFullCopy,
 		EstimatedRate: estimate.rate, EstimatedDurationMs: estimate.getDurationMs(move.EstimatedTransferBytes),
 		ConcurrentMoveIDs: append([]uint64{}, move.ConcurrentMoveIds...), WouldQueue: move.WouldQueue,
 		ProjectedDestinationCores: move.ProjectedDestinationCores, DestinationCoreCount: move.DestinationCoreCount,
-		WouldOverloadDestination: bulkmoverpb.ExceedsCPUCapacity(move.ProjectedDestinationCores, move.DestinationCoreCount),
+		WouldOverloadDestination: bulkmoverpb.ExceedsCPUCapacity(move.ProjectedDestinationCores,
+			move.DestinationCoreCount),
 	}
 	return in.printResult(view, func(table *textTable) {
 		if view.WouldOverloadDestination {
-			table.addLine("Dry run: the move can start, but group %d may lack the CPU capacity for the partition's traffic. "+
-				"Nothing was changed.", view.DestinationGroup)
+			table.addLine(
+				"Dry run: the move can start, but group %d may lack the CPU capacity for the partition's traffic. "+
+					"Nothing was changed.", view.DestinationGroup)
 		} else {
 			table.addLine("Dry run: the move passes every check. Nothing was changed.")
 		}
@@ -177,7 +188,8 @@ func (v dryRunView) describeTransfer() string {
 func (v dryRunView) describeConflicts() string {
 	var conflicts []string
 	if len(v.ConcurrentMoveIDs) > 0 {
-		conflicts = append(conflicts, fmt.Sprintf("it would share a group's bandwidth with moves %v", v.ConcurrentMoveIDs))
+		conflicts = append(conflicts,
+			fmt.Sprintf("it would share a group's bandwidth with moves %v", v.ConcurrentMoveIDs))
 	}
 	if v.WouldQueue {
 		conflicts = append(conflicts, "it would be queued until a running move ends")

@@ -73,10 +73,13 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 		SourceDigest: progress.GetSourceDigest(), DestinationDigest: progress.GetDestinationDigest(),
 		AbortReason: progress.GetAbortReason(), SendsOnlyChanges: progress.GetSendsOnlyChanges(),
 		Replicas: mapSlice(progress.GetReplicas(), func(replica *bulkmoverpb.MoveProgress_Replica) moveReplicaView {
-			return moveReplicaView{NodeID: replica.NodeId, Live: replica.Live, Current: replica.Current, CopiedBytes: replica.CopiedBytes}
+			return moveReplicaView{
+				NodeID: replica.NodeId, Live: replica.Live, Current: replica.Current, CopiedBytes: replica.CopiedBytes,
+			}
 		}),
 		Paused: options.GetPaused(), PauseAllowanceMs: progress.GetPauseAllowanceMs(), MaxRate: options.GetMaxRate(),
-		Cutover: cutoverAutomatic, KeepSourceMs: options.GetKeepSourceMs(), SourceRetained: progress.GetSourceRetained(),
+		Cutover: cutoverAutomatic, KeepSourceMs: options.GetKeepSourceMs(),
+		SourceRetained: progress.GetSourceRetained(),
 		ReversesMoveID: move.ReversesMoveId, LeftBehindNodeIDs: append([]uint64{}, progress.GetLeftBehindNodeIds()...),
 		CreatedUnixMs: move.CreatedUnixMs, StartedUnixMs: move.StartedUnixMs, EndedUnixMs: move.EndedUnixMs,
 		RequiredDiskBytes: move.RequiredDiskBytes, AvailableDiskBytes: move.AvailableDiskBytes,
@@ -126,7 +129,8 @@ func writeMoveTable(table *textTable, moves []moveView) {
 		if move.TimeLeftMs > 0 {
 			timeLeft = textformat.FormatMilliseconds(move.TimeLeftMs)
 		}
-		table.addRow(move.ID, move.Partition, move.SourceGroup, move.DestinationGroup, move.State, move.formatCopied(move.CopiedBytes), rate, timeLeft)
+		table.addRow(move.ID, move.Partition, move.SourceGroup, move.DestinationGroup, move.State,
+			move.formatCopied(move.CopiedBytes), rate, timeLeft)
 	}
 }
 
@@ -173,7 +177,8 @@ func (v moveView) writeActivity(table *textTable) {
 		table.addRow("Cutover:", fmt.Sprintf("manual; run 'bulkmover move cutover %d'", v.ID))
 	}
 	for _, replica := range v.progress.GetReplicas() {
-		table.addRow(fmt.Sprintf("Node %d:", replica.NodeId), v.formatCopied(replica.CopiedBytes)+", "+replica.FormatHealth())
+		table.addRow(fmt.Sprintf("Node %d:", replica.NodeId),
+			v.formatCopied(replica.CopiedBytes)+", "+replica.FormatHealth())
 	}
 }
 
@@ -208,12 +213,15 @@ func (v moveView) writeOutcome(table *textTable) {
 	table.addRow("Source digest:", v.SourceDigest)
 	table.addRow("Destination digest:", v.DestinationDigest)
 	for _, id := range v.LeftBehindNodeIDs {
-		table.addRow("Left behind:", fmt.Sprintf("node %d was down or lagging at the cutover; 'bulkmover status' shows whether it has caught up", id))
+		table.addRow("Left behind:",
+			fmt.Sprintf(
+				"node %d was down or lagging at the cutover; 'bulkmover status' shows whether it has caught up", id))
 	}
 	if v.SourceRetained && v.KeepSourceMs > 0 {
 		table.addRow("Source copy:", fmt.Sprintf("kept until %s; see 'move reverse' and 'move finalize'",
 			time.UnixMilli(v.EndedUnixMs+int64(v.KeepSourceMs)).Format("2006-01-02 15:04:05 MST")))
 	} else if v.SourceRetained {
-		table.addRow("Source copy:", fmt.Sprintf("kept until every node of group %d has read the partition back", v.DestinationGroup))
+		table.addRow("Source copy:",
+			fmt.Sprintf("kept until every node of group %d has read the partition back", v.DestinationGroup))
 	}
 }

@@ -34,7 +34,8 @@ func visitLines(path string, visit func(line string) error) error {
 	}
 	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)),
 		"\n") {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
 			continue
 		}
 		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
@@ -87,7 +88,8 @@ func applyConfigFile(flags *pflag.FlagSet, path string, pathKeys ...string) erro
 		case seenKeys[key]:
 			return fmt.Errorf("key %q is set twice", key)
 		}
-		if seenKeys[key] = true; flag.Changed {
+		seenKeys[key] = true
+		if flag.Changed {
 			return nil
 		}
 		if slices.Contains(pathKeys, key) && value != "" && !filepath.IsAbs(value) {

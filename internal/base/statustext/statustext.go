@@ -69,7 +69,8 @@ func ListProblems(groups []*bulkmoverpb.GroupStatus) []string {
 			if node.FenceReason != "" {
 				risks = append(risks, fmt.Sprintf("Node %d is fenced: %s.", node.Id, node.FenceReason))
 			} else if !node.Live && group.LeaderNodeId != 0 {
-				risks = append(risks, fmt.Sprintf("Node %d of group %d does not answer at %s.", node.Id, group.Id, node.Address))
+				risks = append(risks,
+					fmt.Sprintf("Node %d of group %d does not answer at %s.", node.Id, group.Id, node.Address))
 			}
 			if node.Voter {
 				voterAddresses = append(voterAddresses, node.Address)

@@ -122,7 +122,8 @@ type sharedReads struct {
 // handleTimeout gives each read that has not begun a worker of its own, in case the running one waits for the disk.
 func (r *sharedReads) handleTimeout() {
 	totalCount := int64(len(r.calls))
-	if isCPUBound := r.server.handler.IsCPUBound; r.claimedCount.Load() < totalCount && isCPUBound != nil && isCPUBound() {
+	if isCPUBound := r.server.handler.IsCPUBound; r.claimedCount.Load() < totalCount &&
+		isCPUBound != nil && isCPUBound() {
 		r.timer.Reset(sharedWorkerTimeout)
 		return
 	}

@@ -38,7 +38,8 @@ func (s *session) probeNodes(target *group, minEndTime time.Time) map[uint64]*bu
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			connection, err := s.Pool.Get(clusterpb.NewPeerAddress(target.id, node.Id, node.Address), transport.ClassControl)
+			connection, err := s.Pool.Get(clusterpb.NewPeerAddress(target.id, node.Id, node.Address),
+				transport.ClassControl)
 			if err == nil {
 				answers[index], _ = clustergrpc.NewPeerClient(connection).GetNodeStatus(ctx, &bulkmoverpb.Empty{})
 			}

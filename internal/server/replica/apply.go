@@ -61,7 +61,8 @@ func (l *loop) applyBatch(entries []decodedEntry) (needsAnnouncement bool) {
 		}
 		waiter := l.pending[entry.header.proposalID]
 		delete(l.pending, entry.header.proposalID)
-		if next.Command = entry.command; entry.command.GetWrite() == nil {
+		next.Command = entry.command
+		if entry.command.GetWrite() == nil {
 			next.Done = func(result move.Result, err error) {
 				needsAnnouncement = err == nil
 				waiter.complete(result, err)

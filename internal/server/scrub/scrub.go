@@ -157,8 +157,9 @@ func (s *Scrubber) selectJob() (selected *scrubJob) {
 		activatedIndex := record.GetIncoming().GetActivatedIndex()
 		job.minIndex = max(activatedIndex, 1)
 		// A disk that has damaged one table has often damaged others.
-		if job.isReadBack = progress.Completed.StartIndex < activatedIndex ||
-			store.GetDamageTime().After(job.checkedAt); job.isReadBack {
+		job.isReadBack = progress.Completed.StartIndex < activatedIndex ||
+			store.GetDamageTime().After(job.checkedAt)
+		if job.isReadBack {
 			pendingBytes += getUnreadBytes(store, job.minIndex)
 		}
 		isDue := job.isReadBack || progress.Running.StartIndex != 0 || time.Since(job.checkedAt) >= interval

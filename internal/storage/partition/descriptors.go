@@ -105,7 +105,8 @@ func (t *pooledTable) releaseDescriptor() {
 	pool := t.fs.pool
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	if t.readCount--; t.readCount == 0 && t.descriptor != nil {
+	t.readCount--
+	if t.readCount == 0 && t.descriptor != nil {
 		t.idleEntry = pool.idleTables.PushBack(t)
 		pool.closeExcessLocked()
 	}

@@ -75,7 +75,8 @@ func (v *View) buildChangeFile(
 		if err != nil {
 			return nil, err
 		}
-		if maxBytes -= len(key) + len(value) + storemachine.RecordOverheadBytes; maxBytes < 0 {
+		maxBytes -= len(key) + len(value) + storemachine.RecordOverheadBytes
+		if maxBytes < 0 {
 			return nil, storemachine.ErrValuesGrew
 		}
 		if err := meter.addBytes(len(key) + len(value)); err != nil {

@@ -14,8 +14,8 @@ const (
 	filterProbeCount = 4
 )
 
-// keyFilter is a Bloom filter in which each key sets bits of a single word, so that a lookup costs one miss of the CPU's
-// cache. Its memory is outside the Go heap, and is taken from the block cache.
+// keyFilter is a Bloom filter in which each key sets bits of a single word, so that a lookup costs one miss of the
+// CPU's cache. Its memory is outside the Go heap, and is taken from the block cache.
 type keyFilter struct {
 	words []byte
 	// releaseBudget returns the memory to the engine.

@@ -135,7 +135,8 @@ func (s *Store) advanceLoadFilter(keyCount int, wastedBytes uint64) {
 // beginBuildLocked allocates the next filter, if necessary from the memory of the current one.
 func (l *loadFilter) beginBuildLocked(engine *Engine, sizeBytes int64) {
 	l.wastedBytes, sizeBytes = 0, max(sizeBytes, minFilterBytes)
-	if l.next = engine.newKeyFilter(sizeBytes/4, sizeBytes); l.next == nil && l.current != nil {
+	l.next = engine.newKeyFilter(sizeBytes/4, sizeBytes)
+	if l.next == nil && l.current != nil {
 		l.discardLocked()
 		l.next = engine.newKeyFilter(sizeBytes/4, sizeBytes)
 	}
@@ -152,7 +153,8 @@ func (l *loadFilter) continueBuildLocked(store *Store, budgetBytes int) error {
 	var endKey []byte
 	admitKey := func(key []byte) bool {
 		// Each version of a key is admitted separately, and the cursor must advance however large they are.
-		if budgetBytes -= len(key) + skippedRecordOverheadBytes; endKey == nil && budgetBytes < 0 &&
+		budgetBytes -= len(key) + skippedRecordOverheadBytes
+		if endKey == nil && budgetBytes < 0 &&
 			!bytes.Equal(key, l.cursor) {
 			endKey = bytes.Clone(key)
 		}
@@ -167,7 +169,8 @@ func (l *loadFilter) continueBuildLocked(store *Store, budgetBytes int) error {
 		return err
 	}
 	probes.addKeys()
-	if l.cursor = endKey; endKey == nil {
+	l.cursor = endKey
+	if endKey == nil {
 		l.current.free()
 		l.current, l.next, l.wastedBytes = l.next, nil, 0
 	}
@@ -182,7 +185,8 @@ type probeBuffer struct {
 
 func (b *probeBuffer) appendProbe(probe filterProbe) {
 	b.probes[b.length] = probe
-	if b.length++; b.length == len(b.probes) {
+	b.length++
+	if b.length == len(b.probes) {
 		b.addKeys()
 	}
 }

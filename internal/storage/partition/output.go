@@ -54,7 +54,8 @@ func (f *outputFile) Write(data []byte) (acceptedBytes int, err error) {
 	for acceptedBytes < len(data) && err == nil {
 		copied := copy(f.block[f.bufferedBytes:], data[acceptedBytes:])
 		acceptedBytes += copied
-		if f.bufferedBytes += copied; f.bufferedBytes == bufferBlockBytes {
+		f.bufferedBytes += copied
+		if f.bufferedBytes == bufferBlockBytes {
 			err = f.writeBlock()
 		}
 	}

@@ -232,7 +232,8 @@ func (r *Restore) updatePart(part *restorePart) error {
 	var writeErr, readErr error
 	recordCount := 0
 	writeRecord := func(key, value []byte) {
-		if recordCount++; writeErr == nil {
+		recordCount++
+		if writeErr == nil {
 			writeErr = writer.Set(encodeDataKey(key), value)
 		}
 	}
@@ -246,7 +247,8 @@ func (r *Restore) updatePart(part *restorePart) error {
 		}
 	}
 	scanErr := s.engine.scanTableFile(part.path, func(key, value []byte, _ bool) {
-		if writeChangedKeys(key); !part.changedKeys[string(key)] {
+		writeChangedKeys(key)
+		if !part.changedKeys[string(key)] {
 			writeRecord(key, value)
 		}
 	})
@@ -255,7 +257,8 @@ func (r *Restore) updatePart(part *restorePart) error {
 		scanErr = errors.New(scanErr.Error())
 	}
 	writeChangedKeys(nil)
-	if part.path = path; recordCount == 0 {
+	part.path = path
+	if recordCount == 0 {
 		part.path = ""
 	}
 	return errors.Join(readErr, scanErr, writeErr, writer.Close())

@@ -148,7 +148,8 @@ func (s *Store) acquire() error {
 func (s *Store) release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.referenceCount--; s.referenceCount == 0 && s.isClosed.Load() {
+	s.referenceCount--
+	if s.referenceCount == 0 && s.isClosed.Load() {
 		s.isReleased.Broadcast()
 	}
 }
