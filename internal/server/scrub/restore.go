@@ -192,9 +192,7 @@ func (c storeCopy) listPeerExporters(ctx context.Context) (peers []exporter) {
 }
 
 // listSourceExporters returns the nodes that still keep the source's copy of the move that record names.
-func (c storeCopy) listSourceExporters(
-	ctx context.Context, record *clusterpb.PartitionRecord,
-) (sources []exporter) {
+func (c storeCopy) listSourceExporters(ctx context.Context, record *clusterpb.PartitionRecord) (sources []exporter) {
 	incoming := record.GetIncoming()
 	if incoming.GetActivatedIndex() == 0 {
 		return nil

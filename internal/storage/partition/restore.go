@@ -111,10 +111,8 @@ func (r *Restore) getNewestState() (newest *clusterpb.StoreState) {
 
 // findPart returns the part whose range holds key, or nil.
 func (r *Restore) findPart(key []byte) *restorePart {
-	position := sort.Search(
-		len(r.parts),
-		func(position int) bool { return bytes.Compare(r.parts[position].keyRange.Start, key) > 0 },
-	) - 1
+	position := sort.Search(len(r.parts),
+		func(position int) bool { return bytes.Compare(r.parts[position].keyRange.Start, key) > 0 }) - 1
 	if position < 0 || !keyrange.ContainsKey(keyrange.Set{r.parts[position].keyRange}, key) {
 		return nil
 	}
@@ -125,11 +123,8 @@ func (r *Restore) findPart(key []byte) *restorePart {
 // the file, because a staged file with the same checksum can be a hard link to the damaged table.
 func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, path move.PathFunc) error {
 	if keyrange.IsEmpty(chunk.Range) || !keyrange.Contains(r.ListMissingRanges(), chunk.Range) {
-		return fmt.Errorf(
-			"chunk [%q, %q) is outside the ranges that the restore lacks",
-			chunk.Range.GetStart(),
-			chunk.Range.GetEnd(),
-		)
+		return fmt.Errorf("chunk [%q, %q) is outside the ranges that the restore lacks",
+			chunk.Range.GetStart(), chunk.Range.GetEnd())
 	}
 	part := &restorePart{keyRange: chunk.Range, state: state}
 	if chunk.File != nil {
@@ -203,12 +198,8 @@ func (r *Restore) collectChangedKeys() error {
 		minIndex, part.changedKeys = min(minIndex, part.state.AppliedIndex), map[string]bool{}
 	}
 	if minIndex < view.state.ChangeIndexFloor {
-		return fmt.Errorf(
-			"update a chunk from index %d with floor %d: %w",
-			minIndex,
-			view.state.ChangeIndexFloor,
-			storemachine.ErrBelowFloor,
-		)
+		return fmt.Errorf("update a chunk from index %d with floor %d: %w",
+			minIndex, view.state.ChangeIndexFloor, storemachine.ErrBelowFloor)
 	}
 	meter := &pacingMeter{ctx: context.Background(), pacer: pacing.Unlimited{}}
 	return view.scanChangeRecords(minIndex, view.state.AppliedIndex, meter, func(record changeRecord) (bool, error) {

@@ -34,13 +34,8 @@ func (r *Restore) ReplayWrite(write IndexedWrite) error {
 		if r.replay == nil {
 			r.replay = newResultReplay(s, state)
 		}
-		_, changesRecords, err := storemachine.ApplyWrite(
-			r.replay.state,
-			write.Index,
-			write.Write,
-			isConditionMet,
-			r.replay,
-		)
+		_, changesRecords, err := storemachine.ApplyWrite(r.replay.state, write.Index, write.Write,
+			isConditionMet, r.replay)
 		if err != nil || !changesRecords || len(mutations) == 0 {
 			return err
 		}
@@ -69,10 +64,8 @@ func (r *Restore) isReplayedConditionMet(write IndexedWrite, hasOtherMutations b
 		err := r.store.readRecords(records)
 		return records[0].meetsCondition(condition), err
 	case hasOtherMutations:
-		return false, fmt.Errorf(
-			"the write at index %d changes another key than its condition's, whose value is lost",
-			write.Index,
-		)
+		return false, fmt.Errorf("the write at index %d changes another key than its condition's, whose value is lost",
+			write.Index)
 	}
 	return true, nil
 }
