@@ -101,7 +101,8 @@ func TestWriteThatLeftAConnectionIsRepeatedUntilItsDeadline(t *testing.T) {
 			ctx, cancel := context.WithDeadline(t.Context(), deadline)
 			defer cancel()
 			err := c.Put(ctx, testPartition, marker, nil)
-			if remaining := time.Until(deadline); !errors.Is(err, ErrOutcomeUnknown) || remaining > 50*time.Millisecond {
+			if remaining := time.Until(deadline); !errors.Is(err, ErrOutcomeUnknown) ||
+				remaining > 50*time.Millisecond {
 				t.Errorf("Put returns %v, %v before its deadline; expected an unknown outcome at it", err, remaining)
 			}
 		})

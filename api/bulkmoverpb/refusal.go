@@ -13,7 +13,8 @@ import (
 )
 
 // ClusterIDHeader is the metadata key that names the cluster that a call is meant for. A node of any other
-// cluster refuses the call with REASON_WRONG_NODE. The -bin suffix makes gRPC encode the value, so it need not be ASCII.
+// cluster refuses the call with REASON_WRONG_NODE. The -bin suffix makes gRPC encode the value, so it need not be
+// ASCII.
 const ClusterIDHeader = "bulkmover-cluster-bin"
 
 // maxRefusalMessageBytes leaves space for a route in the 8 KiB of headers that a gRPC client may be

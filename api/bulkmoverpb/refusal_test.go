@@ -14,8 +14,9 @@ import (
 
 func TestRefusalSurvivesConversionToStatusAndBack(t *testing.T) {
 	for expectedCode, original := range map[codes.Code]error{
-		codes.InvalidArgument:    messagepb.NewStaleFenceRefusal("users", []byte("fence")),
-		codes.Unavailable:        fmt.Errorf("read: %w", messagepb.NewRefusal(Refusal_REASON_MOVED, &Route{Group: 2}, "moved")),
+		codes.InvalidArgument: messagepb.NewStaleFenceRefusal("users", []byte("fence")),
+		codes.Unavailable: fmt.Errorf("read: %w",
+			messagepb.NewRefusal(Refusal_REASON_MOVED, &Route{Group: 2}, "moved")),
 		codes.FailedPrecondition: messagepb.NewWrongNode("cluster", "another node"),
 	} {
 		sent := ConvertToStatus(original)
@@ -31,7 +32,8 @@ func TestRefusalSurvivesConversionToStatusAndBack(t *testing.T) {
 
 func TestUnknownOutcomeDoesNotBecomeRefusal(t *testing.T) {
 	for _, original := range []error{errors.New("lost"), status.Error(codes.InvalidArgument, "lost")} {
-		if received := ConvertFromStatus(ConvertToStatus(original)); received.Error() != "lost" || GetRefusal(received) != nil {
+		if received := ConvertFromStatus(ConvertToStatus(original)); received.Error() != "lost" ||
+			GetRefusal(received) != nil {
 			t.Errorf("%q arrived as %q with refusal {%v}", original, received, GetRefusal(received))
 		}
 	}

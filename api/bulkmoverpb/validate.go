@@ -76,7 +76,8 @@ func validateKeys(keys [][]byte) error {
 func validateScanBounds(request *ScanRequest) error {
 	// The successor of the longest key, which can start a page, is one byte longer.
 	const maxBoundBytes = MaxKeyBytes + 1
-	if size := max(len(request.GetStartKey()), len(request.GetEndKey()), len(request.GetPrefix())); size > maxBoundBytes {
+	if size := max(len(request.GetStartKey()), len(request.GetEndKey()),
+		len(request.GetPrefix())); size > maxBoundBytes {
 		return NewInvalid("scan bound is %d bytes; the limit is %d", size, maxBoundBytes)
 	}
 	return nil

@@ -33,7 +33,8 @@ func FuzzTruncationKeepsVerdict(f *testing.F) {
 		if err := proto.Unmarshal(TruncateExcessElements(encoded, truncated), truncated); err != nil {
 			t.Fatal(err)
 		}
-		if len(truncated.Keys) != min(len(whole.Keys), MaxBatchKeys+1) || len(whole.Keys) <= MaxBatchKeys && !proto.Equal(whole, truncated) {
+		if len(truncated.Keys) != min(len(whole.Keys), MaxBatchKeys+1) ||
+			len(whole.Keys) <= MaxBatchKeys && !proto.Equal(whole, truncated) {
 			t.Fatalf("a request of %d keys became a different one of %d keys", len(whole.Keys), len(truncated.Keys))
 		}
 	})

@@ -21,13 +21,16 @@ func TestEstimateMove(t *testing.T) {
 		"limit with writes":  {maxRate: 10e6, writeRate: 4e6, expectedRate: 10e6, expectedDurationMs: 200_000},
 		"limit below writes": {maxRate: 10e6, writeRate: 11e6, expectedRate: 10e6},
 		"few changes":        {changeCount: 100, expectedRate: assumedMoveRate, expectedDurationMs: 15_000},
-		"many changes":       {changeCount: 100 * assumedChangesPerSecond, expectedRate: 12e6, expectedDurationMs: 100_000},
+		"many changes": {
+			changeCount: 100 * assumedChangesPerSecond, expectedRate: 12e6, expectedDurationMs: 100_000,
+		},
 	} {
 		estimate := estimateMove(&bulkmoverpb.Move{
 			Options: &bulkmoverpb.MoveOptions{MaxRate: test.maxRate}, EstimatedTransferBytes: transferBytes,
 			EstimatedChangeCount: test.changeCount, WrittenBytesPerSecond: test.writeRate,
 		}, test.history)
-		if estimate.rate != float64(test.expectedRate) || estimate.getDurationMs(transferBytes) != test.expectedDurationMs {
+		if estimate.rate != float64(test.expectedRate) ||
+			estimate.getDurationMs(transferBytes) != test.expectedDurationMs {
 			t.Errorf("%s: the estimate is %q; expected %d ms at %d bytes per second",
 				name, estimate.formatDuration(transferBytes), test.expectedDurationMs, test.expectedRate)
 		}

@@ -74,7 +74,8 @@ func TestLocalCommandsSucceed(t *testing.T) {
 		"completion bash":   "__start_bulkmover",
 		"__complete move r": "resume",
 	} {
-		if result := executeCommand(t.Context(), "", strings.Fields(commandLine)...); result.exitCode != exitSuccess || !strings.Contains(result.stdout, expected) {
+		if result := executeCommand(t.Context(), "", strings.Fields(commandLine)...); result.exitCode != exitSuccess ||
+			!strings.Contains(result.stdout, expected) {
 			t.Errorf("%q gave %+v, expected exit code 0 and %q", commandLine, result, expected)
 		}
 	}
@@ -84,20 +85,25 @@ func TestUnreachableClusterFailsWithEndpoints(t *testing.T) {
 	t.Parallel()
 	address := reserveSilentAddress(t)
 	result := executeCommand(t.Context(), "", "status", "--endpoints", address)
-	if result.exitCode != exitFailure || !strings.Contains(result.stderr, "cannot reach the cluster through endpoints "+address) {
+	if result.exitCode != exitFailure ||
+		!strings.Contains(result.stderr, "cannot reach the cluster through endpoints "+address) {
 		t.Fatalf("status gave %+v, expected exit code 1 and the endpoint", result)
 	}
 }
 
 func TestUnencodableRequestHasKnownOutcome(t *testing.T) {
-	result := executeCommand(t.Context(), "", "move", "start", "users", "--to", "2", "--request-id", "\xff", "--endpoints", reserveSilentAddress(t))
-	if result.exitCode != exitFailure || !strings.Contains(result.stderr, "UTF-8") || strings.Contains(result.stderr, "unknown") {
+	result := executeCommand(t.Context(),
+		"", "move", "start", "users", "--to", "2", "--request-id", "\xff", "--endpoints", reserveSilentAddress(t))
+	if result.exitCode != exitFailure || !strings.Contains(result.stderr, "UTF-8") ||
+		strings.Contains(result.stderr, "unknown") {
 		t.Errorf("move start gave %+v, expected a refusal that names UTF-8", result)
 	}
 }
 
 func TestParseSize(t *testing.T) {
-	for text, expected := range map[string]uint64{"0": 0, "4096": 4096, "20GB": 20e9, "80MB/s": 80e6, "1.5 gib": 3 << 29, "256MiB": 256 << 20} {
+	for text, expected := range map[string]uint64{
+		"0": 0, "4096": 4096, "20GB": 20e9, "80MB/s": 80e6, "1.5 gib": 3 << 29, "256MiB": 256 << 20,
+	} {
 		if actual, err := parseSize(text); err != nil || actual != expected {
 			t.Errorf("parseSize(%q) is %d, %v; expected %d", text, actual, err, expected)
 		}
@@ -115,8 +121,10 @@ func TestMoveJSONKeepsZeroValues(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, member := range []string{
-		`"id":7`, `"partition":""`, `"source_group":0`, `"destination_group":0`, `"state":"queued"`, `"copied_bytes":0`, `"total_bytes":0`,
-		`"cutover_ms":0`, `"limited_by":""`, `"source_digest":""`, `"destination_digest":""`, `"abort_reason":""`, `"replicas":[]`,
+		`"id":7`, `"partition":""`, `"source_group":0`, `"destination_group":0`, `"state":"queued"`,
+		`"copied_bytes":0`, `"total_bytes":0`,
+		`"cutover_ms":0`, `"limited_by":""`, `"source_digest":""`, `"destination_digest":""`,
+		`"abort_reason":""`, `"replicas":[]`,
 	} {
 		if !strings.Contains(string(encoded), member) {
 			t.Errorf("%s lacks %s", encoded, member)
@@ -126,10 +134,12 @@ func TestMoveJSONKeepsZeroValues(t *testing.T) {
 
 func TestMoveProgressShowsRateAndTimeLeft(t *testing.T) {
 	view := newMoveView(&bulkmoverpb.Move{Progress: &bulkmoverpb.MoveProgress{
-		State: bulkmoverpb.MoveState_MOVE_STATE_COPYING, CopiedBytes: 5e9, TotalBytes: 20e9, Rate: 200e6, LimitedBy: "node 7: log sync",
+		State: bulkmoverpb.MoveState_MOVE_STATE_COPYING, CopiedBytes: 5e9, TotalBytes: 20e9, Rate: 200e6,
+		LimitedBy: "node 7: log sync",
 	}})
 	const expected = "[=====               ] copying 25% (5.0 GB of 20 GB), 200 MB/s, 1m15s left, limited by node 7: log sync"
-	if actual := formatProgressBar(view.progress.GetFraction(view.CopiedBytes)) + " " + view.formatProgress(); actual != expected {
+	if actual := formatProgressBar(view.progress.GetFraction(view.CopiedBytes)) + " " +
+		view.formatProgress(); actual != expected {
 		t.Fatalf("progress is %q, expected %q", actual, expected)
 	}
 }
@@ -144,8 +154,10 @@ func TestSignalEndsAReadOfStandardInput(t *testing.T) {
 			cancel()
 		}()
 		timeout := time.AfterFunc(20*time.Second, func() { _ = writer.Close() })
-		if exitCode := runCommand(ctx, strings.Fields(commandLine), stdin, io.Discard, io.Discard); !timeout.Stop() || exitCode != exitFailure {
-			t.Errorf("%q waited for the end of its input, or has exit code %d; expected %d", commandLine, exitCode, exitFailure)
+		if exitCode := runCommand(ctx, strings.Fields(commandLine), stdin, io.Discard, io.Discard); !timeout.Stop() ||
+			exitCode != exitFailure {
+			t.Errorf("%q waited for the end of its input, or has exit code %d; expected %d",
+				commandLine, exitCode, exitFailure)
 		}
 		_ = writer.Close()
 	}

@@ -29,8 +29,8 @@ func TestPageRefreshesInBrowser(t *testing.T) {
 	u.runCommand("move", "start", name, "--to", 2, "--cutover", "manual")
 	waitUntil(t, "the page has a chart", func() bool { return strings.Contains(u.fetchPage(u.Nodes[4], "/"), "<svg") })
 
-	// The proxy adds the visitor to the first page. It changes a heading in the later ones, and adds a section and a row
-	// before the elements that the visitor uses.
+	// The proxy adds the visitor to the first page. It changes a heading in the later ones, and adds a section and a
+	// row before the elements that the visitor uses.
 	var pageCount atomic.Int64
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: u.Nodes[4].HTTPAddress})
 	proxy.ModifyResponse = func(response *http.Response) error {
@@ -39,7 +39,8 @@ func TestPageRefreshesInBrowser(t *testing.T) {
 		}
 		edits := strings.NewReplacer("</head>", `<script src="visitor.js" defer></script></head>`)
 		if pageCount.Add(1) > 1 {
-			edits = strings.NewReplacer("<h2>Groups", "<h2>GROUPS", "</header>", `</header><section id="added"></section>`,
+			edits = strings.NewReplacer("<h2>Groups", "<h2>GROUPS", "</header>",
+				`</header><section id="added"></section>`,
 				`<tr id="group-0">`, `<tr id="added-row"><td>added<tr id="group-0">`)
 		}
 		body, err := io.ReadAll(response.Body)
@@ -68,6 +69,7 @@ func TestPageRefreshesInBrowser(t *testing.T) {
 	document, err := exec.CommandContext(ctx, "chromium", arguments...).Output()
 	requireNoError(t, err)
 	requireContains(t, string(document),
-		`data-failures=""`, "<h2>GROUPS", `<tr id="added-row">`, `<bdi>&lt;img src="x"&gt;</bdi>`, `<path class="write"`,
+		`data-failures=""`, "<h2>GROUPS", `<tr id="added-row">`, `<bdi>&lt;img src="x"&gt;</bdi>`,
+		`<path class="write"`,
 		`<p id="alert" role="alert"></p>`, `<p id="updated"`)
 }

@@ -38,7 +38,8 @@ func (u user) waitForOutput(command string, patterns ...string) {
 		process := u.newCommand()
 		process.Args = append(process.Args, strings.Fields(command)...)
 		output, _ = process.CombinedOutput()
-		return !slices.ContainsFunc(patterns, func(pattern string) bool { return !regexp.MustCompile(pattern).Match(output) })
+		return !slices.ContainsFunc(patterns,
+			func(pattern string) bool { return !regexp.MustCompile(pattern).Match(output) })
 	})
 }
 
@@ -128,7 +129,8 @@ func TestAlertAndDashboardCountGroupsThatAreWhollyDown(t *testing.T) {
 		"alerts": `count(ALERTS{alertname="BulkmoverGroupHasNoLeader", severity="critical"}) or vector(0)`,
 		"groups": `count(bulkmover_registered_group_has_leader)`,
 	}
-	for _, panel := range decodeJSON[object](t, readRepositoryFile(t, "deploy/grafana-dashboard.json")).getList("panels") {
+	for _, panel := range decodeJSON[object](t,
+		readRepositoryFile(t, "deploy/grafana-dashboard.json")).getList("panels") {
 		expression := panel.getList("targets")[0]["expr"].(string)
 		expressions[panel["title"].(string)] = strings.ReplaceAll(expression, "$cluster", cluster.GetClusterID())
 	}

@@ -29,7 +29,8 @@ func TestLookupOutlivesTheDialThatStartedIt(t *testing.T) {
 		}
 		time.Sleep(failoverDelay - dialTimeout + time.Second)
 		if err := resolveHost(); err != nil || lookupCount != 1 {
-			t.Fatalf("the second dial returned %v after %d lookups; expected the first lookup's answer", err, lookupCount)
+			t.Fatalf("the second dial returned %v after %d lookups; expected the first lookup's answer",
+				err, lookupCount)
 		}
 		time.Sleep(answerLifetime)
 		_ = resolveHost()

@@ -69,7 +69,9 @@ func startSplitServer(t *testing.T) *splitServer {
 	listener, config := listenOnLoopback(t), testConfig
 	config.Address = newTestAddress(listener.Addr().String())
 	clients, peers := NewClientServer(config), NewServer(config)
-	s := &splitServer{t, config.Address, NewConnectionLimiter(budget, slog.New(slog.DiscardHandler)), NewCallLimiter(clients, budget)}
+	s := &splitServer{
+		t, config.Address, NewConnectionLimiter(budget, slog.New(slog.DiscardHandler)), NewCallLimiter(clients, budget),
+	}
 	bulkmoverpb.RegisterKVServer(s.calls, echoKVServer{&blockingKVServer{}})
 	clustergrpc.RegisterPeerServer(peers, removalServer{})
 	clientListener, peerListener, _ := sharedport.SplitListener(s.connections.WrapListener(listener))
@@ -120,7 +122,8 @@ func TestClientsCannotTakeTheDescriptorsOfPeers(t *testing.T) {
 	}
 	excess := s.connectClient()
 	err := s.putEmptyValue(excess)
-	if requireReason(t, err, bulkmoverpb.Refusal_REASON_OVERLOADED); !strings.Contains(err.Error(), "4 client connections") {
+	if requireReason(t, err, bulkmoverpb.Refusal_REASON_OVERLOADED); !strings.Contains(err.Error(),
+		"4 client connections") {
 		t.Errorf("the refusal %q does not name the limit", err)
 	}
 	// The server has no Admin service, so this status shows that the call was let through.
@@ -200,7 +203,8 @@ func TestStalledConnectionsAreClosedWhenOthersNeedTheirMemory(t *testing.T) {
 	}
 	s.connections.mutex.Unlock()
 	for _, elapsed := range []time.Duration{0, stallTimeout - stallCheckInterval} {
-		if s.connections.closeStalledConnections(now.Add(elapsed)); s.connections.GetClientCount() != testConnectionCount {
+		if s.connections.closeStalledConnections(
+			now.Add(elapsed)); s.connections.GetClientCount() != testConnectionCount {
 			t.Fatalf("a connection was closed after a stall of %v", elapsed)
 		}
 	}
@@ -218,7 +222,9 @@ func TestStreamsAndTheirMessagesAreBounded(t *testing.T) {
 		stream, err := service.Multiplex(t.Context())
 		requireSuccess(t, err)
 		// Recv returns the status.
-		_ = stream.Send(&bulkmoverpb.CallBatch{Calls: []*bulkmoverpb.CallBatch_Call{{Request: make([]byte, requestBytes)}}})
+		_ = stream.Send(&bulkmoverpb.CallBatch{
+			Calls: []*bulkmoverpb.CallBatch_Call{{Request: make([]byte, requestBytes)}},
+		})
 		_, err = stream.Recv()
 		return stream, err
 	}

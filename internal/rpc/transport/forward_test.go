@@ -28,9 +28,10 @@ type forwardingGroup struct {
 
 // startForwardingGroup makes node 1 the leader. serve is each leader's handler.
 func startForwardingGroup(t *testing.T, serve func(ctx context.Context, nodeID uint64) error) *forwardingGroup {
-	g := &forwardingGroup{listeners: map[string]*bufconn.Listener{}, address: clusterpb.NewGroupAddress(5, []*clusterpb.Member{
-		{NodeId: 1, Address: "first:1"}, {NodeId: 2, Address: "second:1"}, {NodeId: 3, Address: "third:1"},
-	})}
+	g := &forwardingGroup{listeners: map[string]*bufconn.Listener{},
+		address: clusterpb.NewGroupAddress(5, []*clusterpb.Member{
+			{NodeId: 1, Address: "first:1"}, {NodeId: 2, Address: "second:1"}, {NodeId: 3, Address: "third:1"},
+		})}
 	g.leaderID.Store(1)
 	for _, address := range g.address.ListAddresses() {
 		config := Config{Address: address, Dial: g.dial}
@@ -96,7 +97,8 @@ func TestFollowerForwardsToAnUnreachableLeader(t *testing.T) {
 
 func TestSlowCallToAReachableLeaderIsNotForwarded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		group := startForwardingGroup(t, func(ctx context.Context, _ uint64) error { return notify.Sleep(ctx, 3*time.Second) })
+		group := startForwardingGroup(t,
+			func(ctx context.Context, _ uint64) error { return notify.Sleep(ctx, 3*time.Second) })
 		expectAnswer(t, group.newCaller(t, ""))
 		if count := group.servedCount.Load(); count != 1 {
 			t.Errorf("the leader served %d calls; expected 1", count)

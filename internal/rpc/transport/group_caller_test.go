@@ -41,7 +41,8 @@ func startFixedPeer(t *testing.T, err error) *fakePeer {
 func newRedirect(leader *fakePeer) error {
 	hostPort := leader.address.GetHostPort()
 	route := &bulkmoverpb.Route{
-		Group: leader.address.GetGroup(), Addresses: []string{hostPort}, NodeIds: []uint64{leader.address.GetNodeID()}, LeaderAddress: hostPort,
+		Group: leader.address.GetGroup(), Addresses: []string{hostPort}, NodeIds: []uint64{leader.address.GetNodeID()},
+		LeaderAddress: hostPort,
 	}
 	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "not the leader")
 }
@@ -50,16 +51,20 @@ func expectAnswer(t *testing.T, caller *GroupCaller) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if response, err := clustergrpc.NewPeerClient(caller).Propose(ctx, &clusterpb.Command{}); response.GetIndex() != 42 {
+	if response, err := clustergrpc.NewPeerClient(caller).Propose(ctx,
+		&clusterpb.Command{}); response.GetIndex() != 42 {
 		t.Fatalf("response %v, error %v; expected index 42", response, err)
 	}
 }
 
 func TestGroupCallerFindsAndRemembersLeader(t *testing.T) {
 	leader := startFixedPeer(t, nil)
-	starting, follower := startFixedPeer(t, bulkmoverpb.NewUnavailable("starting")), startFixedPeer(t, newRedirect(leader))
+	starting, follower :=
+		startFixedPeer(t, bulkmoverpb.NewUnavailable("starting")), startFixedPeer(t, newRedirect(leader))
 	unresponsive := newTestAddress(listenOnLoopback(t).Addr().String())
-	caller := newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{startFailingServer(t), unresponsive, starting.address, follower.address})
+	caller := newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{
+		startFailingServer(t), unresponsive, starting.address, follower.address,
+	})
 	expectAnswer(t, caller)
 	if address := caller.selectAddress(nil, nil); address != leader.address {
 		t.Errorf("the next call starts at %s; expected the leader %s", address, leader.address)
@@ -77,7 +82,8 @@ func TestGroupCallerLeavesPausedLeaderForNewOne(t *testing.T) {
 		}
 		return nil
 	})
-	expectAnswer(t, newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{paused.address, successor.address}))
+	expectAnswer(t,
+		newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{paused.address, successor.address}))
 	if count := paused.callCount.Load(); count > 1 {
 		t.Errorf("the paused leader got %d calls; expected at most 1", count)
 	}
@@ -95,14 +101,17 @@ func TestGroupCallerKeepsSlowCallRunning(t *testing.T) {
 		}
 		return newRedirect(leader)
 	})
-	expectAnswer(t, newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{leader.address, follower.address}))
+	expectAnswer(t,
+		newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{leader.address, follower.address}))
 	if count := leader.callCount.Load(); count != 1 {
 		t.Errorf("the leader got %d calls; expected 1", count)
 	}
 }
 
 func TestGroupCallerReturnsFinalErrors(t *testing.T) {
-	caller := newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{startFixedPeer(t, bulkmoverpb.NewInvalid("rejected")).address})
+	caller := newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{
+		startFixedPeer(t, bulkmoverpb.NewInvalid("rejected")).address,
+	})
 	_, err := clustergrpc.NewPeerClient(caller).Propose(t.Context(), &clusterpb.Command{})
 	if bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_INVALID {
 		t.Errorf("error = %v; expected REASON_INVALID", err)
@@ -117,7 +126,8 @@ func TestGroupCallerReturnsFinalErrors(t *testing.T) {
 		return bulkmoverpb.NewUnavailable("starting")
 	}).address})
 	_, err = clustergrpc.NewPeerClient(caller).Propose(ctx, &clusterpb.Command{})
-	if status.Code(err) != codes.Canceled || bulkmoverpb.GetRefusal(err) != nil || !strings.Contains(err.Error(), "starting") {
+	if status.Code(err) != codes.Canceled || bulkmoverpb.GetRefusal(err) != nil ||
+		!strings.Contains(err.Error(), "starting") {
 		t.Errorf("error = %v; expected Canceled with the last failure and an unknown outcome", err)
 	}
 }

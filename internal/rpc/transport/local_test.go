@@ -30,7 +30,8 @@ func newTLSConfig(t testing.TB) Config {
 	config, directory := testConfig, t.TempDir()
 	authority, err := security.OpenAuthority(t.TempDir(), config.ClusterID)
 	if err == nil {
-		err = authority.Issue(directory, security.Request{Role: security.RoleNode, Name: "node", Hosts: []string{"127.0.0.1"}, Lifetime: time.Hour})
+		err = authority.Issue(directory,
+			security.Request{Role: security.RoleNode, Name: "node", Hosts: []string{"127.0.0.1"}, Lifetime: time.Hour})
 	}
 	if err == nil {
 		config.Credentials, err = security.Load(directory)

@@ -81,7 +81,9 @@ func (g *fakeGroup) startNode(t testing.TB, nodeID uint64) *bulkmoverpb.NodeAddr
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	// The cluster ID is unique to the test, since a parallel test may reuse a closed port.
-	server := transport.NewServer(transport.Config{ClusterID: t.Name(), Address: clusterpb.NewPeerAddress(g.id, nodeID, listener.Addr().String())})
+	server := transport.NewServer(transport.Config{
+		ClusterID: t.Name(), Address: clusterpb.NewPeerAddress(g.id, nodeID, listener.Addr().String()),
+	})
 	clustergrpc.RegisterPeerServer(server, &fakeNode{fakeGroup: g, nodeID: nodeID})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
@@ -125,7 +127,9 @@ func (n *fakeNode) checkLeader() error {
 	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "node %d is not the leader", n.nodeID)
 }
 
-func (n *fakeNode) Propose(_ context.Context, command *clusterpb.Command) (response *clusterpb.ProposeResponse, err error) {
+func (n *fakeNode) Propose(
+	_ context.Context, command *clusterpb.Command,
+) (response *clusterpb.ProposeResponse, err error) {
 	if n.runLocked(func() { err = n.checkLeader() }); err != nil {
 		return nil, err
 	}
@@ -145,7 +149,9 @@ func (n *fakeNode) Propose(_ context.Context, command *clusterpb.Command) (respo
 	return nil, status.Error(codes.Unknown, errInjected.Error())
 }
 
-func (n *fakeNode) GetGroupStatus(_ context.Context, request *clusterpb.GetGroupStatusRequest) (*bulkmoverpb.GroupStatus, error) {
+func (n *fakeNode) GetGroupStatus(
+	_ context.Context, request *clusterpb.GetGroupStatusRequest,
+) (*bulkmoverpb.GroupStatus, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if err := n.checkLeader(); err != nil {
@@ -153,7 +159,9 @@ func (n *fakeNode) GetGroupStatus(_ context.Context, request *clusterpb.GetGroup
 	}
 	n.control = request.Control
 	n.statusPollCount++
-	groupStatus := &bulkmoverpb.GroupStatus{Id: n.id, LeaderNodeId: n.nodeID, LeaderCoreCount: fakeCoreCount, Load: &bulkmoverpb.Load{}}
+	groupStatus := &bulkmoverpb.GroupStatus{
+		Id: n.id, LeaderNodeId: n.nodeID, LeaderCoreCount: fakeCoreCount, Load: &bulkmoverpb.Load{},
+	}
 	for _, name := range n.catalog.ListPartitions(catalog.Serving, catalog.Frozen) {
 		hot := &bulkmoverpb.Partition{Name: name, Load: &bulkmoverpb.Load{UsedCores: fakePartitionCores}}
 		groupStatus.HotPartitions = append(groupStatus.HotPartitions, hot)
@@ -172,7 +180,9 @@ func (n *fakeNode) GetGroupStatus(_ context.Context, request *clusterpb.GetGroup
 	return groupStatus, nil
 }
 
-func (n *fakeNode) DescribePartitions(_ context.Context, request *clusterpb.DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error) {
+func (n *fakeNode) DescribePartitions(
+	_ context.Context, request *clusterpb.DescribePartitionsRequest,
+) (*bulkmoverpb.ListPartitionsResponse, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if err := n.checkLeader(); err != nil {
@@ -196,7 +206,9 @@ func (n *fakeNode) DescribePartitions(_ context.Context, request *clusterpb.Desc
 	return response, nil
 }
 
-func (n *fakeNode) GetOutgoingMove(_ context.Context, request *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error) {
+func (n *fakeNode) GetOutgoingMove(
+	_ context.Context, request *clusterpb.GetOutgoingMoveRequest,
+) (*clusterpb.GetOutgoingMoveResponse, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if err := n.checkLeader(); err != nil && request.RequireLeader {
@@ -210,7 +222,9 @@ func (n *fakeNode) GetOutgoingMove(_ context.Context, request *clusterpb.GetOutg
 	if move == nil {
 		return &clusterpb.GetOutgoingMoveResponse{}, nil
 	}
-	progress := &bulkmoverpb.MoveProgress{State: stateCopying, CopiedBytes: n.copiedBytes, TotalBytes: fakeLogicalBytes, Rate: 1}
+	progress := &bulkmoverpb.MoveProgress{
+		State: stateCopying, CopiedBytes: n.copiedBytes, TotalBytes: fakeLogicalBytes, Rate: 1,
+	}
 	switch {
 	case move.Decision == catalog.Aborted:
 		progress.State, progress.AbortReason = stateAborted, move.AbortReason
@@ -230,7 +244,9 @@ func (n *fakeNode) WatchStore(_ context.Context, request *clusterpb.WatchStoreRe
 	return &clusterpb.StoreReport{Partition: n.catalog.GetPartition(request.Partition)}, nil
 }
 
-func (n *fakeNode) VerifyStore(_ context.Context, request *clusterpb.VerifyStoreRequest) (*clusterpb.VerifyStoreResponse, error) {
+func (n *fakeNode) VerifyStore(
+	_ context.Context, request *clusterpb.VerifyStoreRequest,
+) (*clusterpb.VerifyStoreResponse, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.catalog.GetStore(request.StoreId).GetLastIndex() != request.Index {
@@ -244,9 +260,13 @@ func (n *fakeNode) VerifyStore(_ context.Context, request *clusterpb.VerifyStore
 	return response, nil
 }
 
-func (n *fakeNode) RemoveMember(ctx context.Context, request *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.Empty, error) {
+func (n *fakeNode) RemoveMember(
+	ctx context.Context, request *bulkmoverpb.RemoveNodeRequest,
+) (*bulkmoverpb.Empty, error) {
 	_, err := n.Propose(ctx, &clusterpb.Command{Kind: &clusterpb.Command_ChangeMember{
-		ChangeMember: &clusterpb.ChangeMember{Action: clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, NodeId: request.NodeId},
+		ChangeMember: &clusterpb.ChangeMember{
+			Action: clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, NodeId: request.NodeId,
+		},
 	}})
 	if err != nil {
 		return nil, err
@@ -254,14 +274,17 @@ func (n *fakeNode) RemoveMember(ctx context.Context, request *bulkmoverpb.Remove
 	if n.id == controlGroupID {
 		n.log.runLocked(func() {
 			nodes := slices.Clone(n.log.members.Nodes)
-			nodes = slices.DeleteFunc(nodes, func(node *bulkmoverpb.NodeAddress) bool { return node.Id == request.NodeId })
+			nodes = slices.DeleteFunc(nodes,
+				func(node *bulkmoverpb.NodeAddress) bool { return node.Id == request.NodeId })
 			n.log.members = &clusterpb.GroupAddress{Nodes: nodes}
 		})
 	}
 	return &bulkmoverpb.Empty{}, nil
 }
 
-func (n *fakeNode) TransferLeader(_ context.Context, request *bulkmoverpb.TransferLeaderRequest) (*bulkmoverpb.Empty, error) {
+func (n *fakeNode) TransferLeader(
+	_ context.Context, request *bulkmoverpb.TransferLeaderRequest,
+) (*bulkmoverpb.Empty, error) {
 	n.setLeader(request.NodeId)
 	if n.id == controlGroupID {
 		n.log.changeLeader()

@@ -51,7 +51,8 @@ func TestLargeReadHasAnAllowance(t *testing.T) {
 		if _, err := memory.Create("table", vfs.WriteCategoryUnspecified); err != nil {
 			t.Fatal(err)
 		}
-		slow := errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error { time.Sleep(time.Second); return nil }))
+		slow := errorfs.Wrap(memory,
+			errorfs.InjectorFunc(func(errorfs.Op) error { time.Sleep(time.Second); return nil }))
 		file, err := TimeReads(slow, &probe).Open("table")
 		if err != nil {
 			t.Fatal(err)

@@ -21,7 +21,8 @@ func newFollowerLoop(t *testing.T, ownDelay time.Duration) *steppedLoop {
 	r.succession.decision.Store(&decision{
 		leader: r.GetLeadership(), timeoutFactor: 1,
 		view: leadership.View{NodeID: 1, LeaderID: 2, Members: []leadership.Member{
-			{NodeID: 1, Delay: own}, {NodeID: 2, Delay: &clusterpb.DelayReport{}}, {NodeID: 3, Delay: &clusterpb.DelayReport{}},
+			{NodeID: 1, Delay: own}, {NodeID: 2, Delay: &clusterpb.DelayReport{}},
+			{NodeID: 3, Delay: &clusterpb.DelayReport{}},
 		}},
 	})
 	return s
@@ -36,7 +37,8 @@ func TestFollowersStandForElectionInTurn(t *testing.T) {
 			s.tick()
 		}
 		if tickCount != expectedTickCount {
-			t.Errorf("at a delay of %v, a PreVote starts after %d ticks; expected %d", ownDelay, tickCount, expectedTickCount)
+			t.Errorf("at a delay of %v, a PreVote starts after %d ticks; expected %d",
+				ownDelay, tickCount, expectedTickCount)
 		}
 	}
 }

@@ -25,7 +25,9 @@ func (a fakeAdmin) ListMoves(
 	context.Context, *bulkmoverpb.ListMovesRequest, ...grpc.CallOption,
 ) (*bulkmoverpb.ListMovesResponse, error) {
 	return &bulkmoverpb.ListMovesResponse{Moves: []*bulkmoverpb.Move{
-		{Id: 1, EndedUnixMs: 2000, Progress: &bulkmoverpb.MoveProgress{State: bulkmoverpb.MoveState_MOVE_STATE_COMPLETED}},
+		{Id: 1, EndedUnixMs: 2000, Progress: &bulkmoverpb.MoveProgress{
+			State: bulkmoverpb.MoveState_MOVE_STATE_COMPLETED,
+		}},
 		{Partition: markup, DestinationGroup: 1, Progress: &bulkmoverpb.MoveProgress{
 			State: bulkmoverpb.MoveState_MOVE_STATE_ABORTED, AbortReason: markup,
 		}},
@@ -83,7 +85,9 @@ func TestPageResponses(t *testing.T) {
 			"the limit on running moves", "Node 7 of group 2 does not answer", "Updated 2",
 			"1,234", ">unavailable<", "from=a%26b%3cscript%3e%22#partitions",
 		}},
-		{"GET", "/?from=%3Cscript%3E", nil, http.StatusOK, []string{"The list is unavailable", "7: 50% down", ">First<"}},
+		{"GET", "/?from=%3Cscript%3E", nil, http.StatusOK, []string{
+			"The list is unavailable", "7: 50% down", ">First<",
+		}},
 		{"GET", "/?group=1", nil, http.StatusOK, []string{"Group 1: move rate", "no samples"}},
 		{"GET", "/", errors.New(markup), http.StatusServiceUnavailable, []string{"The control group does not answer"}},
 		{"GET", "/?group=%3Cscript%3E", nil, http.StatusBadRequest, nil},

@@ -37,7 +37,8 @@ func TestScanSeeksPastKeysWithManyVersions(t *testing.T) {
 		nextStart, err := view.scanUntilOverwrittenKey([]byte(start), nil,
 			func([]byte) bool { return true }, func(_, _ []byte) bool { return true })
 		if err != nil || string(nextStart) != expectedNextStart {
-			t.Errorf("a scan from %q continues at %q, with error %v; expected %q", start, nextStart, err, expectedNextStart)
+			t.Errorf("a scan from %q continues at %q, with error %v; expected %q",
+				start, nextStart, err, expectedNextStart)
 		}
 	}
 	requireGatedScan(t, view, "a", "b", "b\x00", "c", "e")
@@ -89,6 +90,7 @@ func TestKeyThatIsNoLongerWrittenStopsBeingHot(t *testing.T) {
 		estimates.countWrite(2)
 	}
 	if !wasHot || estimates.isHot(1) || !estimates.isHot(2) {
-		t.Errorf("stripe 1 was hot: %t, is hot: %t; stripe 2 is hot: %t", wasHot, estimates.isHot(1), estimates.isHot(2))
+		t.Errorf("stripe 1 was hot: %t, is hot: %t; stripe 2 is hot: %t",
+			wasHot, estimates.isHot(1), estimates.isHot(2))
 	}
 }

@@ -31,7 +31,8 @@ func TestLeadersSpreadOverHosts(t *testing.T) {
 		}
 	}
 	requireNoError(t, json.Unmarshal([]byte(requireSuccess(t, "cluster", "init", directory, "--cluster-id", "graph",
-		"--topology", topologyFile, "--data-directory", filepath.Join(directory, "data"), "--insecure", "--json")), &result))
+		"--topology", topologyFile, "--data-directory", filepath.Join(directory, "data"), "--insecure", "--json")),
+		&result))
 	logPath := filepath.Join(directory, "nodes.log")
 	logFile, err := os.Create(logPath)
 	requireNoError(t, err)

@@ -92,7 +92,8 @@ func (m *machine) checkWindow(submitted *clusterpb.Transfer) {
 		delete(audit.unsubmitted, chunk)
 		for later := position + 1; isFirstSubmission && later < len(audit.overlapCounts); later++ {
 			if audit.overlapCounts[later]++; audit.overlapCounts[later] >= windowChunks {
-				m.node.failf("the %s on %v began an export with %d chunks in flight", m.name, m.node, audit.overlapCounts[later])
+				m.node.failf("the %s on %v began an export with %d chunks in flight",
+					m.name, m.node, audit.overlapCounts[later])
 			}
 		}
 	}
@@ -112,11 +113,13 @@ func (m *machine) checkStagingRule(receivers []*node, proposed *clusterpb.Transf
 		for len(earlier) > 0 && (earlier[0].index <= appliedIndex || hasStaged(earlier[0].transfer)) {
 			earlier = earlier[1:]
 		}
-		if audit.unconfirmed[receiver] = earlier; len(earlier) == 0 && appliedIndex >= audit.resumeIndex && hasStaged(proposed) {
+		if audit.unconfirmed[receiver] = earlier; len(earlier) == 0 && appliedIndex >= audit.resumeIndex &&
+			hasStaged(proposed) {
 			completeCount++
 		}
 	}
 	if completeCount <= len(receivers)/2 {
-		m.node.failf("the %s on %v proposes an ingest that %d replicas hold together with all earlier ones", m.name, m.node, completeCount)
+		m.node.failf("the %s on %v proposes an ingest that %d replicas hold together with all earlier ones",
+			m.name, m.node, completeCount)
 	}
 }

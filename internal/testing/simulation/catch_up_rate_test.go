@@ -20,7 +20,8 @@ func (s *simulation) delayChanges(onMinimumRate func()) {
 		switch {
 		case export.GetMinBytesPerSecond() > 0 || stage.GetMinBytesPerSecond() > 0:
 			onMinimumRate()
-		case export.GetChanges() != nil && export.Priority != clusterpb.Priority_PRIORITY_CUTOVER, stage.GetPriority() == clusterpb.Priority_PRIORITY_MOVE_CHANGES:
+		case export.GetChanges() != nil && export.Priority != clusterpb.Priority_PRIORITY_CUTOVER,
+			stage.GetPriority() == clusterpb.Priority_PRIORITY_MOVE_CHANGES:
 			s.schedule(1500*time.Millisecond, deliver)
 			return true
 		}
@@ -30,7 +31,9 @@ func (s *simulation) delayChanges(onMinimumRate func()) {
 
 func newOverwriteConfig() config {
 	config := newConfig(1, 0)
-	config.partitions = []partitionShape{{keyCount: 4000, largeRecordBytes: overwriteRecordBytes, smallRecordBytes: 100}}
+	config.partitions = []partitionShape{
+		{keyCount: 4000, largeRecordBytes: overwriteRecordBytes, smallRecordBytes: 100},
+	}
 	return config
 }
 
@@ -103,13 +106,15 @@ func TestIngestCommandsOfACatchUpNameItsMinimumRate(t *testing.T) {
 			highestRate = max(highestRate, command.GetIngest().GetMinBytesPerSecond())
 		}
 		s.runFor(10 * time.Second)
-		if s.waitForCommit(s.startFirstMove(&bulkmoverpb.MoveOptions{}), 30*time.Second); highestRate < overwriteBytesPerSecond {
+		if s.waitForCommit(s.startFirstMove(&bulkmoverpb.MoveOptions{}),
+			30*time.Second); highestRate < overwriteBytesPerSecond {
 			s.failf("the highest min_bytes_per_second is %d, below the write rate", highestRate)
 		}
 	})
 }
 
-// The copy takes longer than the 30 s of writes that the change index holds, and paced batches are slower than the writes.
+// The copy takes longer than the 30 s of writes that the change index holds, and paced batches are slower than the
+// writes.
 func TestLongRepairStaysWithinTheChangeIndex(t *testing.T) {
 	config := newOverwriteConfig()
 	config.bytesPerSecond, config.changeIndexLimit, config.partitions[0].keyCount = 80e6, 4000, 64000

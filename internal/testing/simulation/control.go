@@ -49,10 +49,14 @@ func (s *simulation) findMove(id uint64) *moveRecord {
 }
 
 // startMove requires that the partition's previous move has ended. reversesID may be 0.
-func (s *simulation) startMove(model *partitionModel, destination *group, options *bulkmoverpb.MoveOptions, reversesID uint64) *moveRecord {
-	move := &moveRecord{model: model, source: model.owner, destination: destination, prepareIndexes: map[uint64]uint64{}, spec: &clusterpb.MoveSpec{
-		Id: s.allocateID(), Partition: model.name, Destination: destination.address, Options: options, Revision: 1, ReversesMoveId: reversesID,
-	}}
+func (s *simulation) startMove(
+	model *partitionModel, destination *group, options *bulkmoverpb.MoveOptions, reversesID uint64,
+) *moveRecord {
+	move := &moveRecord{model: model, source: model.owner, destination: destination,
+		prepareIndexes: map[uint64]uint64{}, spec: &clusterpb.MoveSpec{
+			Id: s.allocateID(), Partition: model.name, Destination: destination.address, Options: options, Revision: 1,
+			ReversesMoveId: reversesID,
+		}}
 	model.moves = append(model.moves, move)
 	s.reconcileMove(move)
 	return move
@@ -84,7 +88,9 @@ func (s *simulation) reconcileMove(move *moveRecord) {
 	case move.isFinished || outgoing.GetDecision() == catalog.Aborted || move.hasEnded && outgoing == nil:
 		return
 	case move.isCancelled && outgoing.GetDecision() == catalog.Undecided:
-		command.Kind = &clusterpb.Command_AbortMove{AbortMove: &clusterpb.AbortMove{Spec: move.spec, Reason: operatorAbortReason}}
+		command.Kind = &clusterpb.Command_AbortMove{
+			AbortMove: &clusterpb.AbortMove{Spec: move.spec, Reason: operatorAbortReason},
+		}
 	case outgoing.GetSpec().GetRevision() >= move.spec.Revision:
 		return
 	}
@@ -97,7 +103,10 @@ func (s *simulation) reconcileMove(move *moveRecord) {
 
 // classifyAbort returns the cause of an abort, and fails the run if no fault justifies that cause.
 func (s *simulation) classifyAbort(move *moveRecord) string {
-	causes := []string{operatorAbortReason, "no longer reaches back", "a staged file is lost", abandonedFailure, "no longer holds its copy"}
+	causes := []string{
+		operatorAbortReason, "no longer reaches back", "a staged file is lost", abandonedFailure,
+		"no longer holds its copy",
+	}
 	if move.isDigestCorrupted {
 		causes = []string{"digest mismatch"}
 	}
@@ -135,12 +144,16 @@ func (s *simulation) runOperator(model *partitionModel) {
 		move.editOptions(func(edited *bulkmoverpb.MoveOptions) { edited.HoldCutover = true })
 	case s.drawChance(0.05):
 		s.countEvent("operator max-rate", move.spec.Id)
-		move.editOptions(func(edited *bulkmoverpb.MoveOptions) { edited.MaxRate = drawElement[uint64](s.random, 0, 20e6, 200e6) })
+		move.editOptions(func(edited *bulkmoverpb.MoveOptions) {
+			edited.MaxRate = drawElement[uint64](s.random, 0, 20e6, 200e6)
+		})
 	}
 }
 
 func (s *simulation) startRandomMove(model *partitionModel) {
-	options := &bulkmoverpb.MoveOptions{HoldCutover: s.drawChance(0.1), KeepSourceMs: drawElement[uint64](s.random, 0, 0, 1000, 3_600_000)}
+	options := &bulkmoverpb.MoveOptions{
+		HoldCutover: s.drawChance(0.1), KeepSourceMs: drawElement[uint64](s.random, 0, 0, 1000, 3_600_000),
+	}
 	var latest *moveRecord
 	for _, move := range model.moves {
 		if move.decision == catalog.Committed {

@@ -32,7 +32,8 @@ func (s *simulation) finishMoves() {
 	}
 	for _, model := range s.models {
 		for _, move := range model.moves {
-			s.pollUntil(fmt.Sprintf("move %d is finished", move.spec.Id), progressTimeout, func() bool { return move.isFinished })
+			s.pollUntil(fmt.Sprintf("move %d is finished", move.spec.Id), progressTimeout,
+				func() bool { return move.isFinished })
 		}
 	}
 }
@@ -71,7 +72,8 @@ func (s *simulation) waitForConvergence() {
 }
 
 func (n *node) hasConverged() bool {
-	if !n.isRunning() || len(n.staging)+len(n.downloads)+len(n.exports) > 0 || n.appliedIndex != uint64(len(n.group.committed)) {
+	if !n.isRunning() || len(n.staging)+len(n.downloads)+len(n.exports) > 0 ||
+		n.appliedIndex != uint64(len(n.group.committed)) {
 		return false
 	}
 	appliedIndexes := map[uint64]uint64{}
@@ -82,13 +84,15 @@ func (n *node) hasConverged() bool {
 		appliedIndexes[id] = local.state.AppliedIndex
 	}
 	self := catalog.FindMember(n.members, n.id)
-	return self.Voter && self.ReplicaId == n.replicaID && len(n.log) <= n.logRetention && maps.Equal(appliedIndexes, n.group.reference.GetLastIndexes())
+	return self.Voter && self.ReplicaId == n.replicaID && len(n.log) <= n.logRetention &&
+		maps.Equal(appliedIndexes, n.group.reference.GetLastIndexes())
 }
 
 func (s *simulation) describeCluster() string {
 	var text strings.Builder
 	for _, g := range s.groups {
-		fmt.Fprintf(&text, "group %d: committed through %d, stores %v, members %v\n", g.id, len(g.committed), g.reference.GetLastIndexes(), g.reference.GetMembers())
+		fmt.Fprintf(&text, "group %d: committed through %d, stores %v, members %v\n",
+			g.id, len(g.committed), g.reference.GetLastIndexes(), g.reference.GetMembers())
 		for _, model := range s.models {
 			fmt.Fprintf(&text, "  %s: {%v}\n", model.name, g.reference.GetPartition(model.name))
 		}
@@ -96,7 +100,8 @@ func (s *simulation) describeCluster() string {
 			fmt.Fprintf(&text, "  move: {%v}\n", g.reference.GetMove(id))
 		}
 		for _, n := range g.nodes {
-			fmt.Fprintf(&text, "  %v: term %d, log (%d, %d], %d staged files\n", n, n.term, n.snapshot.index, n.getLastIndex(), len(n.staging))
+			fmt.Fprintf(&text, "  %v: term %d, log (%d, %d], %d staged files\n",
+				n, n.term, n.snapshot.index, n.getLastIndex(), len(n.staging))
 			if n.process != nil {
 				n.describeProcess(&text)
 			}
@@ -109,7 +114,8 @@ func (n *node) describeProcess(text *strings.Builder) {
 	fmt.Fprintf(text, "    leader %v, applied %d, paused %t\n", n.leader, n.appliedIndex, n.isPaused)
 	for _, id := range listKeys(n.copies) {
 		local := n.copies[id]
-		fmt.Fprintf(text, "    store %d: required %d, usable %t, waiting for a file %t, {%v}\n", id, local.machine.GetRequiredIndex(), local.isUsable, local.isWaitingForFile, local.store.state)
+		fmt.Fprintf(text, "    store %d: required %d, usable %t, waiting for a file %t, {%v}\n",
+			id, local.machine.GetRequiredIndex(), local.isUsable, local.isWaitingForFile, local.store.state)
 	}
 	for _, id := range listKeys(n.movers) {
 		if running := n.movers[id]; !running.isStopped {

@@ -66,7 +66,8 @@ func TestOneNodeFailsAtEachCutoverStep(t *testing.T) {
 							faults[fault](faultyNode)
 							s.waitForCommit(move, 10*time.Second)
 							endedAt := s.now
-							s.waitUntil("the destination acknowledges a write", maxWriteGap, func() bool { return move.model.lastAcknowledgedAt > endedAt })
+							s.waitUntil("the destination acknowledges a write", maxWriteGap,
+								func() bool { return move.model.lastAcknowledgedAt > endedAt })
 							if faultyNode.isRunning() {
 								s.failf("%v is running", faultyNode)
 							}
@@ -102,11 +103,17 @@ func TestSourceUnfreezesWithoutTheDestination(t *testing.T) {
 // The destination tries to give the move up while the source's Commit is on its way.
 func TestPreparedDestinationCannotGiveUp(t *testing.T) {
 	runScenario(t, newConfig(1, 2), requestInterval, func(s *simulation) {
-		held := s.holdCalls(func(_ *node, request proto.Message) bool { return asCommand(request).GetCommitMove() != nil })
+		held := s.holdCalls(func(_ *node, request proto.Message) bool {
+			return asCommand(request).GetCommitMove() != nil
+		})
 		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 		s.waitUntil("the commit is proposed", time.Minute, func() bool { return len(*held) > 0 })
-		discard := &clusterpb.DiscardIncoming{MoveId: move.spec.Id, Partition: move.model.name, Failure: abandonedFailure}
-		move.destination.getLeader().proposeCommand(&clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}}, func(proto.Message, error) {})
+		discard := &clusterpb.DiscardIncoming{
+			MoveId: move.spec.Id, Partition: move.model.name, Failure: abandonedFailure,
+		}
+		move.destination.getLeader().proposeCommand(&clusterpb.Command{
+			Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard},
+		}, func(proto.Message, error) {})
 		s.runFor(50 * time.Millisecond)
 		s.interceptCall = nil
 		deliverCalls(*held)

@@ -14,8 +14,12 @@ const (
 
 // downloadFromForwarder advances running for as long as the request's forwarder delivers, and then calls
 // continueFromHolder, also if nothing is left.
-func (n *node) downloadFromForwarder(request *clusterpb.StageFileRequest, running *download, isCancelled func() bool, continueFromHolder func()) {
-	forwarder, id := n.nodesByAddress[request.Forwarder.GetHostPort()], stagedFileID{request.StoreId, getFileID(request.File)}
+func (n *node) downloadFromForwarder(
+	request *clusterpb.StageFileRequest, running *download, isCancelled func() bool, continueFromHolder func(),
+) {
+	forwarder, id := n.nodesByAddress[request.Forwarder.GetHostPort()], stagedFileID{
+		request.StoreId, getFileID(request.File),
+	}
 	var waited time.Duration
 	var step func()
 	step = func() {

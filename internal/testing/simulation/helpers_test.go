@@ -22,7 +22,9 @@ func newConfig(seed uint64, chunkCount int) config {
 	return config{
 		seed: seed, groupCount: 2, bytesPerSecond: 400e6, trace: getTraceWriter(),
 		logRetention: 1000, changeIndexLimit: 1000, retainedChangeIndexLimit: 1_000_000,
-		partitions: []partitionShape{{keyCount: 2 * chunkCount, largeRecordBytes: chunkRecordBytes, smallRecordBytes: 100}},
+		partitions: []partitionShape{
+			{keyCount: 2 * chunkCount, largeRecordBytes: chunkRecordBytes, smallRecordBytes: 100},
+		},
 	}
 }
 
@@ -67,7 +69,8 @@ func (s *simulation) waitForCopiedBytes(move *moveRecord, byteCount uint64) {
 func (s *simulation) waitForAbort(move *moveRecord, cause string) {
 	s.waitUntil("the move has ended", 5*time.Minute, func() bool { return move.hasEnded })
 	if !strings.Contains(move.abortReason, cause) {
-		s.failf("move %d ended with %v and reason %q, expected %q", move.spec.Id, move.decision, move.abortReason, cause)
+		s.failf("move %d ended with %v and reason %q, expected %q",
+			move.spec.Id, move.decision, move.abortReason, cause)
 	}
 }
 
@@ -91,11 +94,13 @@ func (s *simulation) pauseInMidCopy() *moveRecord {
 func (s *simulation) missTruncatedWrites(follower *node) {
 	follower.crashProcess(false)
 	s.pollUntil("the log is truncated", time.Hour, func() bool {
-		return !slices.ContainsFunc(follower.listPeers(), func(peer *node) bool { return peer.snapshot.index <= follower.getLastIndex() })
+		return !slices.ContainsFunc(follower.listPeers(),
+			func(peer *node) bool { return peer.snapshot.index <= follower.getLastIndex() })
 	})
 	finishedCount := s.counts["repair finished"]
 	follower.startProcess()
-	s.pollUntil("the repair has finished", time.Minute, func() bool { return s.counts["repair finished"] > finishedCount && follower.isCurrent(follower) })
+	s.pollUntil("the repair has finished", time.Minute,
+		func() bool { return s.counts["repair finished"] > finishedCount && follower.isCurrent(follower) })
 }
 
 func (g *group) listFollowers() []*node {

@@ -143,7 +143,8 @@ func (n *node) superviseMachines() {
 		if incoming := n.catalog.GetPartition(name).Incoming; n.resolvers[incoming.Id] == nil {
 			calls := transfer.NewCalls(n.getTime())
 			resolver := mover.NewResolver(calls, n.getPeerAddress(), name, incoming.Id)
-			n.resolvers[incoming.Id] = n.startMachine("resolver", calls, func() bool { return resolver.Step(n.catalog.GetPartition(name)) })
+			n.resolvers[incoming.Id] = n.startMachine("resolver", calls,
+				func() bool { return resolver.Step(n.catalog.GetPartition(name)) })
 		}
 	}
 }

@@ -56,7 +56,8 @@ func (h keyHistory) getValueAt(position uint64) uint64 {
 
 // hasValueSince reports whether the key had value at position or was given it later.
 func (h keyHistory) hasValueSince(position, value uint64) bool {
-	return h.getValueAt(position) == value || slices.ContainsFunc(h[h.countThrough(position):], func(later revision) bool { return later.value == value })
+	return h.getValueAt(position) == value ||
+		slices.ContainsFunc(h[h.countThrough(position):], func(later revision) bool { return later.value == value })
 }
 
 // partitionModel is the partition as one sequential register, independent of groups, stores and digests.
@@ -93,7 +94,9 @@ func (s *simulation) createPartition(shape partitionShape, owner *group) {
 	}
 	s.models = append(s.models, model)
 	create := &clusterpb.CreatePartition{Partition: model.name, Id: s.allocateID()}
-	owner.getLeader().proposeCommand(&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{CreatePartition: create}}, func(proto.Message, error) {})
+	owner.getLeader().proposeCommand(&clusterpb.Command{
+		Kind: &clusterpb.Command_CreatePartition{CreatePartition: create},
+	}, func(proto.Message, error) {})
 }
 
 func (s *simulation) findModel(name string) *partitionModel {

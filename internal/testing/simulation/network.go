@@ -88,7 +88,9 @@ func (s *simulation) startCall(from, to *node, request proto.Message, timeout ti
 	c := &call{from: from, to: to, request: request, handle: handle, reportProgress: func(uint64) {}}
 	if from != nil {
 		caller := from.process
-		c.handle = func(response proto.Message, err error) { from.runInProcess(caller, func() { handle(response, err) }) }
+		c.handle = func(response proto.Message, err error) {
+			from.runInProcess(caller, func() { handle(response, err) })
+		}
 	}
 	if timeout > 0 {
 		s.schedule(timeout, func() { c.complete(nil, errTimeout) })
@@ -100,7 +102,8 @@ func (s *simulation) startCall(from, to *node, request proto.Message, timeout ti
 	send()
 	// A client's write without an ID is not idempotent, and no transport repeats it.
 	command, _ := request.(*clusterpb.Command)
-	if write := command.GetWrite(); (write == nil || write.Id != nil) && s.drawChance(s.network.duplicationProbability) {
+	if write := command.GetWrite(); (write == nil || write.Id != nil) &&
+		s.drawChance(s.network.duplicationProbability) {
 		s.counts["call duplicated"]++
 		s.schedule(s.drawDuration(0, drawElement(s.random, 10*time.Millisecond, time.Second, 20*time.Second)), send)
 	}

@@ -93,16 +93,19 @@ func (g *group) applyToReference(index uint64, command *clusterpb.Command, store
 	reference.states = append(reference.states, reference.state)
 	if write := command.GetWrite(); write != nil {
 		if reference.model.owner != g {
-			g.failf("group %d accepts a write to %s, which group %d owns", g.id, write.Partition, reference.model.owner.id)
+			g.failf("group %d accepts a write to %s, which group %d owns",
+				g.id, write.Partition, reference.model.owner.id)
 		}
 		g.recordCommittedWrite(reference.model, write, result.IsStale)
 		if version := reference.state.Summary.Version; version != reference.model.version {
-			g.failf("%s is at version %d after the write {%v}, expected %d", write.Partition, version, write, reference.model.version)
+			g.failf("%s is at version %d after the write {%v}, expected %d",
+				write.Partition, version, write, reference.model.version)
 		}
 	}
 	if ingest := command.GetIngest(); ingest != nil {
 		move := g.findMove(ingest.MoveId)
-		reference.checkTransferInvariant(ingest.Transfer, move.source.references[move.sourceStoreID], reference.state.Move)
+		reference.checkTransferInvariant(ingest.Transfer, move.source.references[move.sourceStoreID],
+			reference.state.Move)
 		if attempt := ingest.PrepareAttempt; attempt != 0 && move.prepareIndexes[attempt] == 0 {
 			move.prepareIndexes[attempt] = index
 		}
@@ -111,7 +114,9 @@ func (g *group) applyToReference(index uint64, command *clusterpb.Command, store
 
 // checkTransferInvariant requires that each covered key has its value at the checkpoint or a later one, unless a
 // batch can have omitted it: it was written again after the checkpoint, and before the newest snapshot received.
-func (s *store) checkTransferInvariant(applied *clusterpb.Transfer, exporter *referenceStore, checkpoint *clusterpb.Checkpoint) {
+func (s *store) checkTransferInvariant(
+	applied *clusterpb.Transfer, exporter *referenceStore, checkpoint *clusterpb.Checkpoint,
+) {
 	if s.isCorrupted {
 		return
 	}
@@ -184,23 +189,29 @@ func (g *group) checkDecision(command *clusterpb.Command) {
 
 // checkCommit requires that the destination holds exactly the source's records, durably on a majority.
 func (g *group) checkCommit(move *moveRecord, commit *clusterpb.CommitMove) {
-	record, prepareIndex := move.destination.reference.GetPartition(move.model.name), move.prepareIndexes[commit.Attempt]
-	if move.decision != catalog.Undecided || record.GetState() != catalog.Incoming || record.Incoming.Id != commit.MoveId || prepareIndex == 0 {
-		g.failf("move %d commits attempt %d after decision %v, with the destination at {%v}", commit.MoveId, commit.Attempt, move.decision, record)
+	record, prepareIndex :=
+		move.destination.reference.GetPartition(move.model.name), move.prepareIndexes[commit.Attempt]
+	if move.decision != catalog.Undecided || record.GetState() != catalog.Incoming ||
+		record.Incoming.Id != commit.MoveId || prepareIndex == 0 {
+		g.failf("move %d commits attempt %d after decision %v, with the destination at {%v}",
+			commit.MoveId, commit.Attempt, move.decision, record)
 	}
 	source, destination := g.references[move.sourceStoreID], move.destination.references[record.StoreId]
 	destination.checkAgainstModel("at the commit", move.model.version, 0, move.model.keyCount)
-	if !source.state.Summary.HasSameContent(destination.state.Summary) || !source.state.Summary.HasSameContent(commit.Summary) ||
+	if !source.state.Summary.HasSameContent(destination.state.Summary) ||
+		!source.state.Summary.HasSameContent(commit.Summary) ||
 		!destination.state.Summary.HasSameContent(commit.DestinationSummary) {
 		g.failf("move %d commits {%v} with {%v} at the source and {%v} at the destination",
 			commit.MoveId, commit, source.state.Summary, destination.state.Summary)
 	}
 	// A replica that was wiped after it reported is the loss that the majority is there to survive.
 	holders := slices.DeleteFunc(slices.Clone(move.destination.nodes), func(n *node) bool {
-		return n.highestAppliedIndexes[record.StoreId] < prepareIndex || !n.canRecover(record.StoreId, prepareIndex) && n.wipedAt < move.frozenAt
+		return n.highestAppliedIndexes[record.StoreId] < prepareIndex ||
+			!n.canRecover(record.StoreId, prepareIndex) && n.wipedAt < move.frozenAt
 	})
 	if len(holders) <= groupSize/2 {
-		g.failf("move %d commits while only %v hold its index %d durably\n%s", commit.MoveId, holders, prepareIndex, g.describeCluster())
+		g.failf("move %d commits while only %v hold its index %d durably\n%s",
+			commit.MoveId, holders, prepareIndex, g.describeCluster())
 	}
 	move.decision = catalog.Committed
 	g.countEvent("move committed", commit.MoveId)
@@ -269,15 +280,18 @@ func (c *storeCopy) checkAppliedState() {
 	if c.store.isCorrupted {
 		return
 	}
-	position, isFound := slices.BinarySearchFunc(states, state.AppliedIndex, func(past *clusterpb.StoreState, index uint64) int {
-		return cmp.Compare(past.AppliedIndex, index)
-	})
+	position, isFound := slices.BinarySearchFunc(states, state.AppliedIndex,
+		func(past *clusterpb.StoreState, index uint64) int {
+			return cmp.Compare(past.AppliedIndex, index)
+		})
 	if !isFound {
 		n.failf("store %d on %v is at index %d, which is none of its commands", c.id, n, state.AppliedIndex)
 	}
 	expected := states[position]
-	if !state.Summary.HasSameContent(expected.Summary) || state.Summary.Version != expected.Summary.Version || !hasSameCoverage(state, expected) ||
-		state.Move.GetChangesThrough() != expected.Move.GetChangesThrough() || state.Move.GetMaxExportIndex() != expected.Move.GetMaxExportIndex() {
+	if !state.Summary.HasSameContent(expected.Summary) || state.Summary.Version != expected.Summary.Version ||
+		!hasSameCoverage(state, expected) ||
+		state.Move.GetChangesThrough() != expected.Move.GetChangesThrough() ||
+		state.Move.GetMaxExportIndex() != expected.Move.GetMaxExportIndex() {
 		n.failf("store %d on %v is in state {%v}, expected {%v}", c.id, n, state, expected)
 	}
 }
@@ -287,7 +301,8 @@ func (c *storeCopy) checkRecords() {
 	index := c.store.state.AppliedIndex
 	for key, history := range c.node.group.references[c.id].histories {
 		if expected := history.getValueAt(index); c.store.values[key] != expected {
-			c.node.failf("key %d of store %d on %v is %d at index %d, expected %d", key, c.id, c.node, c.store.values[key], index, expected)
+			c.node.failf("key %d of store %d on %v is %d at index %d, expected %d",
+				key, c.id, c.node, c.store.values[key], index, expected)
 		}
 	}
 }

@@ -59,17 +59,25 @@ func TestMoveConvergesUnderOverwrites(t *testing.T) {
 			t.Parallel()
 			test, config := cases[name], newConfig(1, 0)
 			config.bytesPerSecond = test.bytesPerSecond
-			config.partitions = []partitionShape{{keyCount: 2 * int(test.sizeBytes/overwriteRecordBytes), largeRecordBytes: overwriteRecordBytes, smallRecordBytes: 100}}
+			config.partitions = []partitionShape{
+				{
+					keyCount: 2 * int(test.sizeBytes/overwriteRecordBytes), largeRecordBytes: overwriteRecordBytes,
+					smallRecordBytes: 100,
+				},
+			}
 			s := runScenario(t, config, 20*time.Millisecond, func(s *simulation) {
 				defer s.startOverwrites()()
 				startedAt, move := s.now, s.startFirstMove(&bulkmoverpb.MoveOptions{})
-				s.waitUntil("the coverage is full", 5*time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().GetCoverage()) })
+				s.waitUntil("the coverage is full", 5*time.Minute,
+					func() bool { return keyrange.IsFull(move.getIncomingState().GetCoverage()) })
 				copiedAt := s.now
 				test.injectFault(s, move)
 				s.waitForCommit(move, 30*time.Second)
 				t.Logf("the copy took %s and the catch-up %s", copiedAt-startedAt, s.now-copiedAt)
-				if copyDuration := copiedAt - startedAt; copyDuration > time.Minute/2 && s.now-copiedAt > 3*time.Second {
-					s.failf("the catch-up took %s: the backlog grew during the copy of %s", s.now-copiedAt, copyDuration)
+				if copyDuration := copiedAt - startedAt; copyDuration > time.Minute/2 &&
+					s.now-copiedAt > 3*time.Second {
+					s.failf("the catch-up took %s: the backlog grew during the copy of %s",
+						s.now-copiedAt, copyDuration)
 				}
 				s.runFor(time.Second)
 				for _, n := range s.nodes {
@@ -87,7 +95,9 @@ func TestSlowCopyOmitsWritesThatPrecedeTheirChunk(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			config := newConfig(1, 0)
 			config.bytesPerSecond, config.changeIndexLimit = 80e6, 100_000
-			config.partitions = []partitionShape{{keyCount: 32000, largeRecordBytes: overwriteRecordBytes, smallRecordBytes: 100}}
+			config.partitions = []partitionShape{
+				{keyCount: 32000, largeRecordBytes: overwriteRecordBytes, smallRecordBytes: 100},
+			}
 			runScenario(t, config, time.Hour, func(s *simulation) {
 				s.runFor(checkpointInterval + time.Second)
 				defer s.startOverwrites()()
@@ -96,13 +106,15 @@ func TestSlowCopyOmitsWritesThatPrecedeTheirChunk(t *testing.T) {
 					s.waitForCommit(s.startFirstMove(&bulkmoverpb.MoveOptions{}), 5*time.Minute)
 				} else {
 					s.models[0].owner.listFollowers()[0].wipeDisk()()
-					s.waitUntil("the repair has finished", 5*time.Minute, func() bool { return s.counts["repair finished"] > 0 })
+					s.waitUntil("the repair has finished", 5*time.Minute,
+						func() bool { return s.counts["repair finished"] > 0 })
 				}
 				writeCount := (s.now - startedAt).Seconds() * overwriteBytesPerSecond / overwriteRecordBytes
 				omittedShare := float64(s.counts["write omitted from a change batch"]) / writeCount
 				t.Logf("the %s took %s and omitted %.2f of the writes", kind, s.now-startedAt, omittedShare)
 				if rejectedCount := s.counts["change batch rejected"]; omittedShare < 0.35 || rejectedCount > 0 {
-					s.failf("%.2f of the writes were omitted and %d batches rejected, expected at least 0.35 and none", omittedShare, rejectedCount)
+					s.failf("%.2f of the writes were omitted and %d batches rejected, expected at least 0.35 and none",
+						omittedShare, rejectedCount)
 				}
 			})
 		})
@@ -127,8 +139,10 @@ func TestCatchUpUsesTheSourceLeaderOnlyIfItsFollowersApplyLate(t *testing.T) {
 				return false
 			}
 			s.runFor(20 * time.Second)
-			if isLeaderUsed := countsByLeadership[true] > countsByLeadership[false]/10; isLeaderUsed != (applyDelay > 0) {
-				s.failf("with an apply delay of %s, the batches by their exporter's leadership are %v", applyDelay, countsByLeadership)
+			if isLeaderUsed := countsByLeadership[true] >
+				countsByLeadership[false]/10; isLeaderUsed != (applyDelay > 0) {
+				s.failf("with an apply delay of %s, the batches by their exporter's leadership are %v",
+					applyDelay, countsByLeadership)
 			}
 			move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = false })
 			s.waitForCommit(move, 30*time.Second)

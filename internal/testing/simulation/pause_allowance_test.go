@@ -50,7 +50,8 @@ func TestPauseKeepsItsRangesBeyondTheChangeIndex(t *testing.T) {
 			leader := move.source.getLeader()
 			source := move.source.references[leader.catalog.GetPartition(move.model.name).StoreId]
 			startIndex := source.state.AppliedIndex
-			s.pollUntil("the change index is trimmed", time.Hour, func() bool { return source.state.ChangeIndexFloor > startIndex })
+			s.pollUntil("the change index is trimmed", time.Hour,
+				func() bool { return source.state.ChangeIndexFloor > startIndex })
 			leader.crashProcess(false)
 			leader.startProcess()
 			s.runFor(3 * time.Second)

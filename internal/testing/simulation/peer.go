@@ -61,7 +61,8 @@ func (n *node) handleRequest(c *call, respond responder) {
 			respond(&clusterpb.SplitRangeResponse{Ranges: local.splitRange(request.Range)}, nil)
 		})
 	case *clusterpb.ExportRequest:
-		n.readCopy(request.StoreId, request.MinIndex, respond, func(local *store) { n.exportFile(local, request, c.reportProgress, respond) })
+		n.readCopy(request.StoreId, request.MinIndex, respond,
+			func(local *store) { n.exportFile(local, request, c.reportProgress, respond) })
 	case *clusterpb.ReleaseExportRequest:
 		n.releaseExport(request.File)
 		respond(&bulkmoverpb.Empty{}, nil)
@@ -76,7 +77,8 @@ func (n *node) handleRequest(c *call, respond responder) {
 			}
 			n.limitDownloads(request.StoreId, request.MaxBytesPerSecond)
 			n.progressReporters[stagedFileID{request.StoreId, getFileID(request.File)}] = c.reportProgress
-			n.stageFile(request, func() bool { return c.isCancelled }, func(err error) { respond(&bulkmoverpb.Empty{}, err) })
+			n.stageFile(request, func() bool { return c.isCancelled },
+				func(err error) { respond(&bulkmoverpb.Empty{}, err) })
 		})
 	default:
 		n.failf("no peer method takes a %T", request)
@@ -112,7 +114,9 @@ func (n *node) waitForCopy(storeID uint64, respond responder, use func(*storeCop
 // readCopy calls read once the copy has applied index, or responds with a refusal.
 func (n *node) readCopy(storeID, index uint64, respond responder, read func(*store)) {
 	n.waitForCopy(storeID, respond, func(local *storeCopy) {
-		n.runWhen(catchUpTimeout, func() bool { return local.hasApplied(index) || local.isLagging() || local.isRemoved }, func() {
+		n.runWhen(catchUpTimeout, func() bool {
+			return local.hasApplied(index) || local.isLagging() || local.isRemoved
+		}, func() {
 			if local.hasApplied(index) {
 				read(local.store)
 			} else {
@@ -152,7 +156,8 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 	n.runWhen(time.Duration(request.WaitMs)*time.Millisecond, hasChanged, func() {
 		report := &clusterpb.StoreReport{
 			CatalogIndex: n.appliedIndex, Members: n.members, Partition: n.catalog.GetPartition(request.Partition),
-			AvailableDiskBytes: availableDiskBytes - n.usedDiskBytes, DiskLow: n.isDiskLow, ChangeIndexLimitBytes: partition.RetainedChangeIndexBytes,
+			AvailableDiskBytes: availableDiskBytes - n.usedDiskBytes, DiskLow: n.isDiskLow,
+			ChangeIndexLimitBytes: partition.RetainedChangeIndexBytes,
 		}
 		storeID := cmp.Or(request.StoreId, report.Partition.GetStoreId())
 		report.Store = n.catalog.GetStore(storeID)
@@ -161,7 +166,8 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 		}
 		if local := n.copies[storeID]; local != nil {
 			state := local.store.state
-			report.WaitingForFile, report.CopiedBytes, report.StoredBytes = local.isWaitingForFile, state.Summary.LogicalBytes, state.Summary.LogicalBytes
+			report.WaitingForFile, report.CopiedBytes, report.StoredBytes =
+				local.isWaitingForFile, state.Summary.LogicalBytes, state.Summary.LogicalBytes
 			report.HasFullCoverage = keyrange.IsFull(state.Coverage)
 			if local.hasApplied(1) {
 				report.ReadBackIndex = state.AppliedIndex // A simulated disk damages no table.
@@ -184,7 +190,8 @@ func (n *node) readPartition(name string, read func(*store)) {
 			return
 		}
 		n.readCopy(owned.StoreID, owned.LastIndex, func(proto.Message, error) {}, func(local *store) {
-			if after, err := n.catalog.ResolveRead(name); err == nil && after.StoreID == owned.StoreID && after.Epoch == owned.Epoch &&
+			if after, err := n.catalog.ResolveRead(name); err == nil && after.StoreID == owned.StoreID &&
+				after.Epoch == owned.Epoch &&
 				!n.copies[owned.StoreID].machine.IsDisputed() {
 				read(local)
 			}

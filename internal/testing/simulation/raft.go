@@ -123,7 +123,8 @@ func (n *node) runElection(isTransfer bool) {
 		}
 		hasLease := peer.isLeader() || peer.leader != nil && n.now-peer.lastContactAt < electionTimeout
 		termDifference := int64(n.getTerm(lastIndex) - peer.getTerm(peer.getLastIndex()))
-		if (isTransfer || !hasLease) && (termDifference > 0 || termDifference == 0 && lastIndex >= peer.getLastIndex()) {
+		if (isTransfer || !hasLease) &&
+			(termDifference > 0 || termDifference == 0 && lastIndex >= peer.getLastIndex()) {
 			voters, term = append(voters, peer), max(term, peer.term)
 		}
 	}

@@ -17,7 +17,8 @@ func (s *simulation) holdMoveAheadOfSlowFollower() (*moveRecord, *node) {
 	follower := s.groups[1].listFollowers()[0]
 	follower.rateDivisor = 200
 	move := s.startFirstMove(&bulkmoverpb.MoveOptions{HoldCutover: true})
-	s.waitUntil("the coverage is full", time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().GetCoverage()) })
+	s.waitUntil("the coverage is full", time.Minute,
+		func() bool { return keyrange.IsFull(move.getIncomingState().GetCoverage()) })
 	s.runFor(5 * time.Second)
 	return move, follower
 }
@@ -52,8 +53,10 @@ func TestCutoverWaitsTenSecondsForALaggingReplica(t *testing.T) {
 				move, follower := s.holdMoveAheadOfSlowFollower()
 				undo := faults[name](follower)
 				wait, leftBehind := s.releaseCutover(move)
-				if wait < minorityTimeout || wait > minorityTimeout+time.Second || !slices.Equal(leftBehind, []uint64{follower.id}) {
-					s.failf("the cutover waited %s and left nodes %v behind, expected %s and %v", wait, leftBehind, minorityTimeout, follower)
+				if wait < minorityTimeout || wait > minorityTimeout+time.Second ||
+					!slices.Equal(leftBehind, []uint64{follower.id}) {
+					s.failf("the cutover waited %s and left nodes %v behind, expected %s and %v",
+						wait, leftBehind, minorityTimeout, follower)
 				}
 				undo()
 				follower.rateDivisor = 1
@@ -66,7 +69,8 @@ func TestCutoverIncludesAReplicaThatCatchesUpInTime(t *testing.T) {
 	runScenario(t, newConfig(1, 10), requestInterval, func(s *simulation) {
 		move, follower := s.holdMoveAheadOfSlowFollower()
 		s.schedule(2*time.Second, func() { follower.rateDivisor = 1 })
-		if wait, leftBehind := s.releaseCutover(move); wait < 2*time.Second || wait >= minorityTimeout || len(leftBehind) > 0 {
+		if wait, leftBehind := s.releaseCutover(move); wait < 2*time.Second || wait >= minorityTimeout ||
+			len(leftBehind) > 0 {
 			s.failf("the cutover waited %s and left nodes %v behind, expected 2 to 10 s and none", wait, leftBehind)
 		}
 	})

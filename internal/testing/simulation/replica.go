@@ -115,7 +115,10 @@ func (n *node) applyEntry(applied *entry) {
 		if applied.command.GetChangeMember() != nil {
 			n.members = n.catalog.GetMembers()
 		}
-		respond(&clusterpb.ProposeResponse{Index: n.appliedIndex, StoreId: effect.StoreID, StoreLastIndex: n.catalog.GetStore(effect.StoreID).GetLastIndex()}, nil)
+		respond(&clusterpb.ProposeResponse{
+			Index: n.appliedIndex, StoreId: effect.StoreID,
+			StoreLastIndex: n.catalog.GetStore(effect.StoreID).GetLastIndex(),
+		}, nil)
 	}
 	if effect.IsStoreCommand {
 		n.getOrStartCopy(effect.StoreID).enqueueEntry(queued)
@@ -125,7 +128,8 @@ func (n *node) applyEntry(applied *entry) {
 // isCatalogCurrent reports whether the catalog has reached a recent index of a live leader.
 func (n *node) isCatalogCurrent() bool {
 	leader := n.leader
-	return leader != nil && n.canReach(leader) && n.appliedTerm == leader.term && n.appliedIndex+10 >= leader.appliedIndex
+	return leader != nil && n.canReach(leader) && n.appliedTerm == leader.term &&
+		n.appliedIndex+10 >= leader.appliedIndex
 }
 
 // isCurrent reports whether peer, which may be nil, is live, near the end of the log and lacks no store.
@@ -156,7 +160,8 @@ func (n *node) getDurableIndex() uint64 {
 
 func (n *node) getStatus() *clusterpb.ReplicaStatus {
 	return &clusterpb.ReplicaStatus{
-		Members: n.members, DurableIndex: n.getDurableIndex(), TruncatedIndex: n.truncatedIndex, LaggingStoreIds: n.listLaggingStores(),
+		Members: n.members, DurableIndex: n.getDurableIndex(), TruncatedIndex: n.truncatedIndex,
+		LaggingStoreIds: n.listLaggingStores(),
 	}
 }
 
@@ -227,7 +232,8 @@ func (n *node) runLeaderTasks() {
 		return
 	}
 	for _, id := range n.listLaggingStores() {
-		if owned, err := n.catalog.ResolveRead(n.catalog.GetStore(id).GetPartition()); err == nil && owned.StoreID == id {
+		if owned, err := n.catalog.ResolveRead(n.catalog.GetStore(id).GetPartition()); err == nil &&
+			owned.StoreID == id {
 			n.transferLeadership()
 			return
 		}
@@ -252,7 +258,8 @@ func (n *node) runLeaderTasks() {
 		default:
 			continue
 		}
-		n.proposeCommand(&clusterpb.Command{Kind: &clusterpb.Command_ChangeMember{ChangeMember: change}}, func(proto.Message, error) {})
+		n.proposeCommand(&clusterpb.Command{Kind: &clusterpb.Command_ChangeMember{ChangeMember: change}},
+			func(proto.Message, error) {})
 		return
 	}
 }

@@ -21,7 +21,8 @@ func TestCompletedMoveReportsTheDigestOfEachSide(t *testing.T) {
 			s.failf("the digests of {%v} differ", completed)
 		}
 		record.DestinationSummary = &clusterpb.Summary{}
-		if edited := mover.DescribeMove(record, nil); edited.SourceDigest != completed.SourceDigest || edited.DestinationDigest == completed.DestinationDigest {
+		if edited := mover.DescribeMove(record, nil); edited.SourceDigest != completed.SourceDigest ||
+			edited.DestinationDigest == completed.DestinationDigest {
 			s.failf("an empty destination summary changes {%v} to {%v}", completed, edited)
 		}
 	})
@@ -36,8 +37,10 @@ func TestCutoverDurationEndsAtTheActivationWithoutTheLeadersLink(t *testing.T) {
 		s.waitForCommand(&s.onCommit, cutoverCommands["Activate"])
 		expectedMs := (s.now - move.frozenAt).Seconds() * 1000
 		s.waitForCommit(move, time.Minute)
-		if cutoverMs := move.source.reference.GetMove(move.spec.Id).CutoverMs; cutoverMs < expectedMs || cutoverMs > expectedMs+50 {
-			s.failf("cutover_ms is %.1f, and the activation was committed %.1f ms after the freeze", cutoverMs, expectedMs)
+		if cutoverMs := move.source.reference.GetMove(move.spec.Id).CutoverMs; cutoverMs < expectedMs ||
+			cutoverMs > expectedMs+50 {
+			s.failf("cutover_ms is %.1f, and the activation was committed %.1f ms after the freeze",
+				cutoverMs, expectedMs)
 		}
 	})
 }

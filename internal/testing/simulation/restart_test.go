@@ -82,7 +82,8 @@ func TestDelayedRestartReplacesNoPreparedStore(t *testing.T) {
 			outgoing := move.source.reference.GetMove(move.spec.Id)
 			restart := &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{
 				MoveId: move.spec.Id, Partition: move.model.name, Source: move.source.address, Epoch: outgoing.Epoch,
-				StartIndex: outgoing.StartIndex, ReplacesStoreId: move.destinationStoreID, UnfrozenIndex: uint64(len(move.source.committed)),
+				StartIndex: outgoing.StartIndex, ReplacesStoreId: move.destinationStoreID,
+				UnfrozenIndex: uint64(len(move.source.committed)),
 			}}}
 			s.waitForCommand(&s.onCommit, cutoverCommands[command])
 			for range 2 {
@@ -101,11 +102,16 @@ func TestDestinationDiscardsAMoveThatItsSourceLacks(t *testing.T) {
 	runScenario(t, newConfig(1, 2), requestInterval, func(s *simulation) {
 		model, source, destination := s.models[0], s.groups[0], s.groups[1]
 		spec := &clusterpb.MoveSpec{Id: s.allocateID(), Options: &bulkmoverpb.MoveOptions{}}
-		model.moves = append(model.moves, &moveRecord{model: model, source: source, destination: destination, spec: spec, isFinished: true})
+		model.moves = append(model.moves,
+			&moveRecord{model: model, source: source, destination: destination, spec: spec, isFinished: true})
 		heal := s.cutLinks(source.nodes, source.nodes, true)
 		begin := &clusterpb.BeginIncoming{MoveId: spec.Id, Partition: model.name, Source: source.address, Epoch: 2}
-		destination.getLeader().proposeCommand(&clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}, func(proto.Message, error) {})
-		isIncoming := func() bool { return destination.reference.GetPartition(model.name).GetState() == catalog.Incoming }
+		destination.getLeader().proposeCommand(&clusterpb.Command{
+			Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin},
+		}, func(proto.Message, error) {})
+		isIncoming := func() bool {
+			return destination.reference.GetPartition(model.name).GetState() == catalog.Incoming
+		}
 		if s.runFor(time.Minute); !isIncoming() {
 			s.failf("the destination discarded the move while its source had no leader")
 		}

@@ -47,7 +47,8 @@ func TestReverseMoveCopiesInFullIfTheKeptCopyIsUnusable(t *testing.T) {
 		"full change index": func(s *simulation) { s.runFor(time.Minute) },
 		"digest mismatch": func(s *simulation) {
 			s.holdCalls(func(_ *node, request proto.Message) bool {
-				if changes := asCommand(request).GetIngest().GetTransfer().GetChanges(); changes != nil && s.counts["copy restarted"] == 0 {
+				if changes := asCommand(request).GetIngest().GetTransfer().GetChanges(); changes != nil &&
+					s.counts["copy restarted"] == 0 {
 					changes.ExporterSummary = proto.CloneOf(changes.ExporterSummary)
 					changes.ExporterSummary.DigestHigh++
 				}

@@ -37,7 +37,8 @@ func TestCallsOfEndedMovesHaveNoEffect(t *testing.T) {
 		s.finishMoves()
 		s.interceptCall = nil
 		s.onCommit = func(_ *group, command *clusterpb.Command) {
-			if command.GetBeginIncoming() != nil || command.GetIngest() != nil || command.GetFreeze() != nil || command.GetCommitMove() != nil {
+			if command.GetBeginIncoming() != nil || command.GetIngest() != nil || command.GetFreeze() != nil ||
+				command.GetCommitMove() != nil {
 				s.failf("the repeated command {%v} is accepted", command)
 			}
 		}
@@ -45,7 +46,8 @@ func TestCallsOfEndedMovesHaveNoEffect(t *testing.T) {
 		deliverCalls(recorded)
 		s.runFor(10 * time.Second)
 		if s.counts["command refused at apply"] < refusedCount+10 || s.models[0].epoch != 3 {
-			s.failf("%d repeated commands were refused, and the epoch is %d, expected 3", s.counts["command refused at apply"]-refusedCount, s.models[0].epoch)
+			s.failf("%d repeated commands were refused, and the epoch is %d, expected 3",
+				s.counts["command refused at apply"]-refusedCount, s.models[0].epoch)
 		}
 	})
 }
@@ -57,8 +59,10 @@ func TestRepairCopiesOnlyWhatItsPeersCover(t *testing.T) {
 		follower := move.destination.listFollowers()[0]
 		follower.wipeDisk()()
 		s.waitUntil("the repair has finished", time.Minute, func() bool { return s.counts["repair finished"] > 0 })
-		if state := follower.stores[move.spec.Id].state; !hasSameCoverage(state, move.getIncomingState()) || s.counts["export outside the coverage"] > 0 {
-			s.failf("the repair ended with {%v} after %d exports outside the coverage", state, s.counts["export outside the coverage"])
+		if state := follower.stores[move.spec.Id].state; !hasSameCoverage(state, move.getIncomingState()) ||
+			s.counts["export outside the coverage"] > 0 {
+			s.failf("the repair ended with {%v} after %d exports outside the coverage",
+				state, s.counts["export outside the coverage"])
 		}
 		move.setPaused(false)
 		s.waitForCommit(move, time.Minute)
@@ -84,9 +88,12 @@ func TestRepairCopiesInFullOnlyBelowTheFloor(t *testing.T) {
 	for changeIndexLimit, expectedCount := range map[int]int{100_000: 0, 500: 1} {
 		config := newConfig(1, 8)
 		config.changeIndexLimit = changeIndexLimit
-		s := runScenario(t, config, requestInterval, func(s *simulation) { s.missTruncatedWrites(s.groups[0].listFollowers()[0]) })
-		if count := s.counts["repair from an empty store"]; count != expectedCount || (s.counts["chunk exported"] > 0) != (expectedCount > 0) {
-			t.Errorf("change index limit %d: %d full copies with %d chunks, expected %d", changeIndexLimit, count, s.counts["chunk exported"], expectedCount)
+		s := runScenario(t, config, requestInterval,
+			func(s *simulation) { s.missTruncatedWrites(s.groups[0].listFollowers()[0]) })
+		if count := s.counts["repair from an empty store"]; count != expectedCount ||
+			(s.counts["chunk exported"] > 0) != (expectedCount > 0) {
+			t.Errorf("change index limit %d: %d full copies with %d chunks, expected %d",
+				changeIndexLimit, count, s.counts["chunk exported"], expectedCount)
 		}
 	}
 }
@@ -124,15 +131,18 @@ func TestRepairFinishesOnlyAtItsNewestSnapshot(t *testing.T) {
 			return asExport(request).GetRange() != nil || isRequestOf[*clusterpb.StageFileRequest](to, request)
 		})
 		deliverCalls(*splits)
-		s.waitUntil("the chunk's export and the change batch's download are held", time.Minute, func() bool { return len(*held) == 2 })
+		s.waitUntil("the chunk's export and the change batch's download are held", time.Minute,
+			func() bool { return len(*held) == 2 })
 		s.interceptCall = nil
 		writeLargeRecord()
 		deliverCalls((*held)[:1])
 		s.runFor(time.Second)
 		deliverCalls((*held)[1:])
 		local := follower.stores[g.reference.GetPartition(s.models[0].name).StoreId]
-		s.waitUntil("the change batch has applied", time.Second, func() bool { return local.state.Repair.GetExporterSummary() != nil })
-		if !keyrange.IsFull(local.state.Coverage) || local.state.Repair.ChangesThrough >= local.state.Repair.MaxExportIndex {
+		s.waitUntil("the change batch has applied", time.Second,
+			func() bool { return local.state.Repair.GetExporterSummary() != nil })
+		if !keyrange.IsFull(local.state.Coverage) ||
+			local.state.Repair.ChangesThrough >= local.state.Repair.MaxExportIndex {
 			s.failf("expected full coverage and data from a snapshot past the changes in {%v}", local.state)
 		}
 		s.waitUntil("the repair has finished", time.Second, func() bool { return s.counts["repair finished"] > 0 })
@@ -157,7 +167,8 @@ func countBatchesBoundedByAChunk(t *testing.T, seed uint64) (boundedCount int) {
 		s.waitForCopiedBytes(move, 1)
 		var delayed *clusterpb.File
 		held := s.holdCalls(func(_ *node, request proto.Message) bool {
-			if batch := asCommand(request).GetIngest().GetTransfer().GetChanges(); batch.GetThrough() < batch.GetSnapshotIndex() {
+			if batch := asCommand(request).GetIngest().GetTransfer().GetChanges(); batch.GetThrough() <
+				batch.GetSnapshotIndex() {
 				boundedCount++
 			}
 			stage, isStage := request.(*clusterpb.StageFileRequest)
@@ -172,7 +183,8 @@ func countBatchesBoundedByAChunk(t *testing.T, seed uint64) (boundedCount int) {
 		s.waitForCommit(move, time.Minute)
 	})
 	if s.counts["chunk rejected"] > 0 || s.counts["chunk exported"] != 200 {
-		t.Errorf("%d of %d exported chunks were rejected, expected 0 of 200", s.counts["chunk rejected"], s.counts["chunk exported"])
+		t.Errorf("%d of %d exported chunks were rejected, expected 0 of 200",
+			s.counts["chunk rejected"], s.counts["chunk exported"])
 	}
 	return boundedCount
 }
@@ -186,8 +198,10 @@ func TestDigestsAreComparedOnlyAtTheNewestExport(t *testing.T) {
 		s.runFor(time.Second)
 		s.interceptCall = nil
 		deliverCalls(*held)
-		s.waitUntil("the coverage is full", time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().Coverage) })
-		if state := move.getIncomingState(); state.Move.ExporterSummary == nil || state.Summary.HasSameRecords(state.Move.ExporterSummary) || storemachine.IsComparable(state.Move) {
+		s.waitUntil("the coverage is full", time.Minute,
+			func() bool { return keyrange.IsFull(move.getIncomingState().Coverage) })
+		if state := move.getIncomingState(); state.Move.ExporterSummary == nil ||
+			state.Summary.HasSameRecords(state.Move.ExporterSummary) || storemachine.IsComparable(state.Move) {
 			s.failf("expected an exporter's summary that differs and is not comparable in {%v}", state)
 		}
 		s.waitForCommit(move, time.Minute)
@@ -249,7 +263,9 @@ func TestCommitAppliesOnlyAtItsAttempt(t *testing.T) {
 		move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = false })
 		s.waitUntil("the second Prepare is proposed", time.Minute, func() bool { return len(*held) > 0 })
 		staleUnfreeze := &clusterpb.Unfreeze{MoveId: move.spec.Id, Attempt: staleCommit.GetCommitMove().Attempt}
-		for _, command := range []*clusterpb.Command{staleCommit, {Kind: &clusterpb.Command_Unfreeze{Unfreeze: staleUnfreeze}}} {
+		for _, command := range []*clusterpb.Command{
+			staleCommit, {Kind: &clusterpb.Command_Unfreeze{Unfreeze: staleUnfreeze}},
+		} {
 			move.source.getLeader().proposeCommand(command, func(proto.Message, error) {})
 		}
 		s.runFor(50 * time.Millisecond)
@@ -275,7 +291,8 @@ func TestDestinationLearnsTheCommitFromAnySourceReplica(t *testing.T) {
 		move.source.getLeader().crashProcess(true)
 		move.source.nodes[slices.IndexFunc(move.source.nodes, (*node).isRunning)].crashProcess(true)
 		heal()
-		s.waitUntil("the destination owns the partition", maxWriteGap, func() bool { return move.model.owner == move.destination })
+		s.waitUntil("the destination owns the partition", maxWriteGap,
+			func() bool { return move.model.owner == move.destination })
 		for _, n := range move.source.nodes {
 			n.startProcess()
 		}

@@ -26,9 +26,11 @@ func startLongTest(t *testing.T) {
 
 func checkFlatResources(t *testing.T, s *simulation, maxLogLength int) {
 	t.Helper()
-	t.Logf("%s of simulated time; at most %d log entries and %d MiB of staged files on a node", s.now.Round(time.Second), s.peakLogLength, s.peakStagingBytes>>20)
+	t.Logf("%s of simulated time; at most %d log entries and %d MiB of staged files on a node",
+		s.now.Round(time.Second), s.peakLogLength, s.peakStagingBytes>>20)
 	if s.peakLogLength > maxLogLength || s.peakStagingBytes > maxStagingBytes {
-		t.Errorf("a node held %d log entries and %d staged bytes; the limits are %d and %d", s.peakLogLength, s.peakStagingBytes, maxLogLength, maxStagingBytes)
+		t.Errorf("a node held %d log entries and %d staged bytes; the limits are %d and %d",
+			s.peakLogLength, s.peakStagingBytes, maxLogLength, maxStagingBytes)
 	}
 }
 
@@ -51,7 +53,8 @@ func TestTwoTerabyteMove(t *testing.T) {
 	repeatedCount, gap := s.counts["chunk exported"]-chunkCount, s.models[0].longestWriteGap
 	t.Logf("%d chunks, %d exported again; the longest write gap is %s", chunkCount, repeatedCount, gap)
 	if s.counts["crash"] != killCount || repeatedCount > killCount*windowChunks || gap >= maxWriteGap {
-		t.Errorf("%d crashes, expected %d, each with at most %d repeated chunks and a write gap under %s", s.counts["crash"], killCount, windowChunks, maxWriteGap)
+		t.Errorf("%d crashes, expected %d, each with at most %d repeated chunks and a write gap under %s",
+			s.counts["crash"], killCount, windowChunks, maxWriteGap)
 	}
 	checkFlatResources(t, s, 2*s.logRetention)
 }
@@ -77,7 +80,8 @@ func TestFollowerMisses500Gigabytes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			startLongTest(t)
 			config := newConfig(1, getChunkCount(sizeBytes))
-			config.partitions = append(config.partitions, partitionShape{keyCount: 2000, largeRecordBytes: 10 << 20, smallRecordBytes: 1000})
+			config.partitions = append(config.partitions,
+				partitionShape{keyCount: 2000, largeRecordBytes: 10 << 20, smallRecordBytes: 1000})
 			config.changeIndexLimit = 100_000
 			var follower *node
 			var heldBytes, earlierBytes uint64
@@ -94,7 +98,8 @@ func TestFollowerMisses500Gigabytes(t *testing.T) {
 				}
 				follower.startProcess()
 				for count, interrupt := range interruptions[name] {
-					s.pollUntil("the repair has advanced", time.Hour, func() bool { return getCopiedBytes() > heldBytes+uint64(count+1)*80*gigabyte })
+					s.pollUntil("the repair has advanced", time.Hour,
+						func() bool { return getCopiedBytes() > heldBytes+uint64(count+1)*80*gigabyte })
 					if follower.copies[move.spec.Id].repair == nil {
 						s.failf("%v is not repairing at interruption %d", follower, count)
 					}
@@ -106,15 +111,18 @@ func TestFollowerMisses500Gigabytes(t *testing.T) {
 					}
 				}
 				// The cutover does not wait for the repair.
-				s.pollUntil("the move and the repair have ended", 2*time.Hour, func() bool { return move.hasEnded && follower.isCurrent(follower) })
+				s.pollUntil("the move and the repair have ended", 2*time.Hour,
+					func() bool { return move.hasEnded && follower.isCurrent(follower) })
 				s.waitForCommit(move, 0)
 				s.requireEvents("snapshot installed", "incremental repair", "repair finished")
 			})
 			ratio := float64(follower.receivedBytes-earlierBytes) / float64(sizeBytes-heldBytes)
 			t.Logf("the follower received %.4f times the %d bytes that it lacked", ratio, sizeBytes-heldBytes)
 			// The excess is also held to a tenth of the 500 GB alone, without what moved afterwards.
-			if excessBytes := (ratio - 1) * float64(sizeBytes-heldBytes); excessBytes > missedBytes/10 || s.counts["repair from an empty store"] > 0 {
-				t.Errorf("%.0f bytes in excess and %d repairs from an empty store", excessBytes, s.counts["repair from an empty store"])
+			if excessBytes := (ratio - 1) * float64(sizeBytes-heldBytes); excessBytes > missedBytes/10 ||
+				s.counts["repair from an empty store"] > 0 {
+				t.Errorf("%.0f bytes in excess and %d repairs from an empty store",
+					excessBytes, s.counts["repair from an empty store"])
 			}
 			checkFlatResources(t, s, 2*s.logRetention)
 		})

@@ -20,7 +20,8 @@ func (s *simulation) commitWindowPrefix(prefixLength int) (*moveRecord, *[]heldC
 	move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 	s.runFor(1500 * time.Millisecond)
 	if len(*stages) != windowChunks*groupSize || s.counts["chunk exported"] != windowChunks {
-		s.failf("%d exports led to %d stage calls, expected a full window of %d", s.counts["chunk exported"], len(*stages), windowChunks)
+		s.failf("%d exports led to %d stage calls, expected a full window of %d",
+			s.counts["chunk exported"], len(*stages), windowChunks)
 	}
 	isPrefixCommitted := false
 	held := s.holdCalls(func(_ *node, request proto.Message) bool {
@@ -44,7 +45,8 @@ func TestLeaderChangeWithFullWindow(t *testing.T) {
 		"source": func(s *simulation, move *moveRecord, held []heldCall, _ int) {
 			leader := move.source.getLeader()
 			leader.crashProcess(true)
-			s.waitUntil("the source has a new leader", time.Second, func() bool { return move.source.getLeader() != nil })
+			s.waitUntil("the source has a new leader", time.Second,
+				func() bool { return move.source.getLeader() != nil })
 			s.runFor(s.drawDuration(0, 2*time.Second))
 			deliverCalls(held)
 			leader.startProcess()
@@ -78,11 +80,13 @@ func TestLeaderChangeWithFullWindow(t *testing.T) {
 						s.waitForCommit(move, time.Minute)
 					})
 					if count := s.counts["chunk exported"]; count > windowTestChunks+windowChunks {
-						t.Errorf("seed %d: %d exports for %d chunks; at most one window may be repeated", seed, count, windowTestChunks)
+						t.Errorf("seed %d: %d exports for %d chunks; at most one window may be repeated",
+							seed, count, windowTestChunks)
 					}
 					for _, n := range s.groups[1].nodes {
 						if count := n.receivedBytes / chunkRecordBytes; count > windowTestChunks+windowChunks {
-							t.Errorf("seed %d: %v received %d of %d chunks; at most one window may be repeated", seed, n, count, windowTestChunks)
+							t.Errorf("seed %d: %v received %d of %d chunks; at most one window may be repeated",
+								seed, n, count, windowTestChunks)
 						}
 					}
 				}
