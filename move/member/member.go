@@ -112,13 +112,14 @@ func (m *Member) Run(ctx context.Context, listener net.Listener) error {
 			return ctx, grpcpeer.CheckTarget(ctx, own)
 		}))
 	grpcpeer.Register(server, peerServer{grpcpeer.Server{PeerService: m.GetPeerService()}, m})
-	unmarkedListener, _, bulkListener := sharedport.SplitListener(listener)
+	unmarkedListener, peerListener, bulkListener := sharedport.SplitListener(listener)
 
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	workers.Go(func() { <-ctx.Done(); server.Stop() })
+	workers.Go(func() { _ = server.Serve(peerListener) }) // An error of listener reaches unmarkedListener.
 	workers.Go(func() { m.bulk.Serve(bulkListener) })
 	for _, run := range []func(context.Context){
 		m.Replica.Run, m.Budget.Run, m.runExchanges, m.runFlushes, m.runHandovers,
