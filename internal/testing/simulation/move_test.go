@@ -118,20 +118,6 @@ func TestCompletedMoveSurvivesTheLossOfAMinority(t *testing.T) {
 	}
 }
 
-func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
-	config := newConfig(1, 1000)
-	config.partitions[0].largeRecordBytes, config.retainedChangeIndexLimit = 4<<20, 10_000
-	runScenario(t, config, requestInterval, func(s *simulation) {
-		overwrites := &workload{interval: 5 * time.Millisecond, largeKeyProbability: 1}
-		s.startWorkload(s.models[0], overwrites)
-		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
-		s.waitForAbort(move, "no longer reaches back")
-		if overwrites.isStopped = true; move.frozenAt != 0 || !keyrange.IsFull(move.getIncomingState().Coverage) {
-			s.failf("the move froze at %s, or aborted before its last chunk", move.frozenAt)
-		}
-	})
-}
-
 // The follower repairs slowly and reaches only the leader, so it cannot see a durable majority itself.
 func TestLogOfACutOffRepairingFollowerIsBounded(t *testing.T) {
 	config := newConfig(1, 30)
@@ -150,4 +136,37 @@ func TestLogOfACutOffRepairingFollowerIsBounded(t *testing.T) {
 		heal()
 	})
 	checkFlatResources(t, s, 2*s.logRetention)
+}
+
+// The move's batches omit the keys that are written again, so its backlog levels off, at about 2,300 writes.
+func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
+	for name, finish := range map[string]func(*simulation, *moveRecord, *workload){
+		"it commits once the writes stop": func(s *simulation, move *moveRecord, overwrites *workload) {
+			overwrites.isStopped = true
+			s.waitForCommit(move, progressTimeout)
+		},
+		"it aborts if the backlog exceeds the change index": func(s *simulation, move *moveRecord, overwrites *workload) {
+			s.retainedChangeIndexLimit = 1000
+			s.waitForAbort(move, "no longer reaches back")
+			if overwrites.isStopped = true; move.frozenAt != 0 {
+				s.failf("the move froze at %s", move.frozenAt)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newConfig(1, 1000)
+			config.partitions[0].largeRecordBytes, config.retainedChangeIndexLimit = 4<<20, 10_000
+			runScenario(t, config, requestInterval, func(s *simulation) {
+				overwrites := &workload{interval: 5 * time.Millisecond, largeKeyProbability: 1}
+				s.startWorkload(s.models[0], overwrites)
+				move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+				s.runFor(90 * time.Second)
+				s.requireEvents("rewritten key omitted from a change batch")
+				if move.frozenAt != 0 || !keyrange.IsFull(move.getIncomingState().Coverage) {
+					s.failf("the move froze at %s, or has not received its last chunk", move.frozenAt)
+				}
+				finish(s, move, overwrites)
+			})
+		})
+	}
 }
