@@ -151,11 +151,12 @@ func (s *simulation) injectFaults(duration time.Duration) {
 		}
 	}
 	s.onCommit = s.onAppend
+	s.delayCommandsPastSuccessor(drawElement(s.random, 0, 0, 0.5))
 	for s.now < deadline {
 		s.runFor(min(s.drawDuration(0, 2*meanGap), deadline-s.now))
 		startFault(drawElement(s.random, s.nodes...))
 	}
 	s.runFor(0)
-	s.onAppend, s.onCommit, s.network = nil, nil, network{}
+	s.onAppend, s.onCommit, s.interceptCall, s.network = nil, nil, nil, network{}
 	s.tracef("the faults have ended")
 }

@@ -34,7 +34,7 @@ var expectedEvents = []string{
 	"wipe", "staged file lost", "staged file corrupted", "slow apply", "slow transfer", "low disk",
 	"leadership transfer", "fault at a protocol step", "command of a stale mover", "uncommitted tail lost", "log truncated", "snapshot installed",
 	"operator pause", "operator resume", "operator cancel", "operator hold-cutover", "operator max-rate",
-	"file forwarded", "forwarder bypassed",
+	"file forwarded", "forwarder bypassed", "command delayed past its mover",
 	"move committed", "reverse move committed", "move aborted: " + operatorAbortReason, "move aborted: no longer reaches back",
 	"copy restarted", "cutover attempt given up", "command refused at apply", "chunk rejected", "change batch rejected", "export below the floor",
 	"missing file obtained", "command dropped for a repair", "incremental repair", "repair from an empty store", "repair finished",
