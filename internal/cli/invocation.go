@@ -14,13 +14,14 @@ import (
 // invocation is one run of a command.
 type invocation struct {
 	ctx context.Context
-	// client is nil unless the command calls a cluster.
-	client    *client.Client
-	arguments []string
-	json      bool
-	stdin     io.Reader
-	stdout    io.Writer
-	stderr    io.Writer
+	// client and clientFlags are nil unless the command calls a cluster.
+	client      *client.Client
+	clientFlags *clientFlags
+	arguments   []string
+	json        bool
+	stdin       io.Reader
+	stdout      io.Writer
+	stderr      io.Writer
 }
 
 func newInvocation(cmd *cobra.Command, arguments []string) *invocation {
@@ -39,6 +40,7 @@ func newClientCommand(cmd *cobra.Command, run func(*invocation) error) *cobra.Co
 	addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) (err error) {
 		in := newInvocation(cmd, arguments)
+		in.clientFlags = flags
 		if in.client, err = flags.newClient(); err != nil {
 			return err
 		}

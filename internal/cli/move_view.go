@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/base/statustext"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
@@ -53,6 +54,7 @@ type moveView struct {
 	progress *bulkmoverpb.MoveProgress
 	state    bulkmoverpb.MoveState
 	hasEnded bool
+	limit    string
 }
 
 type moveReplicaView struct {
@@ -83,7 +85,7 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 		ReversesMoveID: move.ReversesMoveId, LeftBehindNodeIDs: append([]uint64{}, progress.GetLeftBehindNodeIds()...),
 		CreatedUnixMs: move.CreatedUnixMs, StartedUnixMs: move.StartedUnixMs, EndedUnixMs: move.EndedUnixMs,
 		RequiredDiskBytes: move.RequiredDiskBytes, AvailableDiskBytes: move.AvailableDiskBytes,
-		progress: progress, state: state, hasEnded: client.HasEnded(move),
+		progress: progress, state: state, hasEnded: client.HasEnded(move), limit: statustext.DescribeLimit(move),
 	}
 	if options.GetHoldCutover() {
 		view.Cutover = cutoverManual
@@ -166,7 +168,7 @@ func (v moveView) writeActivity(table *textTable) {
 	if v.TimeLeftMs > 0 {
 		table.addRow("Time left:", textformat.FormatMilliseconds(v.TimeLeftMs))
 	}
-	table.addRow("Limited by:", v.describeLimit())
+	table.addRow("Limited by:", v.limit)
 	table.addRow("Lag:", fmt.Sprintf("%d writes", v.LagWrites))
 	if v.PauseAllowanceMs > 0 {
 		table.addRow("Can stay paused:", textformat.FormatMilliseconds(v.PauseAllowanceMs)+" at the current write rate")
@@ -180,18 +182,6 @@ func (v moveView) writeActivity(table *textTable) {
 		table.addRow(fmt.Sprintf("Node %d:", replica.NodeId),
 			v.formatCopied(replica.CopiedBytes)+", "+replica.FormatHealth())
 	}
-}
-
-func (v moveView) describeLimit() string {
-	switch {
-	case v.LimitedBy != "":
-		return v.LimitedBy
-	case v.Paused:
-		return fmt.Sprintf("the pause; run 'bulkmover move resume %d'", v.ID)
-	case v.state == bulkmoverpb.MoveState_MOVE_STATE_QUEUED:
-		return "the limit on running moves"
-	}
-	return "no pacing signal"
 }
 
 func (v moveView) getDuration() time.Duration {

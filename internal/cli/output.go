@@ -22,7 +22,7 @@ func (in *invocation) printResult(result any, writeText func(*textTable)) error 
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(result)
 	}
-	table := &textTable{writer: tabwriter.NewWriter(in.stdout, 0, 0, 2, ' ', 0)}
+	table := newTextTable(in.stdout)
 	writeText(table)
 	return table.flush()
 }
@@ -31,6 +31,10 @@ func (in *invocation) printResult(result any, writeText func(*textTable)) error 
 type textTable struct {
 	writer *tabwriter.Writer
 	err    error // the first failed write
+}
+
+func newTextTable(output io.Writer) *textTable {
+	return &textTable{writer: tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
 }
 
 func (t *textTable) addRow(cells ...any) {

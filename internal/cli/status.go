@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/base/statustext"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
@@ -104,6 +106,9 @@ func newStatusCommand() *cobra.Command {
 func runStatus(in *invocation) error {
 	cluster, err := in.client.Admin().GetStatus(in.ctx, &bulkmoverpb.GetStatusRequest{})
 	if err != nil {
+		if errors.Is(err, client.ErrRetryable) {
+			in.explainStatusFailure()
+		}
 		return err
 	}
 	view := clusterView{

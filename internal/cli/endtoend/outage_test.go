@@ -59,7 +59,10 @@ func TestCommandsAndPageDescribeLostQuorum(t *testing.T) {
 	u.requireFailure("group 2 has no leader; group 3 has node 12 down", "group", "drain", 1, "--by", "size")
 	requireContains(t, u.fetchPage(u.Nodes[8], "/"),
 		">7 down<", ">8 down<", ">9 up<", "Group 2 is unavailable", "<bdi>served</bdi>", "group 2 has no leader")
-	requireNoError(t, cluster.ResumeNode(8))
+
+	requireNoError(t, cluster.ResumeNode(8), cluster.KillNode(1), cluster.KillNode(2))
+	u.waitForOutput("status --retry-timeout 1s", "No control leader answers",
+		u.Nodes[0].Address+" +down", u.Nodes[1].Address+" +down", u.Nodes[2].Address+" +up")
 }
 
 func TestSecondDrainDoesNotRefillTheFirstGroup(t *testing.T) {
