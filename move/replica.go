@@ -262,18 +262,9 @@ func (r *Replica) Read(
 		return owned, err
 	}
 	readError := local.Read(ctx, requiredIndex, read)
-	// If the group still owns the partition at the same epoch, it did during the whole read.
 	r.catalogMutex.RLock()
-	ownedAfter, err := r.catalog.ResolveRead(name)
-	r.catalogMutex.RUnlock()
-	switch {
-	case err != nil:
-		return owned, err
-	case ownedAfter.StoreID != owned.StoreID || ownedAfter.Epoch != owned.Epoch:
-		return owned, messagepb.NewUnavailable("partition %q moved during the read", name)
-	default:
-		return owned, readError
-	}
+	defer r.catalogMutex.RUnlock()
+	return owned, cmp.Or(r.catalog.ConfirmRead(name, owned), readError)
 }
 
 // getRequiredIndexLocked returns the index that a store must have applied for a read with readIndex. The read waits

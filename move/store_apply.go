@@ -74,7 +74,7 @@ func (c *StoreReplica) applyIngest(store Store, index uint64, ingest *clusterpb.
 	transfer := ingest.Transfer
 	for _, file := range storemachine.ListNeededFiles(store.GetState(), transfer) {
 		if !c.replica.config.Staging.Has(c.id, file) {
-			return c.fetchMissingFile(index, file, ingest.MinBytesPerSecond)
+			return c.fetchMissingFile(index, ingest, file)
 		}
 	}
 	if err := c.applyTransfer(store, index, transfer); err != nil {

@@ -56,11 +56,7 @@ func (r *Replica) requestSamples(lastIndexes map[uint64]uint64) {
 	for id, lastIndex := range lastIndexes {
 		if existing := r.GetCopy(id); existing != nil {
 			existing.withMachine(func(machine *storemachine.Machine) {
-				var state *clusterpb.StoreState
-				if store := existing.GetStore(); store != nil {
-					state = store.GetState()
-				}
-				machine.RequestSample(lastIndex, state)
+				machine.RequestSample(lastIndex, existing.getState())
 			})
 		}
 	}

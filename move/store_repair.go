@@ -8,15 +8,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sync/atomic"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/repair"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
-
-// A repair that receives no bytes for repairStallTimeout releases its slot, and resumes later.
-const repairStallTimeout = 30 * time.Second
 
 func (c *StoreReplica) stopServing() {
 	c.isRepairing.Store(true)
@@ -34,22 +34,6 @@ func (c *StoreReplica) runRepair() error {
 		return err
 	}
 	defer c.replica.repairSlots.Release(1)
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	stallTimer := time.AfterFunc(repairStallTimeout, cancel)
-	defer stallTimer.Stop()
-	execute := func(ctx context.Context, call transfer.Call) (proto.Message, error) {
-		var latestBytes uint64
-		report := call.ReportProgress
-		call.ReportProgress = func(completedBytes uint64) {
-			if completedBytes > latestBytes {
-				stallTimer.Reset(repairStallTimeout)
-			}
-			latestBytes = completedBytes
-			report(completedBytes)
-		}
-		return c.executeRepairCall(ctx, call)
-	}
 	getLocal := func() repair.Local {
 		local := repair.Local{Peers: c.replica.GetPeers(), RequiredIndex: c.getRequiredIndex()}
 		if store := c.getOpenStore(); store != nil && !c.isDamaged.Load() && !store.IsDamaged() {
@@ -60,15 +44,45 @@ func (c *StoreReplica) runRepair() error {
 	startedAt := time.Now()
 	c.logger.Info("repair started", "applied_index", getLocal().State.GetAppliedIndex(),
 		"required_index", c.getRequiredIndex())
-	config := repair.Config{
-		Address: c.replica.config.Address, StoreID: c.id, MaxChunkBytes: c.replica.config.Mover.MaxChunkBytes,
-	}
-	if err := repair.Run(ctx, config, execute, getLocal); err != nil {
-		return fmt.Errorf("the repair made no progress for %s: %w", repairStallTimeout, err)
+	calls := transfer.NewCalls(startedAt)
+	running := repair.New(calls, c.getRepairConfig())
+	_ = transfer.Run(c.ctx, calls, c.executeRepairCall, func() bool { return running.Step(getLocal()) })
+	if !running.IsFinished {
+		return fmt.Errorf("the repair made no progress for %s", repair.StallTimeout)
 	}
 	c.logger.Info("repair finished", "applied_index", getLocal().State.GetAppliedIndex(),
 		"duration", time.Since(startedAt))
 	return nil
+}
+
+func (c *StoreReplica) getRepairConfig() repair.Config {
+	config := &c.replica.config
+	return repair.Config{Address: config.Address, StoreID: c.id, MaxChunkBytes: config.Mover.MaxChunkBytes}
+}
+
+// fetchMissingFile tries once to get a file that ingest, the command at index, needs.
+func (c *StoreReplica) fetchMissingFile(index uint64, ingest *clusterpb.Ingest, file *clusterpb.File) error {
+	c.isWaitingForFile.Store(true)
+	c.changed.Broadcast()
+	fetch := &repair.Fetch{
+		Calls: transfer.NewCalls(time.Now()), Config: c.getRepairConfig(), Peers: c.replica.GetPeers().ListAddresses(),
+		Index: index, Ingest: ingest, File: file,
+	}
+	// The file is committed, so it is staged even within the disk's margin, which PeerService.StageFile would refuse.
+	execute := func(ctx context.Context, call transfer.Call) (proto.Message, error) {
+		if request, isLocal := call.Request.(*clusterpb.StageFileRequest); isLocal {
+			return nil, c.replica.config.Bulk.StageFile(ctx, request, new(atomic.Uint64))
+		}
+		return c.replica.config.CallPeer(ctx, call)
+	}
+	if err := transfer.Run(c.ctx, fetch.Calls, execute, fetch.Step); err != nil || fetch.IsStaged {
+		return err
+	}
+	if fetch.NeedsRepair {
+		c.dropCommands(index)
+		return nil
+	}
+	return notify.Sleep(c.ctx, repair.FetchRetryInterval)
 }
 
 func (c *StoreReplica) executeRepairCall(ctx context.Context, call transfer.Call) (proto.Message, error) {

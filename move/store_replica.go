@@ -82,6 +82,14 @@ func (c *StoreReplica) GetStore() Store {
 	return nil
 }
 
+// getState returns the state of the store if it is usable, and otherwise nil.
+func (c *StoreReplica) getState() *clusterpb.StoreState {
+	if store := c.GetStore(); store != nil {
+		return store.GetState()
+	}
+	return nil
+}
+
 // IsLagging reports whether the copy is under repair, waiting for a file, failing or disputed.
 func (c *StoreReplica) IsLagging() bool {
 	return c.isRepairing.Load() || c.isWaitingForFile.Load() || c.isFailing.Load() || c.isDisputed.Load()

@@ -111,9 +111,6 @@ func (r *Replica) runResolver(ctx context.Context, name string, id uint64) {
 	_ = transfer.Run(ctx, calls, r.config.CallPeer, func() bool {
 		var record *clusterpb.PartitionRecord
 		r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { record = current.GetPartition(name) })
-		report := &clusterpb.StoreReport{}
-		r.GetCopy(record.GetStoreId()).FillReport(nil, report)
-		resolver.MayBeComplete = report.State == nil || report.HasFullCoverage
-		return resolver.Step(record)
+		return resolver.Step(record, r.GetCopy(record.GetStoreId()).getState())
 	})
 }

@@ -26,16 +26,30 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 	record := c.state.Partitions[name]
 	switch state := record.GetState(); {
 	case state == Serving || state == Frozen:
-		return Ownership{StoreID: record.StoreId, Epoch: record.Epoch, LastIndex: c.state.Stores[record.StoreId].LastIndex}, nil
+		return Ownership{
+			StoreID: record.StoreId, Epoch: record.Epoch, LastIndex: c.state.Stores[record.StoreId].LastIndex,
+		}, nil
 	case state == Incoming && record.Incoming.PreparedAttempt != 0:
 		// The attempt may have failed, and the source then serves until the next one.
 		return Ownership{}, newCutoverRefusal(name, newRedirectRoute(record))
 	case record.GetRedirect() != nil:
 		route := newRedirectRoute(record)
-		return Ownership{}, messagepb.NewRefusal(messagepb.Refusal_REASON_MOVED, route, "partition %q moved to group %d", name, route.Group)
+		return Ownership{}, messagepb.NewRefusal(messagepb.Refusal_REASON_MOVED, route,
+			"partition %q moved to group %d", name, route.Group)
 	default:
-		return Ownership{}, messagepb.NewRefusal(messagepb.Refusal_REASON_MOVED, nil, "this group does not own partition %q", name)
+		return Ownership{}, messagepb.NewRefusal(messagepb.Refusal_REASON_MOVED, nil,
+			"this group does not own partition %q", name)
 	}
+}
+
+// ConfirmRead returns a refusal unless the group has owned partition name ever since ResolveRead returned owned. A
+// read of the store in between is then valid.
+func (c *Catalog) ConfirmRead(name string, owned Ownership) error {
+	current, err := c.ResolveRead(name)
+	if err == nil && (current.StoreID != owned.StoreID || current.Epoch != owned.Epoch) {
+		return messagepb.NewUnavailable("partition %q moved during the read", name)
+	}
+	return err
 }
 
 // newRedirectRoute returns nil if record has no redirect.
@@ -77,7 +91,8 @@ func newCutoverRefusal(name string, route *messagepb.Route) error {
 func (c *Catalog) checkVacant(name string, id uint64) error {
 	record := c.state.Partitions[name]
 	if id <= record.GetHighestId() {
-		return messagepb.NewInvalid("operation %d on partition %q has ended; the latest is %d", id, name, record.GetHighestId())
+		return messagepb.NewInvalid("operation %d on partition %q has ended; the latest is %d",
+			id, name, record.GetHighestId())
 	}
 	if store := c.state.Stores[id]; store != nil {
 		return messagepb.NewInvalid("store %d already holds partition %q", id, store.Partition)

@@ -5,7 +5,6 @@ package grpcpeer
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,19 +29,11 @@ type unimplementedMethods struct {
 	clustergrpc.UnimplementedPeerServer
 }
 
-// Register adds server, which is or embeds a Server, to registrar. Its refusals reach their callers as refusals.
-func Register(registrar grpc.ServiceRegistrar, server clustergrpc.PeerServer) {
-	service := clustergrpc.Peer_ServiceDesc
-	service.Methods = slices.Clone(service.Methods)
-	for position, method := range service.Methods {
-		service.Methods[position].Handler = func(
-			server any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor,
-		) (any, error) {
-			response, err := method.Handler(server, ctx, decode, interceptor)
-			return response, bulkmoverpb.ConvertToStatus(err)
-		}
-	}
-	registrar.RegisterService(&service, server)
+// ConvertRefusal is an interceptor that a gRPC server with a Server needs. Without it, a caller takes a refusal for
+// an unknown outcome, and a rejected move is never aborted.
+func ConvertRefusal(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	response, err := handler(ctx, request)
+	return response, bulkmoverpb.ConvertToStatus(err)
 }
 
 // Export implements clustergrpc.PeerServer.

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/tap"
 
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/sharedport"
 	"github.com/porchester-graph/bulkmover/move"
@@ -107,11 +108,12 @@ func Open(config Config) (*Member, error) {
 func (m *Member) Run(ctx context.Context, listener net.Listener) error {
 	own := clusterpb.NewTarget(m.config.ClusterID, m.config.Address)
 	server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.UnaryInterceptor(grpcpeer.ConvertRefusal),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 			return ctx, grpcpeer.CheckTarget(ctx, own)
 		}))
-	grpcpeer.Register(server, peerServer{grpcpeer.Server{PeerService: m.GetPeerService()}, m})
+	clustergrpc.RegisterPeerServer(server, peerServer{grpcpeer.Server{PeerService: m.GetPeerService()}, m})
 	unmarkedListener, peerListener, bulkListener := sharedport.SplitListener(listener)
 
 	var workers sync.WaitGroup

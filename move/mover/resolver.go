@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
@@ -19,10 +20,6 @@ const (
 // move that is not prepared, whose copy is incomplete, and that the source's leader has no record of, as after a
 // rebuild of that group.
 type Resolver struct {
-	// MayBeComplete is set before a Step unless the copy is known to lack a key range. After a rebuild of the
-	// source, a complete copy is the partition's only one.
-	MayBeComplete bool
-
 	calls     *transfer.Calls
 	address   clusterpb.PeerAddress
 	partition string
@@ -31,17 +28,24 @@ type Resolver struct {
 	// callIDs holds the latest call to each source address.
 	callIDs  map[clusterpb.PeerAddress]uint64
 	polledAt time.Time
+	// isIncomplete is true if the copy is known to lack a key range. After a rebuild of the source, a complete copy
+	// is the partition's only one.
+	isIncomplete bool
 	// outcome is the command that ends the move; nil until a source replica's answer determines it.
 	outcome *clusterpb.Command
 }
 
 // NewResolver returns a resolver for move moveID that proposes to the local node at address.
 func NewResolver(calls *transfer.Calls, address clusterpb.PeerAddress, partition string, moveID uint64) *Resolver {
-	return &Resolver{calls: calls, address: address, partition: partition, moveID: moveID, proposer: proposer{calls: calls}, callIDs: map[clusterpb.PeerAddress]uint64{}}
+	return &Resolver{calls: calls, address: address, partition: partition, moveID: moveID, proposer: proposer{
+		calls: calls,
+	}, callIDs: map[clusterpb.PeerAddress]uint64{}}
 }
 
-// Step takes the local catalog's record of the partition. It returns true once the move has ended.
-func (r *Resolver) Step(record *clusterpb.PartitionRecord) (isDone bool) {
+// Step takes the local catalog's record of the partition, and the state of its copy, or nil if that is not usable.
+// It returns true once the move has ended.
+func (r *Resolver) Step(record *clusterpb.PartitionRecord, state *clusterpb.StoreState) (isDone bool) {
+	r.isIncomplete = state.GetAppliedIndex() > 0 && state.Repair == nil && !keyrange.IsFull(state.Coverage)
 	if record.GetState() != catalog.Incoming || record.Incoming.Id != r.moveID {
 		return true
 	}
@@ -61,15 +65,19 @@ func (r *Resolver) Step(record *clusterpb.PartitionRecord) (isDone bool) {
 			continue
 		}
 		request := &clusterpb.GetOutgoingMoveRequest{MoveId: r.moveID, RequireLeader: !isPrepared}
-		r.callIDs[address] = transfer.StartCall(r.calls, address, request, resolveTimeout, func(response *clusterpb.GetOutgoingMoveResponse, err error) {
-			if response.GetMove().GetDecision() != catalog.Undecided {
-				r.outcome = newDecisionCommand(response.Move)
-			} else if err == nil && request.RequireLeader && response.Move == nil && r.outcome == nil && !r.MayBeComplete {
-				// The catalog rejects this command if the move has been prepared since.
-				discard := &clusterpb.DiscardIncoming{MoveId: r.moveID, Partition: r.partition, Failure: "the source has no record of the move"}
-				r.outcome = &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}}
-			}
-		})
+		r.callIDs[address] = transfer.StartCall(r.calls, address, request, resolveTimeout,
+			func(response *clusterpb.GetOutgoingMoveResponse, err error) {
+				if response.GetMove().GetDecision() != catalog.Undecided {
+					r.outcome = newDecisionCommand(response.Move)
+				} else if err == nil && request.RequireLeader && response.Move == nil &&
+					r.outcome == nil && r.isIncomplete {
+					// The catalog rejects this command if the move has been prepared since.
+					discard := &clusterpb.DiscardIncoming{
+						MoveId: r.moveID, Partition: r.partition, Failure: "the source has no record of the move",
+					}
+					r.outcome = &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}}
+				}
+			})
 	}
 	return false
 }

@@ -2,11 +2,11 @@
 // transfer that a move uses.
 //
 // Only the missing ranges and the changed keys travel. The checkpoint is in the store, so an
-// interrupted repair resumes. A Repair is a pure state machine; Run drives it.
+// interrupted repair resumes. A Repair is a pure state machine, which transfer.Run drives. Its executor must also
+// perform ApplyRepairRequest calls.
 package repair
 
 import (
-	"context"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,7 +21,9 @@ const (
 	watchInterval = 100 * time.Millisecond
 	// changesInterval keeps a long repair within reach of its peers' change indexes.
 	changesInterval = 5 * time.Second
-	applyBackoff    = 250 * time.Millisecond
+	// StallTimeout ends a repair that receives no bytes, so that its host can run another. It resumes later.
+	StallTimeout = 30 * time.Second
+	applyBackoff = 250 * time.Millisecond
 )
 
 // Config identifies the copy to repair.
@@ -56,9 +58,10 @@ type Repair struct {
 	// contains the coverage of every older state.
 	peerState *clusterpb.StoreState
 	// finishState is the snapshot of the change batch that was applied last; nil if chunks followed.
-	finishState   *clusterpb.StoreState
-	lastChangesAt time.Time
-	isFinished    bool
+	finishState              *clusterpb.StoreState
+	startedAt, lastChangesAt time.Time
+	// IsFinished is true once the copy has adopted a peer's snapshot.
+	IsFinished bool
 }
 
 // New returns a repair that has not started.
@@ -66,19 +69,12 @@ func New(calls *transfer.Calls, config Config) *Repair {
 	peers := transfer.NewWatcher(calls, "", config.StoreID)
 	peers.Interval = watchInterval
 	return &Repair{
-		calls: calls, config: config, peers: peers, lastChangesAt: calls.Now,
+		calls: calls, config: config, peers: peers, startedAt: calls.Now, lastChangesAt: calls.Now,
 		session: transfer.NewSession(calls, transfer.SessionConfig{
-			ExporterStoreID: config.StoreID, ReceiverStoreID: config.StoreID, Priority: clusterpb.Priority_PRIORITY_REPAIR,
+			ExporterStoreID: config.StoreID, ReceiverStoreID: config.StoreID,
+			Priority: clusterpb.Priority_PRIORITY_REPAIR,
 		}),
 	}
-}
-
-// Run drives a repair until the copy is usable or ctx ends. execute must also perform
-// ApplyRepairRequest calls, which return an Empty.
-func Run(ctx context.Context, config Config, execute transfer.Executor, getLocal func() Local) error {
-	calls := transfer.NewCalls(time.Now())
-	repair := New(calls, config)
-	return transfer.Run(ctx, calls, execute, func() bool { return repair.Step(getLocal()) })
 }
 
 // getPosition returns the checkpoint of a copy. One that is not under repair yet is exact at its
@@ -97,10 +93,11 @@ func getPosition(local Local) transfer.Position {
 	}
 }
 
-// Step reacts to the results delivered since the previous Step. It returns true once the copy has
-// adopted a peer's snapshot.
+// Step reacts to the results delivered since the previous Step. It returns true once the repair has
+// finished or stalled.
 func (r *Repair) Step(local Local) (isDone bool) {
-	if r.isFinished {
+	if r.IsFinished || min(r.calls.Now.Sub(r.startedAt),
+		r.calls.Now.Sub(r.calls.GetLatestProgressTime())) > StallTimeout {
 		return true
 	}
 	r.peers.Step(local.Peers.ListAddresses())
@@ -116,15 +113,18 @@ func (r *Repair) Step(local Local) (isDone bool) {
 	case r.calls.Now.Before(r.applyRetryAt):
 	case isApplying && len(r.session.Items) == 0:
 	case !isApplying && r.canFinish(local):
-		r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Finish{Finish: r.finishState}}, func(err error) {
-			r.isFinished, r.finishState = err == nil, nil
-		})
+		r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Finish{Finish: r.finishState}},
+			func(err error) {
+				r.IsFinished, r.finishState = err == nil, nil
+			})
 	case len(exporters) == 0:
 	case r.needsRestart(local, exporters):
 		// The old copy is deleted only now that a peer is known to have a usable one.
 		r.session.AbandonAll()
 		if !isApplying {
-			r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_RestartIndex{RestartIndex: r.peerState.AppliedIndex}}, func(error) {
+			r.startApply(&clusterpb.ApplyRepairRequest{
+				Kind: &clusterpb.ApplyRepairRequest_RestartIndex{RestartIndex: r.peerState.AppliedIndex},
+			}, func(error) {
 				r.session = transfer.NewSession(r.calls, r.session.GetConfig())
 			})
 		}
@@ -176,7 +176,8 @@ func (r *Repair) needsRestart(local Local, exporters []clusterpb.PeerAddress) bo
 
 func (r *Repair) canFinish(local Local) bool {
 	checkpoint, peer := local.State.GetRepair(), r.finishState
-	return peer != nil && checkpoint != nil && storemachine.IsComparable(checkpoint) && checkpoint.ChangesThrough == peer.AppliedIndex &&
+	return peer != nil && checkpoint != nil && storemachine.IsComparable(checkpoint) &&
+		checkpoint.ChangesThrough == peer.AppliedIndex &&
 		keyrange.Contains(local.State.Coverage, peer.Coverage...)
 }
 
@@ -211,15 +212,16 @@ func (r *Repair) applyStagedItems() {
 		item.Phase = transfer.Applying
 		r.observePeerState(item.ExporterState)
 	}
-	r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Transfer{Transfer: combined}}, func(err error) {
-		r.finishState = nil
-		for _, item := range items {
-			item.Phase = transfer.Done
-			if err == nil && !item.IsChunk() {
-				r.finishState = item.ExporterState
+	r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Transfer{Transfer: combined}},
+		func(err error) {
+			r.finishState = nil
+			for _, item := range items {
+				item.Phase = transfer.Done
+				if err == nil && !item.IsChunk() {
+					r.finishState = item.ExporterState
+				}
 			}
-		}
-	})
+		})
 }
 
 func (r *Repair) isCovered(position transfer.Position) bool {
@@ -229,7 +231,8 @@ func (r *Repair) isCovered(position transfer.Position) bool {
 // isNearFloor reports whether a backlog has left the checkpoint in the older half of the peers' change index.
 // Changes then replace chunks, as in a catch-up: below the floor, the repair would start over.
 func (r *Repair) isNearFloor(position transfer.Position) bool {
-	return r.session.HasChangeBacklog() && position.ChangesThrough < (r.peerState.GetChangeIndexFloor()+r.peerState.GetAppliedIndex())/2
+	return r.session.HasChangeBacklog() &&
+		position.ChangesThrough < (r.peerState.GetChangeIndexFloor()+r.peerState.GetAppliedIndex())/2
 }
 
 // startItems requests the missing ranges, and the changes when they are due or nothing else is left.

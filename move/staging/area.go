@@ -65,11 +65,6 @@ func WithWriteQueue(queue WriteQueue) Option {
 	return func(a *Area) { a.runWrite = queue }
 }
 
-// WithClock replaces time.Now as the source of the times that Collect compares with its argument.
-func WithClock(getTime func() time.Time) Option {
-	return func(a *Area) { a.getTime = getTime }
-}
-
 // Area is the staging area of one node.
 type Area struct {
 	fs                 filesystem.FS

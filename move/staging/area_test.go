@@ -505,3 +505,8 @@ func openOn(fs vfs.FS, directory string, options ...Option) (*Area, error) {
 	}
 	return Open(durablefs.Adapt(fs), directory, options...)
 }
+
+// WithClock replaces time.Now as the source of the times that Collect compares with its argument.
+func WithClock(getTime func() time.Time) Option {
+	return func(a *Area) { a.getTime = getTime }
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
 
 const (
@@ -74,7 +75,7 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.ChainUnaryInterceptor(convertRefusal),
+		grpc.ChainUnaryInterceptor(grpcpeer.ConvertRefusal),
 		// Unlike an interceptor, this runs before any of the request is buffered.
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
 			if err := config.checkCaller(ctx, info.FullMethodName); err != nil {
@@ -83,12 +84,6 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 			return ctx, getConnection(ctx).admitCall(info.FullMethodName)
 		}),
 	}, options...)...)
-}
-
-// convertRefusal gives a refusal of package move its gRPC status.
-func convertRefusal(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	response, err := handler(ctx, request)
-	return response, bulkmoverpb.ConvertToStatus(err)
 }
 
 // NewClientServer is NewServer with the small receive window of clients. Register its services through a CallLimiter.

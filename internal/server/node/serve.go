@@ -36,7 +36,8 @@ func (n *node) newPeerServer(config transport.Config) *grpc.Server {
 }
 
 func (n *node) registerPeerServices(server *grpc.Server) {
-	grpcpeer.Register(server, peerServer{grpcpeer.Server{PeerService: n.replica.GetMoves().GetPeerService()}, n})
+	clustergrpc.RegisterPeerServer(server,
+		peerServer{grpcpeer.Server{PeerService: n.replica.GetMoves().GetPeerService()}, n})
 	if n.control != nil {
 		clustergrpc.RegisterProgressRecorderServer(server, control.RecorderServer{Service: n.control})
 	}

@@ -38,9 +38,6 @@ func (s *Store) GetChangeIndexLimit() uint64 {
 		s.engine.retainedChangeIndexBytes)
 }
 
-// GetRetainedChangeIndexLimit returns the change index limit that applies while a move is in progress.
-func (s *Store) GetRetainedChangeIndexLimit() uint64 { return s.engine.retainedChangeIndexBytes }
-
 // encodeChangeRecord overwrites buffer with the record of mutations. previousBytes is
 // ChangeIndexAddedBytes before the record, and addedBytes is its value afterwards.
 func encodeChangeRecord(

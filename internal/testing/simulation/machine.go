@@ -121,7 +121,7 @@ func (m *machine) startCall(requested transfer.Call) {
 	}
 }
 
-// superviseMachines models mover.Supervisor: a leader runs a mover for each unfinished move, and a
+// superviseMachines makes a leader run a mover for each unfinished move, and a
 // resolver for each incoming one.
 func (n *node) superviseMachines() {
 	if !n.isLeader() {
@@ -143,8 +143,10 @@ func (n *node) superviseMachines() {
 		if incoming := n.catalog.GetPartition(name).Incoming; n.resolvers[incoming.Id] == nil {
 			calls := transfer.NewCalls(n.getTime())
 			resolver := mover.NewResolver(calls, n.getPeerAddress(), name, incoming.Id)
-			n.resolvers[incoming.Id] = n.startMachine("resolver", calls,
-				func() bool { return resolver.Step(n.catalog.GetPartition(name)) })
+			n.resolvers[incoming.Id] = n.startMachine("resolver", calls, func() bool {
+				record := n.catalog.GetPartition(name)
+				return resolver.Step(record, n.copies[record.GetStoreId()].getState())
+			})
 		}
 	}
 }

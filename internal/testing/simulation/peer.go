@@ -179,7 +179,7 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 	})
 }
 
-// readPartition models replica.Replica.Read. It passes the store to read, or fails without a call.
+// readPartition is a linearizable read. It passes the store to read, or fails without a call.
 func (n *node) readPartition(name string, read func(*store)) {
 	n.waitForReadIndex(func(err error) {
 		if err != nil {
@@ -190,9 +190,7 @@ func (n *node) readPartition(name string, read func(*store)) {
 			return
 		}
 		n.readCopy(owned.StoreID, owned.LastIndex, func(proto.Message, error) {}, func(local *store) {
-			if after, err := n.catalog.ResolveRead(name); err == nil && after.StoreID == owned.StoreID &&
-				after.Epoch == owned.Epoch &&
-				!n.copies[owned.StoreID].machine.IsDisputed() {
+			if n.catalog.ConfirmRead(name, owned) == nil && !n.copies[owned.StoreID].machine.IsDisputed() {
 				read(local)
 			}
 		})

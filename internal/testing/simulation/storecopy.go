@@ -14,16 +14,14 @@ import (
 )
 
 const (
-	fetchRetryInterval = 100 * time.Millisecond
-	repairStallTimeout = 30 * time.Second
-	maxIngestDuration  = 10 * time.Millisecond
+	maxIngestDuration = 10 * time.Millisecond
 	// evictionProbability is the share of commands that a queue does not keep in memory.
 	evictionProbability = 0.02
 )
 
 var errFileDamaged = errors.New("a staged file is missing or corrupt")
 
-// storeCopy is the simulator's host of a storemachine.Machine, as storecopy.StoreReplica is the node's.
+// storeCopy is the simulator's host of a storemachine.Machine, as move.StoreReplica is the node's.
 type storeCopy struct {
 	node    *node
 	id      uint64
@@ -130,7 +128,7 @@ func (c *storeCopy) step() {
 		first := next.Entries[0]
 		if missing := c.findMissingFile(first.Command.GetIngest().GetTransfer()); missing != nil {
 			c.isUsable, c.repair, c.isWaitingForFile = true, nil, true
-			c.fetchFile(first.Index, missing, c.node.listPeers())
+			c.fetchFile(first, missing)
 			return
 		}
 	}
@@ -215,29 +213,45 @@ func (n *node) listPeers() (peers []*node) {
 	return peers
 }
 
-// fetchFile asks each of peers for file. If none has it and one has applied the command at index, it
-// drops the command so that a repair follows.
-func (c *storeCopy) fetchFile(index uint64, file *clusterpb.File, peers []*node) {
-	n := c.node
-	if len(peers) == 0 {
-		for _, peer := range n.listPeers() {
-			if n.canReach(peer) && peer.copies[c.id].hasApplied(index) {
-				n.countEvent("command dropped for a repair", n)
-				c.dropCommands(index)
-				break
-			}
-		}
-		n.runAfter(fetchRetryInterval, c.step)
-		return
+// getState returns nil unless the copy, which may be nil, is usable.
+func (c *storeCopy) getState() *clusterpb.StoreState {
+	if c == nil || !c.isUsable {
+		return nil
 	}
-	request := &clusterpb.StageFileRequest{StoreId: c.id, File: file, Holder: peers[0].getPeerAddress().Encode()}
-	n.stageFile(request, func() bool { return c.isRemoved }, func(err error) {
-		if err == nil {
-			n.counts["missing file obtained"]++
-			n.runAfter(0, c.step)
-		} else if !c.isRemoved {
-			c.fetchFile(index, file, peers[1:])
+	return c.store.state
+}
+
+func (n *node) getPeers() *clusterpb.GroupAddress {
+	peers := &clusterpb.GroupAddress{Id: n.group.id}
+	for _, peer := range n.listPeers() {
+		peers.Nodes = append(peers.Nodes, &bulkmoverpb.NodeAddress{Id: peer.id, Address: peer.address})
+	}
+	return peers
+}
+
+// fetchFile runs a repair.Fetch for a file of the Ingest in entry, and then continues with the next step.
+func (c *storeCopy) fetchFile(entry storemachine.Entry, file *clusterpb.File) {
+	n := c.node
+	fetch := &repair.Fetch{
+		Calls: transfer.NewCalls(n.getTime()), Config: repair.Config{Address: n.getPeerAddress(), StoreID: c.id},
+		Peers: n.getPeers().ListAddresses(), Index: entry.Index, Ingest: entry.Command.GetIngest(), File: file,
+	}
+	n.startMachine("fetch", fetch.Calls, func() bool {
+		if !c.isRemoved && !fetch.Step() {
+			return false
 		}
+		var delay time.Duration
+		switch {
+		case fetch.IsStaged:
+			n.counts["missing file obtained"]++
+		case fetch.NeedsRepair:
+			n.countEvent("command dropped for a repair", n)
+			c.dropCommands(entry.Index)
+		default:
+			delay = repair.FetchRetryInterval
+		}
+		n.runAfter(delay, c.step)
+		return true
 	})
 }
 
@@ -247,23 +261,14 @@ func (c *storeCopy) startRepair() {
 		n, c.id, c.store.state.AppliedIndex, c.machine.GetRequiredIndex())
 	c.isUsable, c.isWaitingForFile = false, false
 	c.machine.StartRepair()
-	peers := &clusterpb.GroupAddress{Id: n.group.id}
-	for _, peer := range n.listPeers() {
-		peers.Nodes = append(peers.Nodes, &bulkmoverpb.NodeAddress{Id: peer.id, Address: peer.address})
-	}
-	calls := transfer.NewCalls(n.getTime())
+	calls, peers := transfer.NewCalls(n.getTime()), n.getPeers()
 	running := repair.New(calls, repair.Config{Address: n.getPeerAddress(), StoreID: c.id})
-	receivedBytes, progressAt := n.receivedBytes, n.now
 	c.repair = n.startMachine("repair", calls, func() bool {
-		if n.receivedBytes != receivedBytes {
-			receivedBytes, progressAt = n.receivedBytes, n.now
-		}
 		local := repair.Local{Peers: peers, RequiredIndex: c.machine.GetRequiredIndex()}
 		if !c.isDamaged {
 			local.State = c.store.state
 		}
-		isDone := running.Step(local)
-		if isDone || n.now-progressAt > repairStallTimeout {
+		if running.Step(local) {
 			n.runAfter(0, c.step)
 			return true
 		}
