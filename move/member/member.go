@@ -27,6 +27,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/bulk"
 	"github.com/porchester-graph/bulkmover/move/filesystem"
 	"github.com/porchester-graph/bulkmover/move/grpcpeer"
+	"github.com/porchester-graph/bulkmover/move/mover"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
 	"github.com/porchester-graph/bulkmover/move/transfer"
@@ -56,6 +57,8 @@ type Config struct {
 	Logger *slog.Logger
 	// MemoryBytes bounds the files that are held in memory; 0 selects 512 MiB.
 	MemoryBytes int64
+	// Mover is as in move.Config.
+	Mover mover.Config
 }
 
 // Member is a move.Replica and its I/O. It is safe for concurrent use.
@@ -98,7 +101,7 @@ func Open(config Config) (*Member, error) {
 	m.CallPeer = grpcpeer.NewExecutor(m.getConnection)
 	m.Replica = move.New(move.Config{
 		Address: config.Address, Group: config.Group, Storage: config.Storage, CallPeer: m.CallPeer,
-		Bulk: m.bulk, Staging: area, Budget: m.Budget, Logger: config.Logger,
+		Bulk: m.bulk, Staging: area, Budget: m.Budget, Logger: config.Logger, Mover: config.Mover,
 	})
 	return m, nil
 }
