@@ -39,7 +39,7 @@ const (
 	Slow
 	// Degraded means that the handover should not wait for the other replica's cache to be warmed.
 	Degraded
-	// Stalled means that the other replica should take over at once, even during a freeze or against a request.
+	// Stalled means that the other replica should take over at once, even during a freeze.
 	Stalled
 )
 
@@ -140,6 +140,8 @@ type Judge struct {
 	leaderDelay, ownDelay int64
 	// roleDelay is 0 unless this replica leads.
 	roleDelay int64
+	// requestedDelay is nil, or the leader's report from when it was requested.
+	requestedDelay *clusterpb.DelayReport
 	// stalledAt has the latest sampleCount at which a node was a leader that stalled for one of leaderOnlyCauses.
 	stalledAt map[uint64]int
 }
@@ -156,6 +158,11 @@ func (j *Judge) Decide(view *View) (successorID uint64, verdict Verdict) {
 	}
 	j.updateRoleDelay(view)
 	leader := view.GetDelay(view.LeaderID)
+	if !view.IsRequested {
+		j.requestedDelay = nil
+	} else if j.requestedDelay == nil {
+		j.requestedDelay = leader
+	}
 	successorID = view.FindSuccessor(func(m Member) bool { return Compare(leader, m.Delay) == Stalled })
 	if successorID != 0 {
 		if j.stalledAt == nil {
@@ -166,13 +173,20 @@ func (j *Judge) Decide(view *View) (successorID uint64, verdict Verdict) {
 		}
 		return successorID, Stalled
 	}
-	if view.IsRequested || view.IsFrozen || j.sampleCount-j.leaderSince <= LongWindow {
+	if view.IsFrozen || j.sampleCount-j.leaderSince <= LongWindow {
 		return 0, Comparable
+	}
+	// A request accepts the delay that the leader had at that time, and so stands until that has degraded.
+	minVerdict := Slow
+	if view.IsRequested {
+		if minVerdict = Degraded; Compare(leader, j.requestedDelay) < Degraded {
+			return 0, Comparable
+		}
 	}
 	successorID = view.FindSuccessor(func(m Member) bool {
 		stalledAt, hasStalled := j.stalledAt[m.NodeID]
 		isExcluded := hasStalled && j.sampleCount-stalledAt < stalledExclusion
-		return m.IsCaughtUp && !isExcluded && Compare(leader, m.Delay) != Comparable
+		return m.IsCaughtUp && !isExcluded && Compare(leader, m.Delay) >= minVerdict
 	})
 	if successorID == 0 {
 		return 0, Comparable

@@ -120,7 +120,7 @@ func TestLeaderStays(t *testing.T) {
 	}
 }
 
-func TestRequestedOrFrozenLeaderIsReplacedOnlyIfItStalls(t *testing.T) {
+func TestRequestedOrFrozenLeaderStaysUnlessItIsFarSlower(t *testing.T) {
 	for _, isFrozen := range []bool{false, true} {
 		g := newModelGroup()
 		g.isRequested, g.isFrozen = !isFrozen, isFrozen
@@ -129,6 +129,21 @@ func TestRequestedOrFrozenLeaderIsReplacedOnlyIfItStalls(t *testing.T) {
 		g.run(time.Minute, newSteadySamples(DiskRead, 500, 0, 1))
 		g.requireOneHandover(t, 2, time.Second)
 	}
+}
+
+func TestRequestedLeaderIsReplacedOnlyIfItDegradesAfterTheRequest(t *testing.T) {
+	distant := newModelGroup()
+	distant.isFrozen = true
+	distant.run(time.Minute, newSteadySamples(Network, 40, 2, 3))
+	distant.isFrozen, distant.isRequested = false, true
+	distant.run(time.Minute, newSteadySamples(Network, 40, 2, 3))
+	distant.requireHandoverCount(t, 0)
+
+	degraded := newModelGroup()
+	degraded.isRequested = true
+	degraded.run(time.Minute, newSteadySamples(Network, 2, 2, 3))
+	degraded.run(time.Minute, newSteadySamples(Network, 40, 2, 3))
+	degraded.requireOneHandover(t, 2, time.Second)
 }
 
 // Whichever replica leads gets the delay, so one handover is needed to learn that, and no other can help.
