@@ -38,9 +38,9 @@ type copyState struct {
 	// incompleteUntil maps a node to the index of the newest command whose file it did not stage.
 	// Until it applies that index it does not count towards the majority for later files.
 	incompleteUntil map[uint64]uint64
-	// excludedUntil maps a straggler's address to the time when it gets files again.
-	excludedUntil map[clusterpb.PeerAddress]time.Time
-	stragglers    stragglerPolicy
+	// exclusions holds the stragglers, by address.
+	exclusions map[clusterpb.PeerAddress]exclusion
+	stragglers stragglerPolicy
 	// proposedAt holds the items in the Applying phase.
 	proposedAt map[*transfer.Item]time.Time
 
@@ -61,7 +61,8 @@ func (m *Mover) stepCopy() {
 	}
 	state := m.destination.state
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
-	if !hasChunksLeft && storemachine.IsComparable(state.Move) && !state.Summary.HasSameContent(state.Move.ExporterSummary) {
+	if !hasChunksLeft && storemachine.IsComparable(state.Move) &&
+		!state.Summary.HasSameContent(state.Move.ExporterSummary) {
 		m.recoverFromMismatch(state.Move.ExporterSummary, state.Summary)
 		return
 	}
@@ -97,7 +98,8 @@ func (m *Mover) stepWindow() bool {
 		return false
 	}
 	if m.copy.incompleteUntil == nil {
-		m.copy.incompleteUntil, m.copy.excludedUntil, m.copy.proposedAt = map[uint64]uint64{}, map[clusterpb.PeerAddress]time.Time{}, map[*transfer.Item]time.Time{}
+		m.copy.incompleteUntil, m.copy.proposedAt = map[uint64]uint64{}, map[*transfer.Item]time.Time{}
+		m.copy.exclusions = map[clusterpb.PeerAddress]exclusion{}
 	}
 	for _, item := range m.session.Items {
 		switch item.Phase {
@@ -109,7 +111,8 @@ func (m *Mover) stepWindow() bool {
 	}
 	position := transfer.Position{
 		ResultsEnd: state.Summary.GetResults().GetEnd(),
-		Coverage:   state.Coverage, ChangesThrough: state.Move.GetChangesThrough(), SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move),
+		Coverage:   state.Coverage, ChangesThrough: state.Move.GetChangesThrough(),
+		SnapshotBounds: storemachine.ListRequestBounds(state.Coverage, state.Move),
 	}
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
 	if !hasChunksLeft || m.isBacklogOverThreshold() {
@@ -130,8 +133,9 @@ func (m *Mover) stepWindow() bool {
 func (m *Mover) listReceivers() []clusterpb.PeerAddress {
 	var addresses []clusterpb.PeerAddress
 	for _, replica := range m.destination.watcher.Replicas {
-		if m.destination.getState(replica) != nil && m.destination.getLagBytes(replica) <= maxReceiverLagBytes &&
-			!m.calls.Now.Before(m.copy.excludedUntil[replica.Address]) {
+		excluded := m.copy.exclusions[replica.Address]
+		if m.destination.hasApplied(replica, excluded.index) && !m.calls.Now.Before(excluded.endsAt) &&
+			m.destination.getLagBytes(replica) <= maxReceiverLagBytes {
 			addresses = append(addresses, replica.Address)
 		}
 	}
@@ -144,7 +148,8 @@ func (m *Mover) hasEveryProposedFile(replica *transfer.WatchedReplica) bool {
 		return false
 	}
 	return !slices.ContainsFunc(m.session.Items, func(item *transfer.Item) bool {
-		return item.Phase == transfer.Applying && !item.IsHeldBy(replica.Address) && !m.destination.hasApplied(replica, item.Index)
+		return item.Phase == transfer.Applying && !item.IsHeldBy(replica.Address) &&
+			!m.destination.hasApplied(replica, item.Index)
 	})
 }
 
@@ -152,8 +157,11 @@ func (m *Mover) abandonIfUnusable(item *transfer.Item) {
 	if len(m.session.ListDownloaders(item)) > 0 {
 		return
 	}
-	isHeld := m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return item.IsHeldBy(replica.Address) })
-	if !isHeld || m.calls.Now.Sub(item.ExportedAt) > stagedItemTimeout && m.destination.proposer.isIdle() && !m.isProposable(item) {
+	isHeld := m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool {
+		return item.IsHeldBy(replica.Address)
+	})
+	if !isHeld || m.calls.Now.Sub(item.ExportedAt) > stagedItemTimeout && m.destination.proposer.isIdle() &&
+		!m.isProposable(item) {
 		m.session.Abandon(item)
 	}
 }
@@ -161,7 +169,8 @@ func (m *Mover) abandonIfUnusable(item *transfer.Item) {
 // isProposable reports whether one majority of replicas each hold the items and all earlier files.
 func (m *Mover) isProposable(items ...*transfer.Item) bool {
 	return m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool {
-		return m.hasEveryProposedFile(replica) && !slices.ContainsFunc(items, func(item *transfer.Item) bool { return !item.IsHeldBy(replica.Address) })
+		return m.hasEveryProposedFile(replica) &&
+			!slices.ContainsFunc(items, func(item *transfer.Item) bool { return !item.IsHeldBy(replica.Address) })
 	})
 }
 
@@ -171,38 +180,43 @@ func (m *Mover) proposeStagedItems() {
 		return
 	}
 	ingest := &clusterpb.Ingest{
-		MoveId: m.move.Spec.Id, Partition: m.move.Spec.Partition, StoreId: m.session.GetConfig().ReceiverStoreID, Transfer: &clusterpb.Transfer{},
+		MoveId: m.move.Spec.Id, Partition: m.move.Spec.Partition, StoreId: m.session.GetConfig().ReceiverStoreID,
+		Transfer: &clusterpb.Transfer{},
 	}
 	var items []*transfer.Item
 	if item := m.session.GetNextChanges(); item != nil && item.Phase == transfer.Staging &&
 		m.isProposable(item) && !m.isAheadOfRateLimit(item) {
 		items, ingest.Transfer = append(items, item), item.Transfer
 		item.Transfer.Changes.MoveId = m.move.Spec.Id
-		ingest.PrepareAttempt, ingest.MinBytesPerSecond = m.cutover.getAttemptPreparedBy(item.Transfer.Changes), item.MinBytesPerSecond
+		ingest.PrepareAttempt, ingest.MinBytesPerSecond =
+			m.cutover.getAttemptPreparedBy(item.Transfer.Changes), item.MinBytesPerSecond
 	} else {
 		for _, item := range m.session.Items {
 			if proto.Size(ingest) >= maxIngestBytes {
 				break
 			}
-			if item.IsChunk() && item.Phase == transfer.Staging && m.isProposable(append(slices.Clone(items), item)...) {
-				items, ingest.Transfer.Chunks = append(items, item), append(ingest.Transfer.Chunks, item.Transfer.Chunks...)
+			if item.IsChunk() && item.Phase == transfer.Staging &&
+				m.isProposable(append(slices.Clone(items), item)...) {
+				items, ingest.Transfer.Chunks =
+					append(items, item), append(ingest.Transfer.Chunks, item.Transfer.Chunks...)
 			}
 		}
 	}
 	if len(items) == 0 {
 		return
 	}
-	isSent := m.proposeAtDestination(&clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}, func(response *clusterpb.ProposeResponse, err error) {
-		for _, item := range items {
-			if item.Index = response.GetIndex(); err != nil {
-				item.Phase = transfer.Staging
-				delete(m.copy.proposedAt, item)
+	isSent := m.proposeAtDestination(&clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}},
+		func(response *clusterpb.ProposeResponse, err error) {
+			for _, item := range items {
+				if item.Index = response.GetIndex(); err != nil {
+					item.Phase = transfer.Staging
+					delete(m.copy.proposedAt, item)
+				}
 			}
-		}
-		if err == nil {
-			m.cutover.recordPrepare(ingest, response.Index)
-		}
-	})
+			if err == nil {
+				m.cutover.recordPrepare(ingest, response.Index)
+			}
+		})
 	if isSent {
 		for _, item := range items {
 			item.Phase, m.copy.proposedAt[item] = transfer.Applying, m.calls.Now
@@ -216,16 +230,18 @@ func (m *Mover) finishIfApplied(item *transfer.Item) {
 		return
 	}
 	if downloaders := m.session.ListDownloaders(item); len(downloaders) > 0 {
-		if proposedAt := m.copy.proposedAt[item]; m.calls.Now.Sub(proposedAt) > m.copy.stragglers.getTimeout(proposedAt.Sub(item.ExportedAt)) {
-			for _, address := range downloaders {
-				if m.copy.stragglers.isStrict || m.session.IsSlowReceiver(address) {
-					m.copy.excludedUntil[address] = m.calls.Now.Add(exclusionTime)
-				}
+		proposedAt := m.copy.proposedAt[item]
+		lateness, majorityDuration := m.calls.Now.Sub(proposedAt), proposedAt.Sub(item.ExportedAt)
+		for _, address := range downloaders {
+			if m.copy.stragglers.isStraggler(lateness, majorityDuration, m.session.GetReceiverSlowness(address)) {
+				m.copy.exclusions[address] = exclusion{m.calls.Now.Add(exclusionTime), m.destination.state.AppliedIndex}
 			}
 		}
 		return
 	}
-	if !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return m.destination.hasApplied(replica, item.Index) }) {
+	if !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool {
+		return m.destination.hasApplied(replica, item.Index)
+	}) {
 		return
 	}
 	for _, replica := range m.destination.watcher.Replicas {
@@ -246,7 +262,9 @@ func (m *Mover) findCopyWaitReason() string {
 		return fmt.Sprintf("node %d: disk space", replica.NodeID)
 	}
 	receivers := m.listReceivers()
-	if !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return slices.Contains(receivers, replica.Address) }) {
+	if !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool {
+		return slices.Contains(receivers, replica.Address)
+	}) {
 		return fmt.Sprintf("waiting for a current majority of group %d", m.move.Spec.Destination.Id)
 	}
 	return ""
@@ -264,7 +282,8 @@ func (m *Mover) findLowDisk() *transfer.WatchedReplica {
 // pauseForRepair returns a reason if chunks should pause so that a replica's repair can end.
 func (m *Mover) pauseForRepair() string {
 	for _, replica := range m.destination.listLiveMembers() {
-		if replica.Report.State != nil || replica.Report.CopiedBytes == 0 || m.destination.getLagBytes(replica) > maxReceiverLagBytes {
+		if replica.Report.State != nil || replica.Report.CopiedBytes == 0 ||
+			m.destination.getLagBytes(replica) > maxReceiverLagBytes {
 			continue
 		}
 		if m.calls.Now.Sub(m.copy.repairPauseStartAt) > repairPausePeriod {
@@ -289,7 +308,8 @@ func (m *Mover) startChanges(interval time.Duration) {
 			interval = max(interval, overlapChangesInterval)
 		}
 		isStaged := func(item *transfer.Item) bool { return len(item.Transfer.ListStagedFiles()) > 0 }
-		if m.calls.Now.Sub(m.copy.lastChangesAt) < interval || len(batches) > 0 && !slices.ContainsFunc(batches, isStaged) {
+		if m.calls.Now.Sub(m.copy.lastChangesAt) < interval ||
+			len(batches) > 0 && !slices.ContainsFunc(batches, isStaged) {
 			return
 		}
 	}

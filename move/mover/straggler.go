@@ -3,17 +3,26 @@ package mover
 import "time"
 
 const (
-	// A slow replica is left behind when its download takes stragglerFactor times as long as the
-	// majority's, and at least stragglerTimeout longer.
-	stragglerFactor  = 3
-	stragglerTimeout = 6 * time.Second
-	// exclusionTime is how long it then gets no files.
+	// A slow replica is left behind when its download takes stragglerFactor times as long as the majority's, and at
+	// least a timeout longer. That is stragglerTimeout for a replica that is minSlowness times as slow, and falls to
+	// minStragglerTimeout for a slower one. One that is less slow sets the rate, and so is always a window behind.
+	stragglerFactor                       = 3
+	minSlowness                           = 2
+	stragglerTimeout, minStragglerTimeout = 6 * time.Second, 2 * time.Second
+	// exclusionTime is the least time for which it then gets no files.
 	exclusionTime = 3 * time.Second
 	// A replica within those limits can still be slower than the partition's writes. These replace them
 	// once the catch-up has not gained on its backlog for stallTimeout.
 	strictStragglerFactor  = 2
 	strictStragglerTimeout = 250 * time.Millisecond
 )
+
+// exclusion keeps new files from a straggler until endsAt, and until it has applied index, which the others had at that
+// time. One that makes no progress would otherwise block the window after each exclusionTime.
+type exclusion struct {
+	endsAt time.Time
+	index  uint64
+}
 
 // stragglerPolicy decides how long the window waits for the slowest replica.
 type stragglerPolicy struct {
@@ -31,10 +40,13 @@ func (p *stragglerPolicy) recordLag(now time.Time, hasBacklog bool, lag uint64) 
 	p.isStrict = p.isStrict || now.Sub(p.lowestLagAt) > stallTimeout
 }
 
-// getTimeout returns how long a download may outlast that of the majority.
-func (p *stragglerPolicy) getTimeout(majorityDuration time.Duration) time.Duration {
+// isStraggler reports whether to leave a replica behind whose download has outlasted that of the majority by lateness.
+// The majority downloads slowness times as fast.
+func (p *stragglerPolicy) isStraggler(lateness, majorityDuration time.Duration, slowness float64) bool {
 	if p.isStrict {
-		return max(strictStragglerTimeout, (strictStragglerFactor-1)*majorityDuration)
+		return lateness > max(strictStragglerTimeout, (strictStragglerFactor-1)*majorityDuration)
 	}
-	return max(stragglerTimeout, (stragglerFactor-1)*majorityDuration)
+	return slowness > minSlowness && lateness > max(
+		time.Duration(float64(stragglerTimeout)/(slowness-1)), minStragglerTimeout,
+		(stragglerFactor-1)*majorityDuration)
 }

@@ -20,7 +20,8 @@ const (
 	repairWindowChunks = WindowChunks / 2
 
 	// While one download is slow, its receiver can apply none of the later chunks. A session therefore starts at most
-	// maxChunksAfterOldest chunks after the oldest one in its window.
+	// maxChunksAfterOldest chunks after the oldest delivered one in its window. One that is not
+	// delivered is not proposed either, and delays no other.
 	maxChunksAfterOldest = 3 * WindowChunks / 2
 
 	inlineChunkBytes = 1 << 20
@@ -61,7 +62,7 @@ type Item struct {
 
 	// keyRange is nil for a change batch.
 	keyRange *clusterpb.KeyRange
-	// chunkNumber counts the session's chunks before this item.
+	// chunkNumber counts the session's chunks before this item. At its delivery it is at most a window behind.
 	chunkNumber int
 	// minIndex is a lower bound on the item's snapshot index.
 	minIndex uint64
@@ -69,8 +70,8 @@ type Item struct {
 	changes      *clusterpb.ExportRequest_Changes
 	exporter     clusterpb.PeerAddress
 	exportCallID uint64
-	// exportedBytes is the progress of the export that its exporter's speed includes.
-	exportedBytes   uint64
+	// isDelivered is true once the item's duration has been measured; see recordDelivery.
+	isDelivered     bool
 	hasHadRateLimit bool
 	// heldFile is the file that the exporter holds for this item, until it is released.
 	heldFile *clusterpb.File
@@ -79,6 +80,8 @@ type Item struct {
 
 // IsChunk reports whether the item is a chunk.
 func (i *Item) IsChunk() bool { return i.keyRange != nil }
+
+func (i *Item) isPending() bool { return !i.isDelivered && i.Phase != Done }
 
 // SessionConfig names the two ends of a transfer.
 type SessionConfig struct {
@@ -119,27 +122,27 @@ type Session struct {
 	LastError error
 	// ReceivingLeader, if set, is the receiver that forwards no file. While it is unset, none does.
 	ReceivingLeader clusterpb.PeerAddress
-	// SparedExporter, if set, exports no chunk while two other exporters are usable. It exports no
-	// change batch that is likely to be a staged file while another exporter is usable and not demoted.
+	// SparedExporter, if set, exports no chunk while two other exporters are usable and not slow. It exports
+	// no change batch that is likely to be a staged file while another exporter is usable and fast.
 	SparedExporter clusterpb.PeerAddress
 
 	position Position
 	// exporters and receivers are the addresses that the owner considers usable now.
-	exporters, receivers         []clusterpb.PeerAddress
-	exporterRetryAt              map[clusterpb.PeerAddress]time.Time
-	exportSpeeds, downloadSpeeds speeds
-	rateUpdates                  map[clusterpb.PeerAddress]rateUpdate
-	startedChunkCount            int
+	exporters, receivers []clusterpb.PeerAddress
+	exporterRetryAt      map[clusterpb.PeerAddress]time.Time
+	downloadSpeeds       speeds
+	rateUpdates          map[clusterpb.PeerAddress]rateUpdate
+	startedChunkCount    int
 	// steppedAt is the time of the latest Step.
-	steppedAt time.Time
-	// demotions holds the exporters whose latest change batch was slow.
-	demotions map[clusterpb.PeerAddress]demotion
+	steppedAt  time.Time
+	deliveries map[deliveryKey]delivery
 	// belowFloor holds the exporters whose change index did not reach back to the checkpoint, since
 	// the last one that did.
 	belowFloor map[clusterpb.PeerAddress]bool
 	// latestIndex is the newest exporter snapshot seen. Every new item is at least that new.
 	latestIndex uint64
-	// hasChangeBacklog is true if the latest change batch ended at its size limit, and hasStagedChanges if it had a staged file.
+	// hasChangeBacklog is true if the latest change batch ended at its size limit, and hasStagedChanges if it had a
+	// staged file.
 	hasChangeBacklog, hasStagedChanges bool
 	plan                               plan
 }
@@ -148,8 +151,9 @@ type Session struct {
 func NewSession(calls *Calls, config SessionConfig) *Session {
 	return &Session{
 		calls: calls, config: config, steppedAt: calls.Now,
-		exportSpeeds: speeds{}, downloadSpeeds: speeds{}, rateUpdates: map[clusterpb.PeerAddress]rateUpdate{},
-		exporterRetryAt: map[clusterpb.PeerAddress]time.Time{}, demotions: map[clusterpb.PeerAddress]demotion{}, belowFloor: map[clusterpb.PeerAddress]bool{},
+		downloadSpeeds: speeds{}, rateUpdates: map[clusterpb.PeerAddress]rateUpdate{},
+		exporterRetryAt: map[clusterpb.PeerAddress]time.Time{}, deliveries: map[deliveryKey]delivery{},
+		belowFloor: map[clusterpb.PeerAddress]bool{},
 	}
 }
 
@@ -159,18 +163,16 @@ func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerA
 	s.position, s.exporters, s.receivers = position, exporters, receivers
 	s.latestIndex = max(s.latestIndex, position.MinIndex, position.ChangesThrough)
 	s.abandonUnreachableChanges()
-	s.measureExporters(s.calls.Now.Sub(s.steppedAt))
 	s.measureReceivers(s.calls.Now.Sub(s.steppedAt))
 	s.steppedAt = s.calls.Now
 	for _, item := range s.Items {
-		s.recordExportedBytes(item, s.calls.GetProgress(item.exportCallID))
 		s.calls.FailIfStalled(item.exportCallID, stalledCallTimeout)
-		hasExporter := slices.Contains(exporters, item.exporter)
-		if item.Phase == Exporting && (!hasExporter || item.IsChunk() && s.isSlowExporter(item.exporter)) {
+		hasExporter, isLate := slices.Contains(exporters, item.exporter), s.isLate(item)
+		if item.Phase == Exporting && !hasExporter || isLate && item.isPending() {
 			s.Abandon(item)
 		}
 		for _, stage := range item.stages {
-			if !hasExporter || !slices.Contains(receivers, stage.address) {
+			if !hasExporter || isLate || !slices.Contains(receivers, stage.address) {
 				s.calls.Cancel(stage.callID)
 			}
 			s.downloadSpeeds.recordProgress(stage.address, &stage.countedBytes, s.calls.GetProgress(stage.callID))
@@ -186,6 +188,7 @@ func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerA
 
 // Abandon ends item. Whatever of it the receiver does not apply is exported again.
 func (s *Session) Abandon(item *Item) {
+	s.recordAbandonment(item)
 	s.calls.Cancel(item.exportCallID)
 	for _, stage := range item.stages {
 		s.calls.Cancel(stage.callID)
@@ -204,7 +207,8 @@ func (s *Session) AbandonAll() {
 
 func (s *Session) releaseFile(item *Item) {
 	if item.heldFile != nil {
-		StartCall(s.calls, item.exporter, &clusterpb.ReleaseExportRequest{File: item.heldFile}, shortTimeout, func(*messagepb.Empty, error) {})
+		StartCall(s.calls, item.exporter, &clusterpb.ReleaseExportRequest{File: item.heldFile}, shortTimeout,
+			func(*messagepb.Empty, error) {})
 		item.heldFile = nil
 	}
 }
@@ -243,21 +247,23 @@ func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Ite
 	item.minIndex, item.StartedAt = s.latestIndex, s.calls.Now
 	request.StoreId, request.MinIndex, request.Priority = s.config.ExporterStoreID, item.minIndex, item.Priority
 	request.MinBytesPerSecond = item.MinBytesPerSecond
-	item.exportCallID = StartCall(s.calls, item.exporter, request, 0, func(response *clusterpb.ExportResponse, err error) {
-		if !item.IsChunk() {
-			s.updateDemotion(item)
-		}
-		switch {
-		case err != nil:
-			s.recordFailure(item.exporter, err)
-			item.Phase = Done
-		case response.Transfer == nil:
-			s.belowFloor[item.exporter] = true
-			item.Phase = Done
-		default:
-			s.acceptExport(item, response)
-		}
-	})
+	item.exportCallID = StartCall(s.calls, item.exporter, request, 0,
+		func(response *clusterpb.ExportResponse, err error) {
+			isStaged := len(response.GetTransfer().ListStagedFiles()) > 0
+			if !item.IsChunk() && (!isStaged || item.exporter != s.SparedExporter) || err == nil && !isStaged {
+				s.recordDelivery(item)
+			}
+			switch {
+			case err != nil:
+				s.recordFailure(item.exporter, err)
+				item.Phase = Done
+			case response.Transfer == nil:
+				s.belowFloor[item.exporter] = true
+				item.Phase = Done
+			default:
+				s.acceptExport(item, response)
+			}
+		})
 	s.Items = append(s.Items, item)
 	return item
 }
@@ -269,11 +275,11 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 	s.latestIndex = max(s.latestIndex, item.minIndex)
 	if item.IsChunk() {
 		item.keyRange = item.Transfer.Chunks[0].Range
-		s.recordExportedBytes(item, item.GetLogicalBytes())
 	} else {
 		clear(s.belowFloor)
 		s.hasStagedChanges = len(item.Transfer.ListStagedFiles()) > 0
-		s.hasChangeBacklog = item.Transfer.Changes.Through < min(cmp.Or(item.changes.MaxThrough, item.minIndex), item.minIndex)
+		s.hasChangeBacklog = item.Transfer.Changes.Through < min(cmp.Or(item.changes.MaxThrough, item.minIndex),
+			item.minIndex)
 	}
 	for _, file := range item.Transfer.ListStagedFiles() {
 		s.startStaging(item, file)
@@ -288,9 +294,9 @@ func (s *Session) isWindowFull() bool {
 	if s.config.Priority == clusterpb.Priority_PRIORITY_REPAIR {
 		maxChunkCount = repairWindowChunks
 	}
-	oldest := slices.IndexFunc(s.Items, (*Item).IsChunk)
-	return s.CountChunks() >= maxChunkCount ||
-		oldest >= 0 && s.startedChunkCount-s.Items[oldest].chunkNumber > maxChunksAfterOldest
+	return s.CountChunks() >= maxChunkCount || slices.ContainsFunc(s.Items, func(item *Item) bool {
+		return item.IsChunk() && item.isDelivered && s.startedChunkCount-item.chunkNumber > maxChunksAfterOldest
+	})
 }
 
 // CountChunks returns the number of chunks in the window.

@@ -1,9 +1,7 @@
 package transfer
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -12,22 +10,6 @@ import (
 // WindowChangeBatches is the most change batches that a session has between export and apply. Each
 // starts where the previous one ends, so their exports are serial and the later phases overlap.
 const WindowChangeBatches = 4
-
-// An exporter that is behind its log, overloaded or paced delays every later batch. After a batch that took
-// slowChangesTimeout it is demoted for demotionFactor times that batch's duration, up to maxDemotion.
-const (
-	slowChangesTimeout = 250 * time.Millisecond
-	demotionFactor     = 20
-	maxDemotion        = 30 * time.Second
-	// Pacing alone can demote every other exporter, so a spared one counts as at least this slow. Without a
-	// backlog the duration is shorter, because a longer export rules out a cutover.
-	sparedExportDuration, sparedBacklogExportDuration = 500 * time.Millisecond, time.Second
-)
-
-type demotion struct {
-	exportDuration time.Duration
-	endsAt         time.Time
-}
 
 // A transfer never ends while pacing holds it below the store's write rate, although the receiver takes those writes
 // unpaced afterwards. A catch-up therefore asks for minCatchUpFactor times that rate. See journal/catch-up.md.
@@ -75,43 +57,6 @@ func (s *Session) abandonUnreachableChanges() (changesThrough uint64) {
 		}
 	}
 	return changesThrough
-}
-
-func (s *Session) updateDemotion(item *Item) {
-	delete(s.demotions, item.exporter)
-	if duration := s.calls.Now.Sub(item.StartedAt); duration > slowChangesTimeout {
-		s.demotions[item.exporter] = demotion{duration, s.calls.Now.Add(min(demotionFactor*duration, maxDemotion))}
-	}
-}
-
-// selectChangesExporter returns the idlest exporter that is not demoted, or the fastest if all are. A cutover
-// takes the first usable one instead, unless that is spared.
-func (s *Session) selectChangesExporter(priority clusterpb.Priority) clusterpb.PeerAddress {
-	usable := slices.DeleteFunc(slices.Clone(s.exporters), func(address clusterpb.PeerAddress) bool { return s.belowFloor[address] || s.isInBackoff(address) })
-	if len(usable) == 0 {
-		return clusterpb.PeerAddress{}
-	}
-	isSpared := func(address clusterpb.PeerAddress) bool {
-		return address == s.SparedExporter && (s.hasChangeBacklog || s.hasStagedChanges)
-	}
-	if priority == clusterpb.Priority_PRIORITY_CUTOVER && !isSpared(usable[0]) {
-		return usable[0]
-	}
-	sparedDuration := sparedExportDuration
-	if s.hasChangeBacklog {
-		sparedDuration = sparedBacklogExportDuration
-	}
-	getDuration := func(address clusterpb.PeerAddress) time.Duration {
-		if isSpared(address) {
-			return max(s.demotions[address].exportDuration, sparedDuration)
-		}
-		return s.demotions[address].exportDuration
-	}
-	fastest := slices.MinFunc(usable, func(a, b clusterpb.PeerAddress) int { return cmp.Compare(getDuration(a), getDuration(b)) })
-	candidates := slices.DeleteFunc(usable, func(address clusterpb.PeerAddress) bool {
-		return isSpared(address) || s.calls.Now.Before(s.demotions[address].endsAt)
-	})
-	return cmp.Or(s.selectExporter(candidates), fastest)
 }
 
 // StartChanges starts the export of the changes after the checkpoint and the batches in flight, from a

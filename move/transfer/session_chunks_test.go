@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"math"
 	"testing"
 	"time"
 
@@ -56,10 +57,13 @@ func (f *chunkFixture) collectCalls() {
 // finishExport answers an export with a file of 1,000 bytes that holds 4,000 logical ones, and returns its downloads.
 func (f *chunkFixture) finishExport(export Call) []Call {
 	chunk := &clusterpb.Chunk{
-		Range: export.Request.(*clusterpb.ExportRequest).GetRange(), File: &clusterpb.File{Size: 1000}, Summary: &clusterpb.Summary{LogicalBytes: 4000},
+		Range: export.Request.(*clusterpb.ExportRequest).GetRange(), File: &clusterpb.File{Size: 1000},
+		Summary: &clusterpb.Summary{LogicalBytes: 4000},
 	}
 	f.stages = nil
-	f.calls.Deliver(export.ID, &clusterpb.ExportResponse{State: &clusterpb.StoreState{}, Transfer: &clusterpb.Transfer{Chunks: []*clusterpb.Chunk{chunk}}}, nil)
+	f.calls.Deliver(export.ID, &clusterpb.ExportResponse{
+		State: &clusterpb.StoreState{}, Transfer: &clusterpb.Transfer{Chunks: []*clusterpb.Chunk{chunk}},
+	}, nil)
 	f.collectCalls()
 	return f.stages
 }
@@ -75,25 +79,57 @@ func (f *chunkFixture) countRunningExports(nodeID uint64) (count int) {
 
 func TestSourceLeaderExportsChunksOnlyWithoutTwoFollowers(t *testing.T) {
 	f := newChunkFixture()
-	if f.stepAfter(0, WindowChunks); f.countRunningExports(1) != WindowChunks/2 || f.countRunningExports(2) != WindowChunks/2 {
+	if f.stepAfter(0, WindowChunks); f.countRunningExports(1) != WindowChunks/2 ||
+		f.countRunningExports(2) != WindowChunks/2 {
 		t.Errorf("the exports are %v; expected half on each follower", f.exports)
 	}
 	f.exporters = f.exporters[1:]
-	if f.stepAfter(0, WindowChunks); f.countRunningExports(3) != WindowChunks/2 {
-		t.Errorf("the exports are %v; expected the leader to replace the lost follower", f.exports)
+	if f.stepAfter(0, WindowChunks); f.countRunningExports(2) != WindowChunks-1 || f.countRunningExports(3) != 1 {
+		t.Errorf("the exports are %v; expected one on the leader, and the rest on the remaining follower", f.exports)
+	}
+}
+
+// deliverChunk finishes an export and its downloads.
+func (f *chunkFixture) deliverChunk(export Call) {
+	for _, download := range f.finishExport(export) {
+		f.calls.Deliver(download.ID, &messagepb.Empty{}, nil)
 	}
 }
 
 func TestSlowExporterLosesItsChunks(t *testing.T) {
-	f := newChunkFixture()
-	f.stepAfter(0, 2)
-	for second := range uint64(4) {
-		f.calls.DeliverProgress(f.exports[0].ID, second*5e6)
-		f.calls.DeliverProgress(f.exports[1].ID, second*1e6)
-		f.stepAfter(time.Second, 0)
+	for name, isExported := range map[string]bool{"a slow export": false, "a slow link": true} {
+		f := newChunkFixture()
+		f.stepAfter(0, 2)
+		slowCall := f.exports[1]
+		if isExported {
+			slowCall = f.finishExport(slowCall)[0]
+		}
+		f.stepAfter(2*time.Second, 0)
+		f.deliverChunk(f.exports[0])
+		if f.stepAfter(3*time.Second+time.Second/4, 0); !f.calls.IsOutstanding(slowCall.ID) {
+			t.Errorf("%s: the chunk was abandoned before three times the other's duration", name)
+		}
+		f.stepAfter(2*time.Second, WindowChunks)
+		if f.calls.IsOutstanding(slowCall.ID) || f.countRunningExports(2) > 1 || f.countRunningExports(3) == 0 {
+			t.Errorf("%s: the exports are %v; expected a new one at most on node 2, which is over three times as slow",
+				name,
+				f.exports)
+		}
 	}
-	if f.stepAfter(0, WindowChunks); !f.calls.IsOutstanding(f.exports[0].ID) || f.countRunningExports(2) != 0 || f.countRunningExports(3) == 0 {
-		t.Errorf("the exports are %v; expected none on node 2, which is five times as slow", f.exports)
+}
+
+func TestNoChunkIsLateWhileAllExportersAreSlow(t *testing.T) {
+	f := newChunkFixture()
+	// The leader is fast while it replaces a follower, and idle afterwards.
+	allExporters := f.exporters
+	f.exporters = allExporters[2:]
+	f.stepAfter(0, 1)
+	f.deliverChunk(f.exports[0])
+	f.exporters = allExporters
+	f.stepAfter(0, 8)
+	f.deliverChunk(f.exports[1])
+	if f.stepAfter(time.Minute, 1); f.countRunningExports(1)+f.countRunningExports(2) != 8 {
+		t.Errorf("the exports are %v; expected 8 that continue on the followers", f.exports)
 	}
 }
 
@@ -101,8 +137,6 @@ func TestCallsThatAdvanceAtAnyRateHaveNoTimeout(t *testing.T) {
 	f := newChunkFixture()
 	f.stepAfter(0, 3)
 	running := append([]Call{f.exports[1], f.exports[2]}, f.finishExport(f.exports[0])...)
-	// The finished export made its node look fast, which would move the slow ones there.
-	clear(f.exportSpeeds)
 	for byteCount := range uint64(100) {
 		for _, call := range running {
 			f.calls.DeliverProgress(call.ID, byteCount+1)
@@ -129,8 +163,10 @@ func TestArrivedBytesCountAPartialDownload(t *testing.T) {
 	f.calls.Deliver(stages[0].ID, &messagepb.Empty{}, nil)
 	f.calls.DeliverProgress(stages[1].ID, 250)
 	for index, expected := range []uint64{4000, 1000, 0} {
-		if actual := f.GetArrivedBytes(f.receivers[index], nil); actual != expected || f.GetArrivedBytes(f.receivers[index], keyrange.NewFull()) != 0 {
-			t.Errorf("%d bytes have arrived at %v; expected %d, and none once the chunk is covered", actual, f.receivers[index], expected)
+		if actual := f.GetArrivedBytes(f.receivers[index], nil); actual != expected ||
+			f.GetArrivedBytes(f.receivers[index], keyrange.NewFull()) != 0 {
+			t.Errorf("%d bytes have arrived at %v; expected %d, and none once the chunk is covered",
+				actual, f.receivers[index], expected)
 		}
 	}
 }
@@ -144,7 +180,8 @@ func (f *chunkFixture) countFilesByLink(t *testing.T, fastReceivers ...int) map[
 		for _, stage := range stages {
 			request := stage.Request.(*clusterpb.StageFileRequest)
 			counts[[2]uint64{cmp.Or(request.Forwarder, request.Holder).NodeId, stage.Address.GetNodeID()}]++
-			if forwarder := request.Forwarder; forwarder != nil && !stages[forwarder.NodeId-4].Request.(*clusterpb.StageFileRequest).IsForwarded {
+			if forwarder := request.Forwarder; forwarder != nil &&
+				!stages[forwarder.NodeId-4].Request.(*clusterpb.StageFileRequest).IsForwarded {
 				t.Errorf("node %d is not told that it forwards", forwarder.NodeId)
 			}
 		}
@@ -163,7 +200,8 @@ func TestFollowersForwardPartOfTheFilesAndTheLeaderNone(t *testing.T) {
 		sentCounts[link[0]] += count
 	}
 	if forwardedCount := sentCounts[4] + sentCounts[5]; forwardedCount < WindowChunks/2 || sentCounts[6] > 0 {
-		t.Errorf("the files sent by each node are %v; expected half a copy from nodes 4 and 5, and none from node 6", sentCounts)
+		t.Errorf("the files sent by each node are %v; expected half a copy from nodes 4 and 5, and none from node 6",
+			sentCounts)
 	}
 }
 
@@ -176,8 +214,8 @@ func TestFollowerThatIsBehindForwardsNothing(t *testing.T) {
 	}
 }
 
-func TestReceiverIsSlowOnlyAtUnderHalfOfTheMajoritysSpeed(t *testing.T) {
-	for lastBytesPerSecond, expected := range map[uint64]bool{40: true, 60: false} {
+func TestReceiverIsComparedWithTheMajoritysSpeed(t *testing.T) {
+	for lastBytesPerSecond, expected := range map[uint64]float64{40: 2.5, 80: 1.25} {
 		f := newChunkFixture()
 		f.stepAfter(0, 1)
 		stages := f.finishExport(f.exports[0])
@@ -187,14 +225,19 @@ func TestReceiverIsSlowOnlyAtUnderHalfOfTheMajoritysSpeed(t *testing.T) {
 			}
 			f.stepAfter(time.Second, 0)
 		}
-		if f.IsSlowReceiver(f.receivers[2]) != expected || f.IsSlowReceiver(f.receivers[1]) {
-			t.Errorf("at %d bytes/s beside 100 and 190, IsSlowReceiver is not %t for only that receiver", lastBytesPerSecond, expected)
+		slowness, medianSlowness := f.GetReceiverSlowness(f.receivers[2]), f.GetReceiverSlowness(f.receivers[1])
+		if math.Abs(slowness-expected) > 0.01 || medianSlowness != 1 {
+			t.Errorf("at %d bytes/s beside 100 and 190, the slownesses are %g and %g; expected %g and 1",
+				lastBytesPerSecond,
+				slowness, medianSlowness, expected)
 		}
 	}
 }
 
 func TestWindowDoesNotMoveFarPastOneSlowChunk(t *testing.T) {
 	f := newChunkFixture()
+	f.stepAfter(0, 1)
+	f.deliverChunk(f.exports[0])
 	for range 3 * WindowChunks {
 		f.stepAfter(0, WindowChunks)
 		for _, item := range f.Items[1:] {

@@ -1,67 +1,198 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// An exporter is slow once another builds chunks slowExporterFactor times as fast.
-const slowExporterFactor = 4
+// Each item goes to the exporter that is expected to deliver it first, judged by how long that node's items of the
+// same kind take. That covers a slow disk, CPU, link or apply alike. See journal/exporter-choice.md.
+const (
+	// Durations up to minDeliveryDuration count as equal, so that healthy exporters share the work.
+	minDeliveryDuration = 250 * time.Millisecond
+	// A measured duration falls by its age divided by retryFactor, so a slow exporter is tried again, for about that
+	// share of the time.
+	retryFactor = 20
 
-// recordExportedBytes adds the progress of a chunk's export, which has now read totalBytes, to its exporter's speed.
-func (s *Session) recordExportedBytes(item *Item, totalBytes uint64) {
+	// Pacing can slow every exporter, which is no reason to use the spared one. Its change batches therefore count as
+	// at least this slow. Without a backlog the duration is shorter, because a longer export rules out a cutover.
+	sparedBatchDuration, sparedBacklogBatchDuration = 500 * time.Millisecond, time.Second
+
+	// The spared exporter takes chunks only without two other fast ones, and its expected time then counts
+	// sparedChunkFactor times. That gives it about one chunk of the window, and more while the others limit the rate.
+	sparedChunkFactor = 8
+
+	// An exporter whose chunks take slowFactor times as long as another's is slow. A chunk
+	// that takes lateFactor times as long is exported again. Each also takes a least duration, which a short stall
+	// does not reach.
+	slowFactor, lateFactor           = 2, 3
+	minSlowDuration, minLateDuration = 3 * time.Second, 6 * time.Second
+)
+
+// deliveryKey names one exporter's chunks, or its change batches.
+type deliveryKey struct {
+	exporter clusterpb.PeerAddress
+	isChunk  bool
+}
+
+// delivery is the duration of the latest item that was delivered, or was given up as late.
+type delivery struct {
+	duration time.Duration
+	endedAt  time.Time
+	// startedChunkCount is the session's at endedAt.
+	startedChunkCount int
+}
+
+func (d delivery) getDuration(now time.Time) time.Duration {
+	return max(0, d.duration-now.Sub(d.endedAt)/retryFactor)
+}
+
+// recordDelivery ends the measurement of item. It is called once most receivers have the item, so that the
+// exporter's link counts. A change batch is measured only to the end of its export, unless it is the spared exporter's:
+// paced downloads would otherwise make that one look faster.
+func (s *Session) recordDelivery(item *Item) {
+	if !item.isDelivered {
+		item.isDelivered, item.chunkNumber = true, max(item.chunkNumber, s.startedChunkCount-WindowChunks)
+		s.recordDuration(item, s.calls.Now.Sub(item.StartedAt))
+	}
+}
+
+func (s *Session) recordDuration(item *Item, duration time.Duration) {
+	key := deliveryKey{item.exporter, item.IsChunk()}
 	if item.IsChunk() {
-		s.exportSpeeds.recordProgress(item.exporter, &item.exportedBytes, totalBytes)
+		// The remainder of a range can be a small chunk, which is quick on any exporter.
+		duration = max(duration, s.deliveries[key].getDuration(s.calls.Now)*3/4)
 	}
+	s.deliveries[key] = delivery{duration, s.calls.Now, s.startedChunkCount}
 }
 
-// measureExporters takes the time since the previous step.
-func (s *Session) measureExporters(elapsed time.Duration) {
+// estimateDuration returns how long key's items take now, and how many of them are not delivered yet. The duration
+// is 0 if nothing is known.
+func (s *Session) estimateDuration(key deliveryKey) (duration time.Duration, pendingCount int) {
+	if latest, isKnown := s.deliveries[key]; isKnown {
+		duration = max(latest.getDuration(s.calls.Now), minDeliveryDuration)
+	}
+	for _, item := range s.Items {
+		if item.isPending() && key == (deliveryKey{item.exporter, item.IsChunk()}) {
+			duration, pendingCount = max(duration, s.calls.Now.Sub(item.StartedAt), minDeliveryDuration), pendingCount+1
+		}
+	}
+	return duration, pendingCount
+}
+
+// estimateFastestChunk returns the least duration of an exporter that has delivered a chunk, or 0. It ignores one
+// that has been idle while other chunks started, because the rate may have fallen since.
+func (s *Session) estimateFastestChunk() (fastest time.Duration) {
 	for _, address := range s.exporters {
-		s.exportSpeeds.recordTime(address, s.calls.Now, elapsed, slices.ContainsFunc(s.Items, func(item *Item) bool {
-			return item.exporter == address && item.IsChunk() && item.Phase == Exporting
-		}))
+		key := deliveryKey{address, true}
+		latest, isKnown := s.deliveries[key]
+		duration, pendingCount := s.estimateDuration(key)
+		if isKnown && (pendingCount > 0 || latest.startedChunkCount == s.startedChunkCount) {
+			fastest = min(cmp.Or(fastest, duration), duration)
+		}
 	}
+	return fastest
 }
 
-// isSlowExporter reports whether the chunks of address are better exported elsewhere. The fastest is never slow.
+// isSlowerThanFastest reports whether a chunk of that duration takes over factor times as long as elsewhere.
+func (s *Session) isSlowerThanFastest(duration, factor time.Duration) bool {
+	if duration <= minSlowDuration {
+		return false
+	}
+	fastest := s.estimateFastestChunk()
+	return fastest > 0 && duration > factor*fastest
+}
+
 func (s *Session) isSlowExporter(address clusterpb.PeerAddress) bool {
-	return s.exportSpeeds.countFaster(address, s.exporters, slowExporterFactor) > 0
+	duration, _ := s.estimateDuration(deliveryKey{address, true})
+	return s.isSlowerThanFastest(duration, slowFactor)
+}
+
+// isLate reports whether item is a chunk that should no longer wait for its exporter. One that is not delivered is
+// exported again. The receivers that lack a delivered one fetch it from the others.
+func (s *Session) isLate(item *Item) bool {
+	age := s.calls.Now.Sub(item.StartedAt)
+	return item.IsChunk() && age > minLateDuration && s.isSlowerThanFastest(age, lateFactor) &&
+		s.isSlowExporter(item.exporter)
+}
+
+// recordAbandonment counts an undelivered chunk at twice its age. The doubling stands for the missing part, and lets
+// a chunk complete that is slow on every exporter.
+func (s *Session) recordAbandonment(item *Item) {
+	if age := s.calls.Now.Sub(item.StartedAt); item.IsChunk() && item.isPending() && age > minSlowDuration {
+		s.recordDuration(item, 2*age)
+	}
 }
 
 // selectChunkExporter returns the zero address if no exporter is usable.
 func (s *Session) selectChunkExporter() clusterpb.PeerAddress {
-	usable := slices.DeleteFunc(slices.Clone(s.exporters), func(address clusterpb.PeerAddress) bool {
-		return s.isInBackoff(address) || s.isSlowExporter(address)
-	})
-	others := slices.DeleteFunc(slices.Clone(usable), func(address clusterpb.PeerAddress) bool { return address == s.SparedExporter })
-	if len(others) >= 2 && !s.config.IsDirect {
-		return s.selectExporter(others)
+	usable, fastCount := slices.DeleteFunc(slices.Clone(s.exporters), s.isInBackoff), 0
+	for _, address := range usable {
+		if address != s.SparedExporter && !s.isSlowExporter(address) {
+			fastCount++
+		}
 	}
-	return s.selectExporter(usable)
+	if fastCount >= 2 && !s.config.IsDirect {
+		usable = slices.DeleteFunc(usable,
+			func(address clusterpb.PeerAddress) bool { return address == s.SparedExporter })
+	}
+	fastest := s.estimateFastestChunk()
+	return s.selectExporter(usable, func(address clusterpb.PeerAddress) time.Duration {
+		duration, pendingCount := s.estimateDuration(deliveryKey{address, true})
+		expected := max(duration, fastest, minDeliveryDuration) * time.Duration(pendingCount+1)
+		if address == s.SparedExporter && !s.config.IsDirect {
+			return sparedChunkFactor * expected
+		}
+		return expected
+	})
 }
 
-// selectExporter returns the usable one of exporters with the fewest unfinished exports, the earliest
-// listed on a tie, or the zero address if there is none. A node that pacing slows therefore gets fewer items.
-func (s *Session) selectExporter(exporters []clusterpb.PeerAddress) clusterpb.PeerAddress {
-	selected, selectedCount := clusterpb.PeerAddress{}, 0
-	for _, address := range exporters {
-		if s.isInBackoff(address) {
-			continue
+// selectChangesExporter returns the zero address if no exporter is usable. Batches are exported one at a time, so
+// none waits for another. A cutover takes the first usable exporter, unless that is spared.
+func (s *Session) selectChangesExporter(priority clusterpb.Priority) clusterpb.PeerAddress {
+	usable := slices.DeleteFunc(slices.Clone(s.exporters), func(address clusterpb.PeerAddress) bool {
+		return s.belowFloor[address] || s.isInBackoff(address)
+	})
+	getMinDuration := func(address clusterpb.PeerAddress) time.Duration {
+		switch {
+		case address == s.SparedExporter && s.hasChangeBacklog:
+			return sparedBacklogBatchDuration
+		case address == s.SparedExporter && s.hasStagedChanges:
+			return sparedBatchDuration
 		}
-		count := 0
-		for _, item := range s.Items {
-			if item.exporter == address && (item.Phase == Exporting || item.heldFile != nil) {
-				count++
-			}
-		}
-		if selected.IsZero() || count < selectedCount {
-			selected, selectedCount = address, count
+		return minDeliveryDuration
+	}
+	if priority == clusterpb.Priority_PRIORITY_CUTOVER && len(usable) > 0 &&
+		getMinDuration(usable[0]) == minDeliveryDuration {
+		return usable[0]
+	}
+	return s.selectExporter(usable, func(address clusterpb.PeerAddress) time.Duration {
+		duration, _ := s.estimateDuration(deliveryKey{address, false})
+		return max(duration, getMinDuration(address))
+	})
+}
+
+// selectExporter returns the candidate with the least expected time, or the zero address if there is none. On a tie
+// it takes the one with the fewest unfinished exports, and then the earliest listed.
+func (s *Session) selectExporter(
+	candidates []clusterpb.PeerAddress, getExpectedTime func(clusterpb.PeerAddress) time.Duration,
+) clusterpb.PeerAddress {
+	if len(candidates) == 0 {
+		return clusterpb.PeerAddress{}
+	}
+	exportCounts := map[clusterpb.PeerAddress]int{}
+	for _, item := range s.Items {
+		if item.Phase == Exporting || item.heldFile != nil {
+			exportCounts[item.exporter]++
 		}
 	}
-	return selected
+	return slices.MinFunc(candidates, func(a, b clusterpb.PeerAddress) int {
+		return cmp.Or(cmp.Compare(getExpectedTime(a), getExpectedTime(b)),
+			cmp.Compare(exportCounts[a], exportCounts[b]))
+	})
 }
 
 func (s *Session) isInBackoff(exporter clusterpb.PeerAddress) bool {

@@ -15,7 +15,6 @@ import (
 const (
 	// rateUpdateInterval is how often the receivers of a limited transfer are told its current limit.
 	rateUpdateInterval = 100 * time.Millisecond
-	slowReceiverFactor = 2
 )
 
 // stage is one receiver's download of an item's file.
@@ -37,6 +36,16 @@ type rateUpdate struct {
 func (i *Item) IsHeldBy(address clusterpb.PeerAddress) bool {
 	return i.Transfer != nil && (len(i.Transfer.ListStagedFiles()) == 0 ||
 		slices.ContainsFunc(i.stages, func(s *stage) bool { return s.address == address && s.isStaged }))
+}
+
+func (i *Item) isStagedByMajority() bool {
+	stagedCount := 0
+	for _, stage := range i.stages {
+		if stage.isStaged {
+			stagedCount++
+		}
+	}
+	return 2*stagedCount > len(i.stages)
 }
 
 // GetLogicalBytes returns the size of an exported item's keys and values. The file of a change batch also holds
@@ -68,10 +77,9 @@ func (s *Session) measureReceivers(elapsed time.Duration) {
 	}
 }
 
-// IsSlowReceiver reports whether a majority of the receivers downloads slowReceiverFactor times as fast as address.
-// A receiver that is only a little slower than the others is a whole window behind them too, since it sets the rate.
-func (s *Session) IsSlowReceiver(address clusterpb.PeerAddress) bool {
-	return 2*s.downloadSpeeds.countFaster(address, s.receivers, slowReceiverFactor) > len(s.receivers)
+// GetReceiverSlowness returns how many times as fast as address a majority of the receivers downloads.
+func (s *Session) GetReceiverSlowness(address clusterpb.PeerAddress) float64 {
+	return s.downloadSpeeds.getSlowness(address, s.receivers)
 }
 
 // startStaging makes every receiver download file, which the exporter holds for item.
@@ -81,8 +89,9 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 	for _, address := range s.receivers {
 		request := &clusterpb.StageFileRequest{
 			StoreId: s.config.ReceiverStoreID, File: file, Holder: item.exporter.Encode(), Priority: item.Priority,
-			MinBytesPerSecond: item.MinBytesPerSecond, MaxBytesPerSecond: s.MaxBytesPerSecond, LogicalBytes: item.GetLogicalBytes(),
-			IsForwarded: slices.Contains(slices.Collect(maps.Values(senders)), address),
+			MinBytesPerSecond: item.MinBytesPerSecond, MaxBytesPerSecond: s.MaxBytesPerSecond,
+			LogicalBytes: item.GetLogicalBytes(),
+			IsForwarded:  slices.Contains(slices.Collect(maps.Values(senders)), address),
 		}
 		if senders[address] != item.exporter {
 			request.Forwarder = senders[address].Encode()
@@ -93,8 +102,8 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 			if stage.isStaged = err == nil; stage.isStaged {
 				s.downloadSpeeds.recordProgress(address, &stage.countedBytes, file.Size)
 			}
-			if !item.IsChunk() && item.exporter == s.SparedExporter {
-				s.updateDemotion(item) // A saturated link shows only in the download.
+			if item.isStagedByMajority() {
+				s.recordDelivery(item)
 			}
 			if err != nil {
 				// The exporter may be the cause, for example if this receiver cannot reach it.
@@ -115,7 +124,9 @@ func (s *Session) updateStagingRate(item *Item) {
 		if s.calls.IsOutstanding(latest.callID) || s.calls.Now.Sub(latest.sentAt) < rateUpdateInterval {
 			continue
 		}
-		request := &clusterpb.LimitStagingRateRequest{StoreId: s.config.ReceiverStoreID, MaxBytesPerSecond: s.MaxBytesPerSecond}
+		request := &clusterpb.LimitStagingRateRequest{
+			StoreId: s.config.ReceiverStoreID, MaxBytesPerSecond: s.MaxBytesPerSecond,
+		}
 		callID := StartCall(s.calls, address, request, shortTimeout, func(*messagepb.Empty, error) {})
 		s.rateUpdates[address] = rateUpdate{callID, s.calls.Now}
 	}
@@ -124,7 +135,8 @@ func (s *Session) updateStagingRate(item *Item) {
 // GetArrivedBytes returns the logical bytes that have reached the receiver at address, of the chunks outside coverage.
 func (s *Session) GetArrivedBytes(address clusterpb.PeerAddress, coverage keyrange.Set) (logicalBytes uint64) {
 	for _, item := range s.Items {
-		if item.IsChunk() && item.Phase != Exporting && item.Phase != Done && !keyrange.Contains(coverage, item.keyRange) {
+		if item.IsChunk() && item.Phase != Exporting && item.Phase != Done &&
+			!keyrange.Contains(coverage, item.keyRange) {
 			logicalBytes += uint64(s.getDownloadedShare(item, address) * float64(item.GetLogicalBytes()))
 		}
 	}

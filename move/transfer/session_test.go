@@ -20,7 +20,8 @@ var (
 
 func TestSparedExporterGetsNoBacklogOfChanges(t *testing.T) {
 	session := NewSession(&Calls{}, SessionConfig{})
-	session.exporters, session.SparedExporter = []clusterpb.PeerAddress{leaderAddress, firstAddress, secondAddress}, leaderAddress
+	session.exporters, session.SparedExporter =
+		[]clusterpb.PeerAddress{leaderAddress, firstAddress, secondAddress}, leaderAddress
 	for hasBacklog, expected := range map[bool]clusterpb.PeerAddress{false: leaderAddress, true: firstAddress} {
 		session.hasChangeBacklog = hasBacklog
 		if actual := session.selectChangesExporter(clusterpb.Priority_PRIORITY_MOVE_CHANGES); actual != expected {
@@ -31,7 +32,8 @@ func TestSparedExporterGetsNoBacklogOfChanges(t *testing.T) {
 
 func TestFinalBatchAvoidsASparedExporterOnlyForAFastAlternative(t *testing.T) {
 	session := NewSession(&Calls{}, SessionConfig{})
-	session.exporters, session.SparedExporter = []clusterpb.PeerAddress{leaderAddress, firstAddress, secondAddress}, leaderAddress
+	session.exporters, session.SparedExporter =
+		[]clusterpb.PeerAddress{leaderAddress, firstAddress, secondAddress}, leaderAddress
 	requireExporter := func(expected clusterpb.PeerAddress) {
 		t.Helper()
 		if actual := session.selectChangesExporter(clusterpb.Priority_PRIORITY_CUTOVER); actual != expected {
@@ -40,12 +42,13 @@ func TestFinalBatchAvoidsASparedExporterOnlyForAFastAlternative(t *testing.T) {
 	}
 	requireExporter(leaderAddress)
 	session.acceptExport(&Item{changes: &clusterpb.ExportRequest_Changes{}}, &clusterpb.ExportResponse{
-		State: &clusterpb.StoreState{}, Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{File: &clusterpb.File{Size: 1 << 20}}},
+		State:    &clusterpb.StoreState{},
+		Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{File: &clusterpb.File{Size: 1 << 20}}},
 	})
 	for _, duration := range []time.Duration{300 * time.Millisecond, time.Second} {
 		for _, follower := range session.exporters[1:] {
 			requireExporter(follower)
-			session.updateDemotion(&Item{exporter: follower, StartedAt: session.calls.Now.Add(-duration)})
+			session.recordDelivery(&Item{exporter: follower, StartedAt: session.calls.Now.Add(-duration)})
 		}
 	}
 	requireExporter(leaderAddress)
@@ -55,18 +58,22 @@ func TestSparedExporterLosesABacklogAfterASlowDownload(t *testing.T) {
 	calls := NewCalls(time.Now())
 	session := NewSession(calls, SessionConfig{})
 	session.SparedExporter, session.hasChangeBacklog = leaderAddress, true
-	session.Step(Position{}, []clusterpb.PeerAddress{leaderAddress, followerAddress}, []clusterpb.PeerAddress{receiverAddress})
-	session.updateDemotion(&Item{exporter: followerAddress, StartedAt: calls.Now.Add(-2 * time.Second)})
+	session.Step(Position{}, []clusterpb.PeerAddress{leaderAddress, followerAddress},
+		[]clusterpb.PeerAddress{receiverAddress})
+	session.recordDelivery(&Item{exporter: followerAddress, StartedAt: calls.Now.Add(-2 * time.Second)})
 	first := session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES)
 	exports, _ := calls.Drain()
 	calls.Deliver(exports[0].ID, &clusterpb.ExportResponse{
-		State:    &clusterpb.StoreState{AppliedIndex: 2},
-		Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{Through: 1, File: &clusterpb.File{Size: 8 << 20}}},
+		State: &clusterpb.StoreState{AppliedIndex: 2},
+		Transfer: &clusterpb.Transfer{
+			Changes: &clusterpb.ChangeBatch{Through: 1, File: &clusterpb.File{Size: 8 << 20}},
+		},
 	}, nil)
 	stages, _ := calls.Drain()
 	calls.Now = calls.Now.Add(3 * time.Second)
 	calls.Deliver(stages[0].ID, &messagepb.Empty{}, nil)
-	if next := session.selectChangesExporter(clusterpb.Priority_PRIORITY_MOVE_CHANGES); first.exporter != leaderAddress || next != followerAddress {
+	if next := session.selectChangesExporter(
+		clusterpb.Priority_PRIORITY_MOVE_CHANGES); first.exporter != leaderAddress || next != followerAddress {
 		t.Errorf("the exporters are %v and %v; expected the leader, then the follower", first.exporter, next)
 	}
 }
@@ -74,11 +81,13 @@ func TestSparedExporterLosesABacklogAfterASlowDownload(t *testing.T) {
 func TestCatchUpRequestsHalfMoreThanTheWriteRate(t *testing.T) {
 	calls := NewCalls(time.Now())
 	session := NewSession(calls, SessionConfig{})
-	session.Step(Position{WrittenBytesPerSecond: 30e6}, []clusterpb.PeerAddress{exporterAddress}, []clusterpb.PeerAddress{receiverAddress})
+	session.Step(Position{WrittenBytesPerSecond: 30e6}, []clusterpb.PeerAddress{exporterAddress},
+		[]clusterpb.PeerAddress{receiverAddress})
 	session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES)
 	exports, _ := calls.Drain()
 	calls.Deliver(exports[0].ID, &clusterpb.ExportResponse{
-		State: &clusterpb.StoreState{}, Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{File: &clusterpb.File{Size: 1 << 20}}},
+		State:    &clusterpb.StoreState{},
+		Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{File: &clusterpb.File{Size: 1 << 20}}},
 	}, nil)
 	stages, _ := calls.Drain()
 	for _, call := range []Call{exports[0], stages[0]} {

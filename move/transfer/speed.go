@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -8,7 +9,7 @@ import (
 
 const (
 	// A node counts as slow only once it has been measured for minMeasuredTime.
-	minMeasuredTime = 3 * time.Second
+	minMeasuredTime = time.Second
 	// A speed describes about the latest speedWindow of work, and is forgotten after speedLifetime without
 	// any. A slow node is then tried again.
 	speedWindow   = 2 * minMeasuredTime
@@ -56,13 +57,15 @@ func (s speeds) recordTime(address clusterpb.PeerAddress, now time.Time, elapsed
 	}
 }
 
-// countFaster returns how many of others are over factor times as fast as address.
-func (s speeds) countFaster(address clusterpb.PeerAddress, others []clusterpb.PeerAddress, factor float64) (count int) {
-	own := s[address]
-	for _, other := range others {
-		if own.busyTime >= minMeasuredTime && s[other].getBytesPerSecond() > factor*own.getBytesPerSecond() {
-			count++
-		}
+// getSlowness returns how many times as fast as address a majority of all is, or 1 if that is not known yet.
+func (s speeds) getSlowness(address clusterpb.PeerAddress, all []clusterpb.PeerAddress) float64 {
+	if s[address].busyTime < minMeasuredTime || len(all) == 0 {
+		return 1
 	}
-	return count
+	var rates []float64
+	for _, other := range all {
+		rates = append(rates, s[other].getBytesPerSecond())
+	}
+	slices.Sort(rates)
+	return rates[(len(rates)-1)/2] / max(s[address].getBytesPerSecond(), 1)
 }

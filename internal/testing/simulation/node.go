@@ -30,6 +30,9 @@ type node struct {
 	// applyDelay is added to each apply step, and rateDivisor slows exports and downloads.
 	applyDelay  time.Duration
 	rateDivisor float64
+	// sendBytesPerSecond, unless it is 0, limits the exported files that the node sends. It is busy until nextSendAt.
+	sendBytesPerSecond float64
+	nextSendAt         time.Duration
 	// staleDuration is how long the movers of this node outlive its leadership.
 	staleDuration time.Duration
 	wipedAt       time.Duration

@@ -75,6 +75,24 @@ func (n *node) admitDownloadStep(request *clusterpb.StageFileRequest, remainingB
 	return byteCount, max(getDuration(byteCount, rate), limit.nextAt-n.now)
 }
 
+// limitSendStep returns the offset at which a download's next step ends. A limited link sends short steps, so that
+// the downloads that share it still notice a cancellation soon.
+func (n *node) limitSendStep(offset, sizeBytes uint64) uint64 {
+	if n.sendBytesPerSecond == 0 {
+		return sizeBytes
+	}
+	return min(sizeBytes, offset+uint64(n.sendBytesPerSecond*downloadStepDuration.Seconds()/transfer.WindowChunks))
+}
+
+// reserveSendTime returns the time until the node has sent byteCount more bytes.
+func (n *node) reserveSendTime(byteCount uint64) time.Duration {
+	if n.sendBytesPerSecond == 0 {
+		return 0
+	}
+	n.nextSendAt = max(n.nextSendAt, n.now) + getDuration(byteCount, n.sendBytesPerSecond)
+	return n.nextSendAt - n.now
+}
+
 func (n *node) getRate(operationCount int) float64 {
 	return n.bytesPerSecond / n.rateDivisor / float64(operationCount)
 }
@@ -191,7 +209,9 @@ func (n *node) downloadFile(request *clusterpb.StageFileRequest, running *downlo
 			if held := peer.exports[id]; held != nil {
 				held.expiresAt = n.now + transfer.UnreadExportTimeout
 			}
-			n.runAfter(n.advanceDownload(request, running, running.sizeBytes), step)
+			previousBytes := running.arrivedBytes
+			duration := n.advanceDownload(request, running, peer.limitSendStep(previousBytes, running.sizeBytes))
+			n.runAfter(max(duration, peer.reserveSendTime(running.arrivedBytes-previousBytes)), step)
 		}
 	}
 	downloadFromHolder := func() {
