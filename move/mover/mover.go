@@ -4,7 +4,7 @@
 // state: the source's catalog holds the decision, the destination's store holds the checkpoint, and
 // each group checks every command against its own state. A new leader's Mover therefore resumes the
 // move, and a stale one is harmless. A Resolver runs on the destination's leader and learns the
-// decision when the Mover cannot deliver it. Both are pure state machines; a Supervisor runs them.
+// decision when the Mover cannot deliver it. Both are pure state machines; move.Replica runs them.
 package mover
 
 import (

@@ -2,8 +2,8 @@
 // follower repair both use it.
 //
 // A Session is a pure state machine: it reads no clock and does no I/O. It requests calls through
-// Calls, and Run (or a simulation) executes them and delivers their results. Exports is the
-// exporting node's side.
+// Calls, and Run (or a simulation) executes them and delivers their results. move.PeerService is the
+// other side of those calls.
 package transfer
 
 import (
