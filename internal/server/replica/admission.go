@@ -214,7 +214,10 @@ func (r *Replica) requestJoin(ctx context.Context) error {
 func (r *Replica) runFenced(ctx context.Context, cause error) error {
 	switch {
 	case errors.Is(cause, errLostState):
-		r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", cause)
+		// A node that was removed is no member at all. Its disk is intact, and rejoin ends it.
+		if catalog.FindMember(r.peers.getMembers(), r.config.NodeID) != nil {
+			r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", cause)
+		}
 		r.control.fenceReason.Store(new(cause.Error()))
 		cause = r.rejoin(ctx)
 	case errors.Is(cause, errDiverged):
