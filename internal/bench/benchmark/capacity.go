@@ -4,17 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 )
 
 const (
-	capacityStepDuration = 4 * time.Second
+	capacityWarmup       = 2 * time.Second
+	capacityStepDuration = 3 * time.Second
 	capacityStepFactor   = 1.4
-	maxCapacityStepCount = 20
+	maxCapacityStepCount = 30
 	// A source is saturated once it serves less than this share of the offered requests, twice in a row.
 	minServedShare = 0.85
+	// A source whose caches are still filling serves more in each step. A gain under this factor ends the search.
+	minWarmingGain = 1.03
 )
 
 // findCapacity raises the offered load until it is not served, and returns the highest load that was served.
@@ -26,9 +30,10 @@ func findCapacity(measureServed func(offered float64) (served float64, err error
 		if err != nil {
 			return 0, err
 		}
+		isWarming := served > minWarmingGain*capacity
 		capacity = max(capacity, served)
 		isShortfall := served < minServedShare*offered
-		if isShortfall && hadShortfall {
+		if isShortfall && hadShortfall && !isWarming {
 			if capacity == 0 {
 				return 0, errors.New("measure the source's capacity: no request succeeded")
 			}
@@ -47,37 +52,33 @@ func (r *run) measureSourceCapacity(ctx context.Context) (float64, error) {
 	return findCapacity(func(factor float64) (float64, error) {
 		seed++
 		traffic := newGenerator(ctx, r.environment, seed, minBallastBytes)
-		start := time.Now()
 		err := r.startTraffic(traffic, r.MovingRates.scale(factor), 0)
+		var servedRate float64
 		if err == nil {
-			err = sleepUntil(ctx, start.Add(capacityStepDuration))
+			servedRate, err = measureRate(ctx, &traffic.movingSuccessCount)
 		}
 		if err := errors.Join(err, traffic.stop()); err != nil {
 			return 0, err
 		}
-		// The elapsed time includes the backlog, which an overloaded source serves after the last send.
-		served := factor * r.computeSuccessShare(
-			traffic.results,
-		) * capacityStepDuration.Seconds() / time.Since(start).
-			Seconds()
-		totalRate := r.MovingRates.Reads + r.MovingRates.Writes
+		// Each source divides MovingRates among its moves.
+		sourceIDs := map[uint64]bool{}
+		for _, move := range r.result.Moves {
+			sourceIDs[move.SourceGroup] = true
+		}
+		servedRate /= float64(len(sourceIDs))
+		baseRate := r.MovingRates.Reads + r.MovingRates.Writes
 		r.printf("Measuring the source's capacity: it served %.0f of %.0f requests/s; generator send delay p99 %v ms",
-			served*totalRate, factor*totalRate, computeSendDelayP99(traffic.results))
-		return served, nil
+			servedRate, factor*baseRate, computeSendDelayP99(traffic.results))
+		return servedRate / baseRate, nil
 	})
 }
 
-// computeSuccessShare returns the share of the moving partitions' reads and writes that succeeded, or 0 without any.
-func (r *run) computeSuccessShare(streams map[string]*workload.StreamResult) float64 {
-	var requests workload.Histogram
-	for moveIndex := range r.moving {
-		for _, operation := range []string{operationRead, operationWrite} {
-			if stream := streams[formatMovingStream(moveIndex)+"/"+operation]; stream != nil {
-				for _, second := range stream.Latencies {
-					requests.Merge(second)
-				}
-			}
-		}
+// measureRate returns the increase of count per second, once connections are open and queues have filled.
+func measureRate(ctx context.Context, count *atomic.Int64) (float64, error) {
+	if err := sleepUntil(ctx, time.Now().Add(capacityWarmup)); err != nil {
+		return 0, err
 	}
-	return float64(requests.GetCount()-requests.FailureCount) / float64(max(requests.GetCount(), 1))
+	startedAt, startCount := time.Now(), count.Load()
+	err := sleepUntil(ctx, startedAt.Add(capacityStepDuration))
+	return float64(count.Load()-startCount) / time.Since(startedAt).Seconds(), err
 }

@@ -1,6 +1,11 @@
 package benchmark
 
-import "testing"
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestCapacityIsTheHighestServedLoadDespiteAStall(t *testing.T) {
 	stepCount := 0
@@ -17,5 +22,28 @@ func TestCapacityIsTheHighestServedLoadDespiteAStall(t *testing.T) {
 		if _, err := findCapacity(func(offered float64) (float64, error) { return share * offered, nil }); err == nil {
 			t.Errorf("a source that serves %s gave no error", name)
 		}
+	}
+}
+
+func TestRateExcludesTheWarmup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var count atomic.Int64
+		time.AfterFunc(capacityWarmup/2, func() { count.Add(1000) })
+		time.AfterFunc(capacityWarmup+time.Second, func() { count.Add(60) })
+		rate, err := measureRate(t.Context(), &count)
+		if expected := 60 / capacityStepDuration.Seconds(); rate != expected || err != nil {
+			t.Errorf("the rate is %v (error: %v); expected %v", rate, err, expected)
+		}
+	})
+}
+
+func TestCapacityIsThatOfAWarmSource(t *testing.T) {
+	limit := 1.0
+	capacity, err := findCapacity(func(offered float64) (float64, error) {
+		limit = min(limit*1.1, 3)
+		return min(offered, limit), nil
+	})
+	if capacity != 3 || err != nil {
+		t.Errorf("the capacity is %v (error: %v); expected 3", capacity, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,8 @@ type generator struct {
 	seed        uint64 // advances with each stream
 	// previousCoreCount is the GOMAXPROCS that stop restores, or 0.
 	previousCoreCount int
+	// movingSuccessCount counts the successful requests of Config.MovingRates as they end.
+	movingSuccessCount atomic.Int64
 
 	mutex   sync.Mutex
 	results map[string]*workload.StreamResult // streams with one name are merged

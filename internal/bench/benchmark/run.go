@@ -122,7 +122,9 @@ func (r *run) startTraffic(traffic *generator, movingRates Rates, warmup time.Du
 		name := formatMovingStream(moveIndex)
 		outgoing, _ := r.result.listMovesOfGroup(r.result.Moves[moveIndex].SourceGroup)
 		template := workload.Stream{Store: movingStore, Model: p.Model, GetRateFactor: getRampFactor}
-		traffic.addReadsAndWrites(name, template, movingRates.scale(1/float64(len(outgoing))))
+		counted := template
+		counted.SuccessCount = &traffic.movingSuccessCount
+		traffic.addReadsAndWrites(name, counted, movingRates.scale(1/float64(len(outgoing))))
 		template.Rate, template.HotSetBytes = r.HotReads, r.HotSetSize
 		traffic.addStream(name+"/"+operationRead, template)
 		traffic.addStream(name+"/probe", workload.NewProbe(movingStore, p.Model, 0))

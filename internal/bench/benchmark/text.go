@@ -73,7 +73,7 @@ func (r *Report) FormatText() string {
 		b.addMoves(run)
 		b.addLatencies(run)
 		b.addWindows(run)
-		b.addGoodput(run)
+		b.addGoodput(run, r.Config.SourceLoad)
 		b.addNodes(run)
 	}
 	b.addLine("\nmedian rate %.1f MB/s; scores of the runs: %s", r.MedianRate, strings.Join(scores, ", "))
@@ -145,10 +145,10 @@ func (b *textBuilder) addWindows(run *RunResult) {
 	}
 }
 
-// addGoodput adds its table only if the failures of some stream have made a p99 infinite.
-func (b *textBuilder) addGoodput(run *RunResult) {
+// addGoodput adds its table only under a sourceLoad, or if the failures of some stream have made a p99 infinite.
+func (b *textBuilder) addGoodput(run *RunResult, sourceLoad float64) {
 	isOverloaded := func(l LatencyResult) bool { return math.IsInf(float64(l.BaselineP99Ms+l.MoveP99Ms), 1) }
-	if !slices.ContainsFunc(run.Latencies, isOverloaded) {
+	if sourceLoad == 0 && !slices.ContainsFunc(run.Latencies, isOverloaded) {
 		return
 	}
 	b.addLine("\nsuccessful requests\tbaseline per s\tmove per s\tratio\tbaseline p99 ms\tmove p99 ms\tratio")

@@ -50,6 +50,8 @@ type Stream struct {
 	IsProbe bool
 	// MaxInFlight bounds concurrent requests; one beyond it fails without being sent. 0 means 16,384.
 	MaxInFlight int
+	// SuccessCount, if set, is incremented when a request succeeds.
+	SuccessCount *atomic.Int64
 }
 
 // NewProbe returns the stream that measures the write gap of model's partition.
@@ -220,6 +222,9 @@ func (r *streamRun) recordResult(scheduled time.Time, sendDelay time.Duration, e
 		return
 	}
 	histogram.Record(latency)
+	if r.SuccessCount != nil {
+		r.SuccessCount.Add(1)
+	}
 	if r.IsProbe {
 		r.result.successTimes = append(r.result.successTimes, time.Now())
 	}
