@@ -120,7 +120,7 @@ func newLeaderCommand() *cobra.Command {
 		Long: `Transfer a group's leadership to another replica.
 
 A group moves its leadership off a slower machine by itself. A leader that this command has installed
-is replaced only if it stalls or fails.`,
+is replaced only if it gets far slower, stalls or fails.`,
 		Example: "  bulkmover leader transfer 1\n  bulkmover leader transfer 1 --to 6",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation, group uint64) error {

@@ -46,7 +46,7 @@ func (r *Replica) canLead(member *clusterpb.Member) bool {
 }
 
 // TransferLeader hands the leadership to nodeID, or if that is 0 to any voter, a current one if possible. A leader
-// that is named here is replaced only if it stalls.
+// that is named here is replaced only if it gets far slower, or stalls.
 func (r *Replica) TransferLeader(ctx context.Context, nodeID uint64) error {
 	if leader := r.GetLeadership(); leader.IsLeader && nodeID != 0 {
 		if nodeID == leader.NodeID {

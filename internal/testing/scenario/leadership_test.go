@@ -13,7 +13,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
-// requestLeader makes id the leader. Only a stall then replaces it, and no difference between the test's nodes does.
+// requestLeader makes id the leader. Only a fault then replaces it, and no difference between the test's nodes does.
 func (c *testCluster) requestLeader(id uint64) {
 	c.t.Helper()
 	c.waitUntil(func() error {
