@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -68,6 +69,7 @@ func (l *compactionLimiter) reserveNextSlot() *compactionSlot {
 type compactionScheduler struct {
 	limiter  *compactionLimiter
 	deferral *compactionDeferral
+	sweep    *sweepState
 	// ctx is cancelled, under the limiter's mutex, when the database closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -79,9 +81,9 @@ type compactionScheduler struct {
 	slots    []*compactionSlot
 }
 
-func (l *compactionLimiter) newScheduler(deferral *compactionDeferral) *compactionScheduler {
+func (l *compactionLimiter) newScheduler(deferral *compactionDeferral, sweep *sweepState) *compactionScheduler {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &compactionScheduler{limiter: l, deferral: deferral, ctx: ctx, cancel: cancel}
+	return &compactionScheduler{limiter: l, deferral: deferral, sweep: sweep, ctx: ctx, cancel: cancel}
 }
 
 // paceWrite waits until a compaction may write byteCount bytes. Urgency measures the compaction backlog of this
@@ -94,23 +96,27 @@ func (s *compactionScheduler) paceWrite(byteCount int) {
 		urgency = max(urgency, waiting.updateUrgencyLocked())
 	}
 	s.limiter.mutex.Unlock()
-	if urgency == maxUrgency {
+	if urgency >= maxUrgency {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, maxPacingDelay)
 	defer cancel()
-	_ = s.limiter.pacer.Wait(ctx, byteCount>>urgency) // The write proceeds after a timeout too.
+	// The write proceeds after a timeout too.
+	_ = s.limiter.pacer.Wait(ctx, int(float64(byteCount)/math.Exp2(urgency)))
 }
 
 // updateUrgencyLocked records the database's backlog in its running compactions, and returns their highest urgency.
-func (s *compactionScheduler) updateUrgencyLocked() int {
+func (s *compactionScheduler) updateUrgencyLocked() float64 {
+	if urgency := s.sweep.urgency.Load(); urgency != nil {
+		return *urgency
+	}
 	current := s.database.GetAllowedWithoutPermission() - 1
 	highest := current
 	for _, slot := range s.slots {
 		slot.backlogSteps = max(slot.backlogSteps, current)
 		highest = max(highest, slot.backlogSteps)
 	}
-	return min(int(float64(highest)/s.deferral.getStepsPerUrgency(time.Now())), maxUrgency)
+	return min(math.Floor(float64(highest)/s.deferral.getStepsPerUrgency(time.Now())), maxUrgency)
 }
 
 // reserveSlotLocked returns nil if no slot is free, or if the backlog is small enough to stay deferred.
@@ -119,6 +125,9 @@ func (s *compactionScheduler) reserveSlotLocked() *compactionSlot {
 		return nil
 	}
 	deferredSteps := int(s.deferral.getStepsPerUrgency(time.Now())) - 1
+	if s.sweep.urgency.Load() != nil {
+		deferredSteps = 0
+	}
 	if len(s.slots) >= min(s.database.GetAllowedWithoutPermission()-deferredSteps, maxStoreCompactions) {
 		return nil
 	}

@@ -21,8 +21,9 @@ const (
 
 // deferralPolicy is shared by the stores of an engine.
 type deferralPolicy struct {
-	decayTime time.Duration
-	isDiskLow atomic.Bool
+	decayTime             time.Duration
+	minSweepObsoleteBytes uint64
+	isDiskLow             atomic.Bool
 }
 
 // SetAvailableDiskBytes reports the free disk space that is not reserved.
@@ -40,6 +41,12 @@ type compactionDeferral struct {
 }
 
 func (d *compactionDeferral) renewAt(now time.Time) { d.renewedAt.Store(&now) }
+
+// isRenewedWithin reports whether a transfer in the duration before now defers the store's compactions.
+func (d *compactionDeferral) isRenewedWithin(duration time.Duration, now time.Time) bool {
+	renewedAt := d.renewedAt.Load()
+	return renewedAt != nil && !d.isDiskLow.Load() && now.Sub(*renewedAt) < duration
+}
 
 // getStepsPerUrgency returns a value from 1 to deferredStepsPerUrgency.
 func (d *compactionDeferral) getStepsPerUrgency(now time.Time) float64 {

@@ -108,7 +108,7 @@ func TestCompactionRateRisesGraduallyAfterTransfer(t *testing.T) {
 		pacer, deferral := &recordingPacer{}, &compactionDeferral{
 			deferralPolicy: &deferralPolicy{decayTime: defaultDeferralDecayTime},
 		}
-		scheduler := newCompactionLimiter(1, pacer).newScheduler(deferral)
+		scheduler := newCompactionLimiter(1, pacer).newScheduler(deferral, &sweepState{})
 		scheduler.Register(1, backloggedDatabase{backlogSteps: test.backlogSteps})
 		deferral.renewAt(time.Now().Add(-test.elapsed))
 		scheduler.paceWrite(1024)
@@ -126,7 +126,7 @@ func TestWaitingStoreRaisesTheRateOfDeferredCompactions(t *testing.T) {
 	registerDatabase := func(backlogSteps int) *compactionScheduler {
 		scheduler := limiter.newScheduler(&compactionDeferral{
 			deferralPolicy: &deferralPolicy{decayTime: defaultDeferralDecayTime},
-		})
+		}, &sweepState{})
 		scheduler.Register(1, backloggedDatabase{backlogSteps: backlogSteps})
 		t.Cleanup(scheduler.Unregister)
 		return scheduler

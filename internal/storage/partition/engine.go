@@ -101,7 +101,9 @@ func NewEngine(config EngineConfig) *Engine {
 		fs:                 cmp.Or(config.FS, vfs.Default),
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
-		deferralPolicy:     deferralPolicy{decayTime: defaultDeferralDecayTime},
+		deferralPolicy: deferralPolicy{
+			decayTime: defaultDeferralDecayTime, minSweepObsoleteBytes: defaultMinSweepObsoleteBytes,
+		},
 		fileCache: pebble.NewFileCache(min(coreCount, 8),
 			cmp.Or(config.CachedTableCount, defaultCachedTableCount)),
 		descriptors: &descriptorPool{limit: cmp.Or(config.OpenTableCount, defaultOpenTableCount)},

@@ -80,6 +80,7 @@ func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 			s.logger.Warn("background work failed and will be retried", "error", err)
 		},
 		FlushEnd: func(info pebble.FlushInfo) {
+			s.startSweepIfNeeded()
 			if info.Err != nil && info.Err.Error() != emptyFlushMessage {
 				select {
 				case s.flushErrors <- info.Err:

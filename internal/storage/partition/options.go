@@ -19,8 +19,10 @@ const (
 	tableBlockBytes = 16 << 10
 	// indexBlockBytes divides a table's index, so that a store whose indexes exceed the block cache reads only one part
 	// after a miss. See journal/many-tables.md.
-	indexBlockBytes  = 8 << 10
-	maxMemtableBytes = 32 << 20
+	indexBlockBytes                         = 8 << 10
+	maxMemtableBytes, maxSweepMemtableBytes = 32 << 20, 128 << 20
+	// baseLevelBytes is the target size of the level below L0. unlimitedLevelBytes makes that the bottom level.
+	baseLevelBytes, unlimitedLevelBytes = 256 << 20, 1 << 50
 	// maxStoreCompactions bounds the concurrent compactions of one store.
 	maxStoreCompactions = 4
 	// A store's backlog is counted in steps of L0 sublevels or of compaction debt. Each step raises the urgency
@@ -39,12 +41,12 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 
-		MemTableSize:                uint64(min(max(e.memtableLimitBytes/8, 1<<20), maxMemtableBytes)),
+		MemTableSize:                e.getMemtableBytes(maxMemtableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		// A write stall blocks the store's queue, whose writes then exhaust the group's proposal budget.
 		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              256 << 20,
+		LBaseMaxBytes:              baseLevelBytes,
 		MaxManifestFileSize:        16 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 1 + maxUrgency*deferredStepsPerUrgency },
 	}
@@ -66,7 +68,6 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 	options.Experimental.CompactionDebtConcurrency = backlogStepDebtBytes
 	// Exports read every key once, which must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.Experimental.SpanPolicyFunc = splitTablesAtData
 	// Pebble's default hands sequential reads to the kernel, which reads up to twice the device's
 	// read_ahead_kb at once. This mode reads at most 256 KiB ahead.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
@@ -75,6 +76,11 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
 	options.EnsureDefaults()
 	return options
+}
+
+// getMemtableBytes returns the size of a full memtable, which is at most maxBytes.
+func (e *Engine) getMemtableBytes(maxBytes int64) uint64 {
+	return uint64(min(max(e.memtableLimitBytes/8, 1<<20), maxBytes))
 }
 
 // splitTablesAtData ends each output table before the first data key. Every flush and ingest writes

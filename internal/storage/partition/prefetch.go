@@ -16,7 +16,8 @@ const (
 	maxPrefetchWorkers       = 16
 	minKeysPerPrefetchWorker = 8
 	// No client waits for a store that is still being copied, and parallel reads would take every core at once.
-	minKeysPerCopyWorker = 1024
+	// A worker then has minKeysPerCopyWorker, or the keys of bytesPerCopyWorker if the records are large.
+	minKeysPerCopyWorker, bytesPerCopyWorker = 1024, 1 << 20
 	// minScanKeys is the key count from which a scan that finds them sparse adds little to the reads.
 	minScanKeys = 64
 	// A scan that resolves fewer than minDenseRunKeys is followed by sparseRunKeys point reads.
@@ -52,10 +53,14 @@ func mergeEqualKeys(keys [][]byte) (distinct []trackedRecord, byPosition []*trac
 	return distinct, byPosition
 }
 
-// prefetchRecords reads sorted records. isComplete tells whether the store covers every key.
-func (s *Store) prefetchRecords(records []trackedRecord, isComplete bool) error {
+// prefetchRecords reads the sorted records of a batch of writtenBytes. isComplete tells whether the store covers every key.
+func (s *Store) prefetchRecords(records []trackedRecord, writtenBytes int, isComplete bool) error {
+	minWorkerKeys := minKeysPerPrefetchWorker
+	if !isComplete {
+		minWorkerKeys = max(minWorkerKeys, min(len(records)*bytesPerCopyWorker/max(writtenBytes, 1), minKeysPerCopyWorker))
+	}
 	candidates := s.loadFilter.listCandidates(records)
-	costBytes, err := s.readRecordsInParallel(candidates, isComplete)
+	costBytes, err := s.readRecordsInParallel(candidates, minWorkerKeys)
 	if err != nil {
 		return err
 	}
@@ -72,11 +77,8 @@ func (s *Store) prefetchRecords(records []trackedRecord, isComplete bool) error 
 }
 
 // readRecordsInParallel is readSortedRecords with one contiguous key range for each worker.
-func (s *Store) readRecordsInParallel(records []*trackedRecord, isComplete bool) (costBytes int, _ error) {
-	keysPerWorker := max((len(records)+maxPrefetchWorkers-1)/maxPrefetchWorkers, minKeysPerPrefetchWorker)
-	if !isComplete {
-		keysPerWorker = max(keysPerWorker, minKeysPerCopyWorker)
-	}
+func (s *Store) readRecordsInParallel(records []*trackedRecord, minWorkerKeys int) (costBytes int, _ error) {
+	keysPerWorker := max((len(records)+maxPrefetchWorkers-1)/maxPrefetchWorkers, minWorkerKeys)
 	if len(records) <= keysPerWorker {
 		return s.readSortedRecords(records)
 	}

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -34,6 +35,7 @@ type Store struct {
 	loadFilter     loadFilter
 	memtables      memtableUsage
 	deferral       compactionDeferral
+	sweep          sweepState
 	writeRate      writeRate
 	damagedTables  damagedTables
 	scrub          scrubState
@@ -68,6 +70,7 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 		flushErrors: make(chan error, 1),
 	}
 	s.isReleased = sync.NewCond(&s.mutex)
+	s.sweep.ctx, s.sweep.cancel = context.WithCancel(context.Background())
 	s.records.cache = engine.recordCache
 	s.records.resume()
 	s.loadScrubProgress()
@@ -95,7 +98,7 @@ func (s *Store) openDatabase() error {
 	}); ignoreNotExist(err) != nil {
 		return err
 	}
-	scheduler := s.engine.compactions.newScheduler(&s.deferral)
+	scheduler := s.engine.compactions.newScheduler(&s.deferral, &s.sweep)
 	tables := &pooledFS{FS: s.engine.fs, pool: s.engine.descriptors}
 	fileSystem := &retryFS{FS: outputFS{FS: tables, scheduler: scheduler}}
 	options := s.engine.baseOptions.Clone()
@@ -103,6 +106,7 @@ func (s *Store) openDatabase() error {
 	options.Logger = pebbleLogger{s.logger}
 	options.EventListener = s.newEventListener(fileSystem)
 	options.Experimental.CompactionScheduler = scheduler
+	options.Experimental.SpanPolicyFunc = s.sweep.getTableEnd
 	database, err := pebble.Open(s.directory, options)
 	if err != nil {
 		scheduler.Unregister()
@@ -161,6 +165,7 @@ func (s *Store) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed.Store(true)
+	s.sweep.cancel()
 	for s.referenceCount > 0 {
 		s.isReleased.Wait()
 	}

@@ -92,7 +92,7 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 	}
 	// Only the summary needs the previous records of a repair's changes, and they may be in another damaged table.
 	if !state.IsSummaryUnknown {
-		if err := s.prefetchRecords(distinct, keyrange.IsFull(state.Coverage)); err != nil {
+		if err := s.prefetchRecords(distinct, writtenBytes, keyrange.IsFull(state.Coverage)); err != nil {
 			return nil, err
 		}
 	}
