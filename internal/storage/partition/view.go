@@ -2,15 +2,12 @@ package partition
 
 import (
 	"bytes"
-	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
-	"github.com/porchester-graph/bulkmover/move/digest"
-	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 // View is a consistent snapshot of a store. One goroutine at a time may use it. It pins memtables
@@ -165,22 +162,4 @@ func (v *View) drainIterator(
 		err = errors.Join(err, closeErr)
 	}
 	return v.store.classifyError(err)
-}
-
-// ComputeSummary computes the summary by reading every record. The version is the state's.
-func (v *View) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
-	summary := &clusterpb.Summary{Version: v.state.Summary.Version}
-	meter := pacingMeter{ctx: ctx, pacer: pacer}
-	var hasher digest.Hasher
-	err := v.scanUncached(newDataBounds(nil, nil), &meter, func(dataKey, value []byte) (bool, error) {
-		hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(summary)
-		return true, meter.addBytes(len(value))
-	})
-	if err == nil {
-		err = meter.chargeRemainder()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return summary, nil
 }
