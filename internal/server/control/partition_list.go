@@ -36,7 +36,10 @@ func (s *Service) ListPartitions(
 		calls.Go(func() error {
 			partitions, err := current.describeGroupPartitions(ctx, owner, entries, request)
 			if err != nil && request.GetAllowUnavailable() {
-				partitions, err = describeUnavailablePartitions(entries, err), nil
+				for _, entry := range entries {
+					partitions = append(partitions, describeUnavailablePartition(entry, err))
+				}
+				err = nil
 			}
 			responseMutex.Lock()
 			defer responseMutex.Unlock()
@@ -84,6 +87,15 @@ func (s *session) describeGroupPartitions(
 	if request.GetAllowUnavailable() && !s.hasLeader(ctx, owner) {
 		return nil, bulkmoverpb.NewUnavailable("group %d has no leader", owner.id)
 	}
+	describe := s.describePartition
+	if request.GetAllowUnavailable() {
+		var cancel context.CancelFunc
+		ctx, cancel = s.newCallContext(ctx, callTimeout)
+		defer cancel()
+		describe = func(ctx context.Context, name string) (*bulkmoverpb.Partition, error) {
+			return s.describePartitionOnce(ctx, owner, name)
+		}
+	}
 	owned := map[string]*bulkmoverpb.Partition{}
 	// A limited list asks for each partition by name, since the group may own thousands of others.
 	if request.GetMaxCount() == 0 {
@@ -103,12 +115,14 @@ func (s *session) describeGroupPartitions(
 		partition := owned[entry.Name]
 		if partition == nil {
 			var err error
-			partition, err = s.describePartition(ctx, entry.Name)
+			partition, err = describe(ctx, entry.Name)
 			if getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
 				continue
 			}
-			if err != nil {
+			if err != nil && !request.GetAllowUnavailable() {
 				return nil, err
+			} else if err != nil {
+				partition = describeUnavailablePartition(entry, err)
 			}
 		}
 		partition.CreationId = entry.OperationId
@@ -132,13 +146,28 @@ func (s *session) hasLeader(ctx context.Context, target *group) bool {
 	return poll.isAnswered
 }
 
-func describeUnavailablePartitions(entries []*clusterpb.DirectoryEntry, cause error) []*bulkmoverpb.Partition {
-	partitions := make([]*bulkmoverpb.Partition, len(entries))
-	for index, entry := range entries {
-		partitions[index] = &bulkmoverpb.Partition{
-			Name: entry.Name, Group: entry.Group, Epoch: entry.Epoch, CreationId: entry.OperationId,
-			UnavailableReason: getMessage(cause),
-		}
+// describePartitionOnce follows a redirect, but does not wait for a partition that owner lacks, as after its rebuild.
+func (s *session) describePartitionOnce(
+	ctx context.Context, owner *group, name string,
+) (*bulkmoverpb.Partition, error) {
+	partition, err := owner.describePartition(ctx, name)
+	route, routeError := s.getRoute(name)
+	switch refusal := bulkmoverpb.GetRefusal(err); {
+	case err == nil:
+		return partition, nil
+	case routeError != nil:
+		return nil, routeError
+	case refusal.GetReason() != bulkmoverpb.Refusal_REASON_MOVED:
+		return nil, convertReadError(owner.id, err)
+	case refusal.Route == nil && route.Group == owner.id:
+		return nil, bulkmoverpb.NewUnavailable("group %d does not have the partition", owner.id)
 	}
-	return partitions
+	return s.describePartition(ctx, name)
+}
+
+func describeUnavailablePartition(entry *clusterpb.DirectoryEntry, cause error) *bulkmoverpb.Partition {
+	return &bulkmoverpb.Partition{
+		Name: entry.Name, Group: entry.Group, Epoch: entry.Epoch, CreationId: entry.OperationId,
+		UnavailableReason: getMessage(cause),
+	}
 }

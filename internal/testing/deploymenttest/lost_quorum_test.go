@@ -85,6 +85,11 @@ func TestRecoveryFromALostMajority(t *testing.T) {
 		_, err := c.client.Admin().TransferLeader(newStepContext(t), &bulkmoverpb.TransferLeaderRequest{Group: 2})
 		return err
 	})
+	requireSuccess(t, c.addClientFlags("partition", "create", "restored", "--group", "2")...)
+	listed := requireSuccess(t, c.addClientFlags("partition", "list")...)
+	if strings.Count(listed, "unavailable") != 1 || !strings.Contains(listed, "group 2 does not have the partition") {
+		t.Errorf("expected only partition p to be unavailable:\n%s", listed)
+	}
 	exportFile := filepath.Join(t.TempDir(), "p.jsonl")
 	requireNoError(t, os.WriteFile(exportFile, []byte(expected), 0o644))
 	requireSuccess(t, c.addClientFlags("partition", "drop", "p", "--yes")...)
