@@ -141,6 +141,8 @@ node. It ignores $` + endpointsVariable + `.`,
 		"also overwrite uniform keys of each moving partition at `RATE`")
 	flags.Float64Var(&config.SourceLoad, "source-load", 0,
 		"scale those rates to `FACTOR` times the most that the source can serve, which each run measures")
+	flags.Float64Var(&config.SourceCPU, "source-cpu", 0,
+		"scale those rates until the source's leader uses `SHARE` of its cores, such as 0.9")
 	flags.Float64Var(&config.HotReads, "hot-reads", 0,
 		"the added reads/s of each moving partition's hot set (default: 10000 with --profile cold)")
 	flags.Var(newSizeValue(&config.HotSetSize), "hot-size", "the logical size of that hot set")

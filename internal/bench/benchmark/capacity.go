@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 )
 
@@ -18,7 +20,8 @@ const (
 	// A source is saturated once it serves less than this share of the offered requests, twice in a row.
 	minServedShare = 0.85
 	// A source whose caches are still filling serves more in each step. A gain under this factor ends the search.
-	minWarmingGain = 1.03
+	minWarmingGain    = 1.03
+	cpuShareTolerance = 0.03
 )
 
 // findCapacity raises the offered load until it is not served, and returns the highest load that was served.
@@ -46,31 +49,86 @@ func findCapacity(measureServed func(offered float64) (served float64, err error
 	return 0, fmt.Errorf("the source still serves %.0f times the moving partition's rates; raise those rates", capacity)
 }
 
-// measureSourceCapacity returns the highest multiple of MovingRates that the sources serve beside the other traffic.
-func (r *run) measureSourceCapacity(ctx context.Context) (float64, error) {
-	seed := workload.DeriveSeed(r.Seed, ^uint64(r.index))
-	return findCapacity(func(factor float64) (float64, error) {
-		seed++
-		traffic := newGenerator(ctx, r.environment, seed, minBallastBytes)
-		err := r.startTraffic(traffic, r.MovingRates.scale(factor), 0)
-		var servedRate float64
-		if err == nil {
-			servedRate, err = measureRate(ctx, &traffic.movingSuccessCount)
-		}
-		if err := errors.Join(err, traffic.stop()); err != nil {
+// findLoadAtCPUShare returns an offered load at which two measurements in a row were near targetShare.
+func findLoadAtCPUShare(targetShare float64, measureShare func(offered float64) (float64, error)) (float64, error) {
+	offered, wasNearTarget := 1.0, false
+	for range maxCapacityStepCount {
+		share, err := measureShare(offered)
+		if err != nil {
 			return 0, err
 		}
-		// Each source divides MovingRates among its moves.
-		sourceIDs := map[uint64]bool{}
-		for _, move := range r.result.Moves {
-			sourceIDs[move.SourceGroup] = true
+		isNearTarget := math.Abs(share-targetShare) <= cpuShareTolerance
+		if isNearTarget && wasNearTarget {
+			return offered, nil
 		}
-		servedRate /= float64(len(sourceIDs))
-		baseRate := r.MovingRates.Reads + r.MovingRates.Writes
-		r.printf("Measuring the source's capacity: it served %.0f of %.0f requests/s; generator send delay p99 %v ms",
-			servedRate, factor*baseRate, computeSendDelayP99(traffic.results))
-		return servedRate / baseRate, nil
-	})
+		// A busier leader handles more requests per message, so its CPU use grows as about the load's square root.
+		correction := math.Pow(targetShare/share, 2)
+		offered, wasNearTarget = offered*min(max(correction, 1/capacityStepFactor), capacityStepFactor), isNearTarget
+	}
+	return 0, fmt.Errorf("no rate of the moving partitions kept the source's leader within %v of CPU share %v",
+		cpuShareTolerance, targetShare)
+}
+
+// selectMovingFactor returns the multiple of MovingRates that SourceLoad or SourceCPU asks for, or else 1.
+func (r *run) selectMovingFactor(ctx context.Context) (float64, error) {
+	seed := workload.DeriveSeed(r.Seed, ^uint64(r.index))
+	runNextStep := func(factor float64) (stepResult, error) {
+		seed++
+		return r.runStep(ctx, seed, factor)
+	}
+	switch {
+	case r.SourceLoad > 0:
+		capacity, err := findCapacity(func(factor float64) (float64, error) {
+			result, err := runNextStep(factor)
+			return result.servedFactor, err
+		})
+		return capacity * r.SourceLoad, err
+	case r.SourceCPU > 0:
+		return findLoadAtCPUShare(r.SourceCPU, func(factor float64) (float64, error) {
+			result, err := runNextStep(factor)
+			return result.cpuShare, err
+		})
+	}
+	return 1, nil
+}
+
+type stepResult struct {
+	// servedFactor is the multiple of MovingRates that succeeded.
+	servedFactor float64
+	// cpuShare is the share of its cores that the busiest source's leader used.
+	cpuShare float64
+}
+
+// runStep briefly sends factor times MovingRates, beside the other traffic.
+func (r *run) runStep(ctx context.Context, seed uint64, factor float64) (result stepResult, _ error) {
+	traffic := newGenerator(ctx, r.environment, seed, minBallastBytes)
+	defer func() { _ = traffic.stop() }()
+	if err := r.startTraffic(traffic, r.MovingRates.scale(factor), 0); err != nil {
+		return result, err
+	}
+	servedRate, err := measureRate(ctx, &traffic.movingSuccessCount)
+	if err != nil {
+		return result, err
+	}
+	status, err := r.client.Admin().GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
+	if err := errors.Join(err, traffic.stop()); err != nil {
+		return result, err
+	}
+	sourceCount := 0
+	for _, group := range status.Groups {
+		if outgoing, _ := r.result.listMovesOfGroup(group.Id); len(outgoing) > 0 {
+			sourceCount++
+			result.cpuShare = max(result.cpuShare, group.Load.GetUsedCores()/float64(max(group.LeaderCoreCount, 1)))
+		}
+	}
+	// Each source divides MovingRates among its moves.
+	servedRate /= float64(sourceCount)
+	baseRate := r.MovingRates.Reads + r.MovingRates.Writes
+	r.printf("Measuring the source: it served %.0f of %.0f requests/s with %.0f%% of its leader's cores; "+
+		"generator send delay p99 %v ms",
+		servedRate, factor*baseRate, 100*result.cpuShare, computeSendDelayP99(traffic.results))
+	result.servedFactor = servedRate / baseRate
+	return result, nil
 }
 
 // measureRate returns the increase of count per second, once connections are open and queues have filled.

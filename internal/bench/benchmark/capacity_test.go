@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"math"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -45,5 +46,16 @@ func TestCapacityIsThatOfAWarmSource(t *testing.T) {
 	})
 	if capacity != 3 || err != nil {
 		t.Errorf("the capacity is %v (error: %v); expected 3", capacity, err)
+	}
+}
+
+func TestLoadIsFoundAtACPUShare(t *testing.T) {
+	computeShare := func(offered float64) (float64, error) { return min(0.3*math.Pow(offered, 0.6), 0.97), nil }
+	offered, err := findLoadAtCPUShare(0.9, computeShare)
+	if share, _ := computeShare(offered); err != nil || math.Abs(share-0.9) > cpuShareTolerance {
+		t.Errorf("load %v has CPU share %v (error: %v); expected 0.9", offered, share, err)
+	}
+	if _, err := findLoadAtCPUShare(0.9, func(float64) (float64, error) { return 0.5, nil }); err == nil {
+		t.Error("a leader that never reaches the share gave no error")
 	}
 }

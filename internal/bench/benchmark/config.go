@@ -88,6 +88,8 @@ type Config struct {
 	OverwriteRate uint64 `json:"overwrite_rate"`
 	// SourceLoad, unless it is 0, scales MovingRates to this multiple of the highest rates that the sources can serve.
 	SourceLoad float64 `json:"source_load"`
+	// SourceCPU, unless it is 0, scales MovingRates until the busiest source's leader uses this share of its cores.
+	SourceCPU float64 `json:"source_cpu"`
 	// HotReads adds this many reads per second, over a hot set of HotSetSize bytes, to each moving partition.
 	HotReads   float64 `json:"hot_reads"`
 	HotSetSize uint64  `json:"hot_set_bytes"`
@@ -201,6 +203,14 @@ func (c *Config) Validate() error {
 		errs = append(errs,
 			fmt.Errorf("source load is %v; it must be 0 to 10, and needs traffic on the moving partitions",
 				c.SourceLoad))
+	}
+	if !(c.SourceCPU >= 0 && c.SourceCPU < 1) || c.SourceCPU > 0 && (c.IsIdle || c.MovingRates == Rates{}) {
+		errs = append(errs, fmt.Errorf(
+			"source CPU share is %v; it must be at least 0 and below 1, and needs traffic on the moving partitions",
+			c.SourceCPU))
+	}
+	if c.SourceCPU > 0 && c.SourceLoad > 0 {
+		errs = append(errs, errors.New("source load and source CPU share both set the moving partitions' rates"))
 	}
 	if c.OtherShape != "" {
 		errs = append(errs, c.OtherShape.Validate())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 )
 
 // run is one measurement: warm-up, two baselines, the moves and the period after, under one traffic.
@@ -19,7 +20,7 @@ type run struct {
 	*benchmark
 	index  int
 	result *RunResult
-	// moveStart is a whole Unix second, and is fixed before the traffic starts. It is zero in measureSourceCapacity.
+	// moveStart is a whole Unix second, and is fixed before the traffic starts. It is zero in selectMovingFactor.
 	moveStart time.Time
 	// killedNodeID is 0 until this run applies its fault.
 	killedNodeID atomic.Uint64
@@ -61,18 +62,15 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 			SourceStoredBytes: reported.StoredBytes,
 		})
 	}
-	r.result.MovingRates = b.MovingRates
-	if b.SourceLoad > 0 {
-		capacityFactor, err := r.measureSourceCapacity(ctx)
-		if err != nil {
-			return nil, err
-		}
-		r.result.MovingRates = b.MovingRates.scale(capacityFactor * b.SourceLoad)
+	movingFactor, err := r.selectMovingFactor(ctx)
+	if err != nil {
+		return nil, err
 	}
+	r.result.MovingRates = b.MovingRates.scale(movingFactor)
 	ballastBytes := minBallastBytes * min(len(b.GroupIDs)-1, maxBallastFactor)
 	traffic := newGenerator(ctx, b.environment, workload.DeriveSeed(^b.Seed, uint64(index)), ballastBytes)
 	r.moveStart = getNextSecond().Add(b.Warmup + 2*b.Baseline)
-	err := r.startTraffic(traffic, r.result.MovingRates, r.Warmup)
+	err = r.startTraffic(traffic, r.result.MovingRates, r.Warmup)
 	if err == nil {
 		err = r.measurePeriods(ctx)
 	}
@@ -124,6 +122,11 @@ func (r *run) startTraffic(traffic *generator, movingRates Rates, warmup time.Du
 		template := workload.Stream{Store: movingStore, Model: p.Model, GetRateFactor: getRampFactor}
 		counted := template
 		counted.SuccessCount = &traffic.movingSuccessCount
+		if r.SourceLoad > 0 {
+			// A client sends no more calls than this at once. The others would wait for seconds in goroutines, whose
+			// stacks overload the generator's garbage collector, so they fail at once.
+			counted.MaxInFlight = multiplex.MaxSentCalls
+		}
 		traffic.addReadsAndWrites(name, counted, movingRates.scale(1/float64(len(outgoing))))
 		template.Rate, template.HotSetBytes = r.HotReads, r.HotSetSize
 		traffic.addStream(name+"/"+operationRead, template)

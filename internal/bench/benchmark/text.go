@@ -70,6 +70,10 @@ func (r *Report) FormatText() string {
 			b.addLine("the moving partitions of a source got %.0f requests/s, %v times what it can serve",
 				run.MovingRates.Reads+run.MovingRates.Writes, r.Config.SourceLoad)
 		}
+		if r.Config.SourceCPU > 0 {
+			b.addLine("the moving partitions of a source got %.0f requests/s, at which its leader uses %.0f%% of its cores",
+				run.MovingRates.Reads+run.MovingRates.Writes, 100*r.Config.SourceCPU)
+		}
 		b.addMoves(run)
 		b.addLatencies(run)
 		b.addWindows(run)
