@@ -2,7 +2,9 @@ package member
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -120,11 +122,33 @@ func (m *Member) runHandovers(ctx context.Context) {
 	}
 }
 
-// Snapshot is the whole of the host's Raft snapshot. To restore it, pass catalog.Decode of Catalog to Restore.
+// Snapshot is the whole of the host's Raft snapshot. The host stores its Encode, and passes that to RestoreSnapshot.
 type Snapshot struct {
 	Index       uint64
 	Catalog     []byte
 	lastIndexes map[uint64]uint64
+}
+
+// Encode returns Index as 8 big-endian bytes, and then Catalog, which has the format's version.
+func (s Snapshot) Encode() []byte {
+	return append(binary.BigEndian.AppendUint64(nil, s.Index), s.Catalog...)
+}
+
+// RestoreSnapshot calls Restore with the snapshot whose Encode is the content of input.
+func (m *Member) RestoreSnapshot(input io.Reader) error {
+	var index uint64
+	if err := binary.Read(input, binary.BigEndian, &index); err != nil {
+		return fmt.Errorf("read the snapshot's index: %w", err)
+	}
+	encoded, err := io.ReadAll(input)
+	if err != nil {
+		return fmt.Errorf("read the snapshot's catalog: %w", err)
+	}
+	restored, err := catalog.Decode(encoded)
+	if err == nil {
+		m.Restore(restored, index)
+	}
+	return err
 }
 
 // CaptureSnapshot returns the snapshot after the latest Apply. The host stores it only after WaitUntilTruncatable.
