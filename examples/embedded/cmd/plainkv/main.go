@@ -1,0 +1,28 @@
+// Command plainkv runs one node of the store without moves.
+package main
+
+import (
+	"flag"
+	"log"
+	"os"
+
+	"example.com/embedded/kv"
+)
+
+func main() { log.Fatal(runNode()) }
+
+func runNode() error {
+	config, err := kv.ParseConfig(flag.CommandLine, os.Args[1:])
+	if err != nil {
+		return err
+	}
+	node, err := kv.OpenNode(config)
+	if err != nil {
+		return err
+	}
+	machine := kv.StateMachine{Node: node}
+	if err := node.StartRaft(machine); err != nil {
+		return err
+	}
+	return node.Serve(kv.NewHandler(node, machine))
+}

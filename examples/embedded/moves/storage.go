@@ -1,0 +1,89 @@
+package moves
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/dgraph-io/badger/v4"
+
+	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/member"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+
+	"example.com/embedded/kv"
+)
+
+// Each key in the database starts with a store's ID, as 8 big-endian bytes, and one of these tags.
+const (
+	changeTag = 'c' // A log index follows.
+	recordTag = 'r' // The client's key follows.
+	stateTag  = 's'
+)
+
+func newPrefix(storeID uint64, tag ...byte) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, storeID), tag...)
+}
+
+// storage implements move.Storage. Each store is a key prefix of one database, in which every commit is durable.
+type storage struct {
+	member.Disk
+	database *badger.DB
+}
+
+func newStorage(database *badger.DB) storage {
+	return storage{member.Disk{Directory: database.Opts().Dir, ReservedBytes: 1 << 30}, database}
+}
+
+func (s storage) OpenStore(id uint64) (move.Store, error) {
+	opened := &store{database: s.database, id: id}
+	snapshot, err := opened.openView()
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	opened.state.Store(snapshot.state)
+	if snapshot.state.FormatVersion != 0 {
+		return opened, nil
+	}
+	// Any key of a store without a state remains from an interrupted removal or first chunk.
+	return opened, s.RemoveStore(context.Background(), id, pacing.Unlimited{})
+}
+
+// RemoveStore deletes the state first, so a crash leaves a store that opens as empty.
+func (s storage) RemoveStore(ctx context.Context, id uint64, pacer pacing.Pacer) error {
+	if err := deleteKeys(ctx, s.database, newPrefix(id, stateTag), nil, nil, pacer); err != nil {
+		return err
+	}
+	return deleteKeys(ctx, s.database, newPrefix(id), nil, nil, pacer)
+}
+
+// deleteKeys deletes the keys in [start, end) after prefix, in as many transactions as that needs. Badger's DropPrefix
+// is faster, but refuses the writes of all other stores meanwhile.
+func deleteKeys(ctx context.Context, database *badger.DB, prefix, start, end []byte, pacer pacing.Pacer) error {
+	snapshot, batch := database.NewTransaction(false), database.NewWriteBatch()
+	defer snapshot.Discard()
+	defer batch.Cancel()
+	err := kv.VisitItems(snapshot, prefix, start, end, func(key []byte, item *badger.Item) (bool, error) {
+		if err := pacer.Wait(ctx, int(item.EstimatedSize())); err != nil {
+			return false, err
+		}
+		return true, batch.Delete(slices.Concat(prefix, key))
+	})
+	if err != nil {
+		return err
+	}
+	return batch.Flush()
+}
+
+func (s storage) ListStores() (ids []uint64, err error) {
+	err = s.database.View(func(transaction *badger.Txn) error {
+		iterator := transaction.NewIterator(badger.IteratorOptions{})
+		defer iterator.Close()
+		for iterator.Rewind(); iterator.Valid(); iterator.Seek(newPrefix(ids[len(ids)-1], 0xff)) {
+			ids = append(ids, binary.BigEndian.Uint64(iterator.Item().Key()))
+		}
+		return nil
+	})
+	return ids, err
+}
