@@ -28,6 +28,8 @@ type group struct {
 	membershipIndex uint64
 	// references holds every store that the group ever had.
 	references map[uint64]*referenceStore
+	// abandonments holds the commands that a member has proposed because its log was near its limit.
+	abandonments []*clusterpb.Command
 }
 
 type verdict struct {
@@ -183,7 +185,7 @@ func (g *group) checkDecision(command *clusterpb.Command) {
 			g.countEvent("move aborted: "+g.classifyAbort(move), move.spec.Id)
 		}
 	case *clusterpb.Command_ReleaseSource:
-		g.checkRelease(g.findMove(kind.ReleaseSource.MoveId))
+		g.checkRelease(g.findMove(kind.ReleaseSource.MoveId), slices.Contains(g.abandonments, command))
 	}
 }
 
@@ -236,16 +238,22 @@ func (n *node) canRecover(storeID, index uint64) bool {
 	return true
 }
 
-// checkRelease requires that every destination replica has held the partition, unless it has moved on.
-func (g *group) checkRelease(move *moveRecord) {
+// checkRelease requires that every destination replica has held the partition, unless it has moved on. A majority
+// suffices if the source abandons a copy that a reverse move has changed, which is no longer what the move committed.
+func (g *group) checkRelease(move *moveRecord, isAbandoned bool) {
 	if move.destination.reference.GetPartition(move.model.name).Incoming.GetId() != move.spec.Id {
 		return
 	}
-	index := move.prepareIndexes[g.reference.GetMove(move.spec.Id).Attempt]
-	for _, n := range move.destination.nodes {
-		if n.highestAppliedIndexes[move.destinationStoreID] < index {
-			g.failf("the source of move %d releases its copy before %v holds the partition", move.spec.Id, n)
-		}
+	released := g.reference.GetMove(move.spec.Id)
+	lacking := slices.DeleteFunc(slices.Clone(move.destination.nodes), func(n *node) bool {
+		return n.highestAppliedIndexes[move.destinationStoreID] >= move.prepareIndexes[released.Attempt]
+	})
+	maxLackingCount := 0
+	if isAbandoned && released.HasReverseCheckpoint {
+		maxLackingCount = groupSize / 2
+	}
+	if len(lacking) > maxLackingCount {
+		g.failf("the source of move %d releases its copy before %v hold the partition", move.spec.Id, lacking)
 	}
 }
 

@@ -20,6 +20,9 @@ const (
 	catchUpTimeout = 2 * time.Second
 	// maxExportDuration stands for a rate that recovers in the course of an export.
 	maxExportDuration = 30 * time.Second
+	// maxWritesInProgress stands for a node's write limit. Without it, a leader that resumes from a pause would
+	// append all the attempts that have waited for it, several times the log's retention, in no time.
+	maxWritesInProgress = maxExcessLogLength / 2
 
 	leaderTransferEvent = "leader transfer for a mover"
 )
@@ -92,6 +95,10 @@ func (n *node) admitWrite(write *clusterpb.Write) error {
 	}
 	if len(n.log) > replica.LogCapFactor*n.logRetention {
 		n.counts["write refused at the log cap"]++
+		return errCopyUnavailable
+	}
+	if n.getLastIndex()-n.appliedIndex >= maxWritesInProgress {
+		n.counts["write refused at the write limit"]++
 		return errCopyUnavailable
 	}
 	if owned, err := n.catalog.ResolveRead(write.Partition); err == nil && n.copies[owned.StoreID].isLagging() {
