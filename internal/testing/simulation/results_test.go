@@ -88,6 +88,19 @@ func checkCountersThroughMoves(s *simulation) {
 
 func checkDuplicatedCountersThroughMoves(s *simulation) {
 	s.network.duplicationProbability = 0.05
+	// Only a lost response shows a counter's client the second application, and random losses can miss every one.
+	isSeen := map[*clusterpb.Write]bool{}
+	s.interceptCall = func(to *node, request proto.Message, _ func()) bool {
+		write := asCommand(request).GetWrite()
+		if write == nil || isSeen[write] {
+			return false
+		}
+		if isSeen[write] = true; len(isSeen)%10 != 0 {
+			return false
+		}
+		s.startCall(nil, to, request, 0, func(proto.Message, error) {})
+		return true
+	}
 	checkCountersThroughMoves(s)
 	s.requireEvents("write repeated")
 }
