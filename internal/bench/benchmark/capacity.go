@@ -62,7 +62,8 @@ func findLoadAtCPUShare(targetShare float64, measureShare func(offered float64) 
 			return offered, nil
 		}
 		// A busier leader handles more requests per message, so its CPU use grows as about the load's square root.
-		correction := math.Pow(targetShare/share, 2)
+		shareRatio := targetShare / share
+		correction := shareRatio * shareRatio
 		offered, wasNearTarget = offered*min(max(correction, 1/capacityStepFactor), capacityStepFactor), isNearTarget
 	}
 	return 0, fmt.Errorf("no rate of the moving partitions kept the source's leader within %v of CPU share %v",
