@@ -2,6 +2,7 @@ package movetest
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -25,9 +26,10 @@ const (
 
 // The points at which a child process crashes.
 const (
-	afterWrites  = "after writes"
-	duringWrites = "during writes"
-	duringChunks = "during chunks"
+	afterWrites   = "after writes"
+	duringWrites  = "during writes"
+	duringChunks  = "during chunks"
+	duringRemoval = "during a removal"
 )
 
 const (
@@ -56,11 +58,16 @@ func checkCrashesLoseOnlyASuffix(f *fixture) {
 	if f.directory = os.Getenv(crashDirectoryVariable); f.directory != "" {
 		runUntilCrash(f, os.Getenv(crashPointVariable))
 	}
-	for _, point := range []string{afterWrites, duringWrites, duringWrites, duringChunks} {
+	for _, point := range []string{afterWrites, duringWrites, duringWrites, duringChunks, duringRemoval} {
 		f.directory = f.t.TempDir()
 		durableIndex := runChildProcess(f, point)
 		store := f.openUncheckedStore(crashSourceID)
 		index := store.GetState().AppliedIndex
+		if point == duringRemoval && index == 0 {
+			// No record of the removed store may reappear in a new one.
+			(&checkedStore{fixture: f, store: store, expected: newModel()}).applyCommand(createCommand)
+			index, durableIndex = 1, 0
+		}
 		if index < durableIndex {
 			failf("after a crash %s, the applied index is %d, below the durable index %d", point, index, durableIndex)
 		}
@@ -111,6 +118,16 @@ func killOwnProcess() {
 	time.Sleep(time.Minute)
 }
 
+// killingPacer kills the process at its third call.
+type killingPacer struct{ callCount int }
+
+func (p *killingPacer) Wait(context.Context, int) error {
+	if p.callCount++; p.callCount == 3 {
+		killOwnProcess()
+	}
+	return nil
+}
+
 // runUntilCrash is the child process.
 func runUntilCrash(f *fixture, point string) {
 	source := f.createStore(crashSourceID, 0)
@@ -130,6 +147,9 @@ func runUntilCrash(f *fixture, point string) {
 	case duringWrites:
 		time.AfterFunc(10*time.Millisecond, killOwnProcess)
 		writeThrough(lastCrashIndex)
+	case duringRemoval:
+		f.closeStore(crashSourceID)
+		requireSuccess(f.storage.RemoveStore(f.t.Context(), crashSourceID, &killingPacer{}), "RemoveStore")
 	case duringChunks:
 		source.expected = replayWrites(flushedIndex)
 		destination := f.beginIncoming(crashDestinationID, source)

@@ -126,10 +126,8 @@ func checkExportsArePaced(f *fixture) {
 // must list every key after its floor.
 func checkChangeIndexIsComplete(f *fixture) {
 	source := f.createStore(1, 0)
-	for position, isRetained := range []bool{true, false} {
+	for _, isRetained := range []bool{true, false} {
 		source.store.SetRetainChanges(isRetained)
-		destination := f.beginIncoming(uint64(2+position), source)
-		destination.catchUp(source)
 		for writeCount := range 30 {
 			write := &clusterpb.Write{}
 			for range 200 {
@@ -138,22 +136,36 @@ func checkChangeIndexIsComplete(f *fixture) {
 				write.Mutations = append(write.Mutations, mutation)
 			}
 			source.applyWrites(write)
-		}
-		floor := source.store.GetState().ChangeIndexFloor
-		if floor <= destination.requestChanges().From {
-			destination.catchUp(source)
-			continue
-		}
-		if isRetained {
-			failf("the change index floor rose to %d during a move, with only 6 MB of keys", floor)
-		}
-		source.useView(func(checked checkedView) {
-			destination.applyTransfer(checked.exportChanges(&clusterpb.ExportRequest_Changes{From: floor}, 20<<10))
-			below := &clusterpb.ExportRequest_Changes{From: floor - 1}
-			_, _, err := checked.view.ExportChanges(f.t.Context(), below, largeFileBytes, pacing.Unlimited{})
-			if !errors.Is(err, storemachine.ErrBelowFloor) {
-				failf("ExportChanges below the floor %d did not return ErrBelowFloor, but: %w", floor, err)
+			floor := source.store.GetState().ChangeIndexFloor
+			if isRetained && floor > 1 {
+				failf("the change index floor rose to %d during a move, with at most 6 MB of keys", floor)
 			}
-		})
+			source.useView(func(view checkedView) { view.requireChangesAfterFloor(floor) })
+		}
 	}
+}
+
+func (v checkedView) requireChangesAfterFloor(floor uint64) {
+	v.exportChanges(&clusterpb.ExportRequest_Changes{From: floor}, 20<<10)
+	if floor == 0 {
+		return
+	}
+	below := &clusterpb.ExportRequest_Changes{From: floor - 1}
+	_, _, err := v.view.ExportChanges(v.t.Context(), below, largeFileBytes, pacing.Unlimited{})
+	if !errors.Is(err, storemachine.ErrBelowFloor) {
+		failf("ExportChanges below the floor %d did not return ErrBelowFloor, but: %w", floor, err)
+	}
+}
+
+// checkGrownValuesAreOmitted exports a batch whose key has since got a value above the batch's size limit.
+func checkGrownValuesAreOmitted(f *fixture) {
+	source := f.createStore(1, 0)
+	var indexes []uint64
+	for _, valueBytes := range []int{1, 100 << 10} {
+		mutation := &messagepb.Mutation{Key: []byte("key"), Value: generateBytes(f.random, valueBytes)}
+		source.applyWrites(&clusterpb.Write{Mutations: []*messagepb.Mutation{mutation}})
+		indexes = append(indexes, source.getIndex())
+	}
+	request := &clusterpb.ExportRequest_Changes{From: 1, MaxThrough: indexes[0]}
+	source.useView(func(view checkedView) { view.exportChanges(request, 10<<10) })
 }

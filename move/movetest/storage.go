@@ -35,6 +35,7 @@ var storageChecks = map[string]func(*fixture){
 	"SplitRangeIsContiguous":   checkSplitRangeIsContiguous,
 	"ExportsArePaced":          checkExportsArePaced,
 	"ChangeIndexIsComplete":    checkChangeIndexIsComplete,
+	"GrownValuesAreOmitted":    checkGrownValuesAreOmitted,
 	"TransfersFollowTheRules":  checkTransfersFollowTheRules,
 	"RepairsConverge":          checkRepairsConverge,
 	"BadFilesAreReported":      checkBadFilesAreReported,

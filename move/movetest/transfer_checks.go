@@ -15,11 +15,16 @@ import (
 )
 
 // exportRandomly returns a change batch, or the chunks of up to two random ranges, which receiver may already cover.
-func (s *checkedStore) exportRandomly(receiver *checkedStore) export {
+func (s *checkedStore) exportRandomly(receiver *checkedStore) (merged export) {
 	if s.random.IntN(2) == 0 {
-		return s.exportChanges(receiver, []int{1, 10 << 10, largeFileBytes}[s.random.IntN(3)])
+		request, maxBytes := receiver.requestChanges(), []int{1, 10 << 10, largeFileBytes}[s.random.IntN(3)]
+		if s.random.IntN(2) == 0 {
+			request.MaxThrough = request.From + s.random.Uint64N(20)
+		}
+		s.useView(func(view checkedView) { merged = view.exportChanges(request, maxBytes) })
+		return merged
 	}
-	merged := export{transfer: &clusterpb.Transfer{}, chunks: map[*clusterpb.Chunk]records{}}
+	merged = export{transfer: &clusterpb.Transfer{}, chunks: map[*clusterpb.Chunk]records{}}
 	for range 1 + s.random.IntN(2) {
 		keyRange := &clusterpb.KeyRange{Start: generateKey(s.random)}
 		if gaps := receiver.listGaps(s); len(gaps) > 0 && s.random.IntN(3) > 0 {
@@ -46,6 +51,18 @@ func (s *checkedStore) receiveRandomly(source *checkedStore, stepCount int) {
 	}
 }
 
+// receiveStaleTransfers applies one transfer that breaks each of three rules, which a random sequence may not: a chunk
+// from before the checkpoint, a repeated chunk and a repeated change batch.
+func (s *checkedStore) receiveStaleTransfers(source *checkedStore) {
+	staleChunk := source.exportChunk(&clusterpb.KeyRange{}, 30<<10)
+	source.writeRandomly(5)
+	changes := source.exportChanges(s, largeFileBytes)
+	chunk := source.exportChunk(&clusterpb.KeyRange{}, 30<<10)
+	for _, received := range []export{changes, staleChunk, chunk, chunk, changes} {
+		s.applyTransfer(received)
+	}
+}
+
 func checkTransfersFollowTheRules(f *fixture) {
 	source := f.createStore(1, 200)
 	for id := uint64(2); id <= 4; id++ {
@@ -57,6 +74,7 @@ func checkTransfersFollowTheRules(f *fixture) {
 		destination.applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: activate}})
 		source = destination
 	}
+	f.beginIncoming(5, source).receiveStaleTransfers(source)
 }
 
 // repairFrom brings s, whose repair has begun, to the state of peer.
