@@ -24,9 +24,9 @@ const (
 	// delivered is not proposed either, and delays no other.
 	maxChunksAfterOldest = 3 * WindowChunks / 2
 
-	inlineChunkBytes = 1 << 20
-	exporterBackoff  = 250 * time.Millisecond
-	shortTimeout     = 5 * time.Second
+	inlineChunkBytes    = 1 << 20
+	exporterBackoff     = 250 * time.Millisecond
+	metadataCallTimeout = 5 * time.Second
 	// stalledCallTimeout only recovers from a lost call: a Watcher detects a failed node, and a call that
 	// advances at any rate has no timeout.
 	stalledCallTimeout = 5 * time.Minute
@@ -207,7 +207,7 @@ func (s *Session) AbandonAll() {
 
 func (s *Session) releaseFile(item *Item) {
 	if item.heldFile != nil {
-		StartCall(s.calls, item.exporter, &clusterpb.ReleaseExportRequest{File: item.heldFile}, shortTimeout,
+		StartCall(s.calls, item.exporter, &clusterpb.ReleaseExportRequest{File: item.heldFile}, metadataCallTimeout,
 			func(*messagepb.Empty, error) {})
 		item.heldFile = nil
 	}

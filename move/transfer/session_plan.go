@@ -33,15 +33,16 @@ func (s *Session) getPlannedRange(gap *clusterpb.KeyRange, exporter clusterpb.Pe
 		return nil
 	}
 	request := &clusterpb.SplitRangeRequest{StoreId: s.config.ExporterStoreID, Range: gap}
-	s.plan.callID = StartCall(s.calls, exporter, request, shortTimeout, func(response *clusterpb.SplitRangeResponse, err error) {
-		if err != nil {
-			s.recordFailure(exporter, err)
-			return
-		}
-		kept := slices.DeleteFunc(s.plan.ranges, func(planned *clusterpb.KeyRange) bool {
-			return len(planned.End) == 0 || bytes.Compare(planned.End, gap.Start) > 0 || keyrange.Contains(s.position.Coverage, planned)
+	s.plan.callID = StartCall(s.calls, exporter, request, metadataCallTimeout,
+		func(response *clusterpb.SplitRangeResponse, err error) {
+			if err != nil {
+				s.recordFailure(exporter, err)
+				return
+			}
+			kept := slices.DeleteFunc(s.plan.ranges, func(planned *clusterpb.KeyRange) bool {
+				return len(planned.End) == 0 || bytes.Compare(planned.End, gap.Start) > 0 || keyrange.Contains(s.position.Coverage, planned)
+			})
+			s.plan.ranges = append(kept, response.Ranges...)
 		})
-		s.plan.ranges = append(kept, response.Ranges...)
-	})
 	return nil
 }

@@ -127,7 +127,7 @@ func (s *Session) updateStagingRate(item *Item) {
 		request := &clusterpb.LimitStagingRateRequest{
 			StoreId: s.config.ReceiverStoreID, MaxBytesPerSecond: s.MaxBytesPerSecond,
 		}
-		callID := StartCall(s.calls, address, request, shortTimeout, func(*messagepb.Empty, error) {})
+		callID := StartCall(s.calls, address, request, metadataCallTimeout, func(*messagepb.Empty, error) {})
 		s.rateUpdates[address] = rateUpdate{callID, s.calls.Now}
 	}
 }
