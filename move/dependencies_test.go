@@ -35,3 +35,12 @@ func TestLibraryDependsOnNoPartOfAHost(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeDependsOnNoTooling(t *testing.T) {
+	tooling := regexp.MustCompile(`^` + modulePath + `internal/(testing|bench)/`)
+	for _, dependency := range listDependencies(t, modulePath+"internal/server/node") {
+		if tooling.MatchString(dependency) {
+			t.Errorf("package node depends on %s", dependency)
+		}
+	}
+}
