@@ -33,7 +33,7 @@ RULES = {
 }
 
 
-def delete_rule(package, pattern, replacement):
+def delete_rule(package: str, pattern: str, replacement: str) -> tuple[pathlib.Path, str]:
     """Returns the path of the only source file that matches pattern, and its text after the replacement."""
     paths = [path for path in (REPOSITORY / "move" / package).glob("*.go") if not path.name.endswith("_test.go")]
     matches = [path for path in paths for _ in re.finditer(pattern, path.read_text())]
@@ -42,7 +42,7 @@ def delete_rule(package, pattern, replacement):
     return matches[0], re.sub(pattern, replacement, matches[0].read_text())
 
 
-def run_seeds(seed_count, edit=None):
+def run_seeds(seed_count: int, edit: tuple[pathlib.Path, str] | None = None) -> list[str]:
     """Returns the first line of each seed's violation, in order of seed. edit is a result of delete_rule."""
     with tempfile.TemporaryDirectory() as directory:
         edited_path, overlay_path = pathlib.Path(directory, "edited.go"), pathlib.Path(directory, "overlay.json")
@@ -57,7 +57,7 @@ def run_seeds(seed_count, edit=None):
     return sorted(violations, key=lambda violation: int(violation.split()[1]))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, default=150, help="the number of seeds for each rule (default: 150)")
     seed_count = parser.parse_args().seeds
