@@ -12,6 +12,8 @@
 //   - digest and keyrange: the arithmetic of record sets and key ranges.
 //   - bulk, staging, pacing and grpcpeer: ready-made I/O. They send files, keep them on disk, limit their rate,
 //     and carry the calls between members.
+//   - member: a Replica that is connected to that I/O.
+//   - movetest: the conformance suite for a host.
 //
 // docs/embedding.md is the guide for a host's author.
 package move
