@@ -70,7 +70,12 @@ func TestOperatorControlsAndReversesMove(t *testing.T) {
 	u, name := startOwnCluster(t, t.TempDir(), 2), t.Name()
 	u.createPartition(name, 1, 8000)
 	u.createPartition("other", 1, 0)
-	dryRun := u.fetchObject("move", "start", name, "--to", 2, "--max-rate", 1<<10, "--dry-run")
+	// The estimate is 0, for unbounded, while the import's write rate exceeds --max-rate in the last load interval.
+	var dryRun object
+	waitUntil(t, "the estimate is bounded", func() bool {
+		dryRun = u.fetchObject("move", "start", name, "--to", 2, "--max-rate", 1<<10, "--dry-run")
+		return dryRun.getInteger("estimated_duration_ms") != 0
+	})
 	u.requireFields(dryRun,
 		object{"id": 0, "total_bytes": 8000 << 10, "estimated_duration_ms": 8000_000, "would_queue": false})
 	requireEqual(t, "the move count after a dry run", len(u.fetchList("move", "list")), 0)
