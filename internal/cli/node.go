@@ -99,7 +99,7 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.IntVar(&config.MaxMovesPerGroup, "max-moves-per-group", 2,
 		"control nodes: the moves that run at once out of, and into, one group")
 	flags.IntVar(&config.MaxMoves, "max-moves", 128, "control nodes: the moves that run at once in the cluster")
-	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the lowest `LEVEL` to log: debug, info, warn or error")
 	flags.Var(newSizeValue(&config.ChangeIndexBytes), "change-index-size",
 		"the limit on the list of written keys that a partition keeps for a move or its reversal (default 4GiB)")
 	flags.Var(newSizeValue(&config.MaxChunkBytes), "chunk-size",
