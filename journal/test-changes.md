@@ -79,3 +79,8 @@ after the first review, and repeats some of its verdicts. "Mutant" means a build
 | `TestTableTruncatedWhileOpenStartsRepair` | As strict. Only the call that opens the table changed. |
 | `TestEachServiceChecksTheCertificate` | As strict. Only `ControlWitness` on a data node may be unimplemented, and it must still deny the other roles. |
 | The client's former `...IsNotResent` tests | As strict for the new promise: success, one ID, and exactly two attempts after a lost answer. `TestNoRefusalAfterAnUnknownAttemptIsDefinite` has the old assertions on the error. |
+
+## Not yet reviewed: the dry run's estimate
+
+`TestOperatorControlsAndReversesMove` failed in CI on `978262a`. A load interval had ended between its import and its dry run, which then
+rightly called a move at 1 KiB/s unbounded. The test now waits for a bounded estimate, and requires the same exact figures of it.
