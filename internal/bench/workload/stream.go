@@ -19,6 +19,7 @@ const (
 	// ProbeInterval is the time between the writes of a write-gap probe.
 	ProbeInterval = 10 * time.Millisecond
 
+	minReportedGap     = 5 * ProbeInterval
 	contextReusePeriod = 100 * time.Millisecond
 	zipfExponent       = 1.01
 	defaultMaxInFlight = 16384
@@ -68,8 +69,25 @@ type StreamResult struct {
 	// SendDelays is the generator's share of the latencies: from the scheduled to the actual send.
 	SendDelays Histogram `json:"send_delays"`
 	FirstError string    `json:"first_error,omitempty"`
+	// Gaps are a probe's intervals of at least minReportedGap between two successes.
+	Gaps []Gap `json:"gaps,omitempty"`
 
 	successTimes []time.Time // ascending; only for a probe
+}
+
+// Gap is an interval without a successful probe.
+type Gap struct {
+	StartUnixMs int64 `json:"start_unix_ms"`
+	DurationMs  int64 `json:"duration_ms"`
+}
+
+func (r *StreamResult) recordProbeSuccess(now time.Time) {
+	if count := len(r.successTimes); count > 0 {
+		if previous := r.successTimes[count-1]; now.Sub(previous) >= minReportedGap {
+			r.Gaps = append(r.Gaps, Gap{previous.UnixMilli(), now.Sub(previous).Milliseconds()})
+		}
+	}
+	r.successTimes = append(r.successTimes, now)
 }
 
 // Merge adds the latencies and send delays of other.
@@ -226,6 +244,6 @@ func (r *streamRun) recordResult(scheduled time.Time, sendDelay time.Duration, e
 		r.SuccessCount.Add(1)
 	}
 	if r.IsProbe {
-		r.result.successTimes = append(r.result.successTimes, time.Now())
+		r.result.recordProbeSuccess(time.Now())
 	}
 }

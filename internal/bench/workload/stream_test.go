@@ -111,6 +111,16 @@ func TestLongestGapIncludesBothEnds(t *testing.T) {
 	}
 }
 
+func TestProbeReportsOnlyLongGaps(t *testing.T) {
+	var result StreamResult
+	for _, unixMs := range []int64{1000, 1010, 1310, 1359} {
+		result.recordProbeSuccess(time.UnixMilli(unixMs))
+	}
+	if expected := (Gap{StartUnixMs: 1010, DurationMs: 300}); len(result.Gaps) != 1 || result.Gaps[0] != expected {
+		t.Errorf("the gaps are %v; expected only %v", result.Gaps, expected)
+	}
+}
+
 func TestMergedHistogramsKeepQuantilesAndFailures(t *testing.T) {
 	parts := []Timeline{{}, {}}
 	for i := 1; i <= 1000; i++ {
