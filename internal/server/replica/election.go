@@ -35,6 +35,10 @@ func (l *loop) observeLeaderSilence(message *raftpb.Message) {
 			l.silence.term, l.silence.tickCount = message.GetTerm(), 0
 		}
 	case raftpb.MsgPreVote:
+		if message.GetFrom() == l.raw.BasicStatus().Lead && message.GetTerm() > l.silence.term {
+			// The leader has stepped down, so there is nothing to wait for.
+			l.silence.tickCount = max(l.silence.tickCount, firstCampaignTicks-campaignSpacingTicks)
+		}
 		if l.isInSilentTerm() && l.silence.tickCount >= minSilentTicks {
 			// raft refuses a PreVote for a whole election timeout after a leader's message. This cannot fail.
 			_ = l.raw.ForgetLeader()
@@ -47,13 +51,18 @@ func (l *loop) isInSilentTerm() bool {
 	return status.GetTerm() == l.silence.term && status.RaftState == raft.StateFollower
 }
 
-// tickLeaderSilence follows each of raft's ticks, and starts a PreVote at this replica's turn.
-func (l *loop) tickLeaderSilence() {
+// tickRaft advances raft's clock, and starts a PreVote at this replica's turn. A leader that steps down for lack of
+// responses starts one at once. That tells its followers, and if it was only slow, it leads again with its warm cache.
+func (l *loop) tickRaft() {
+	wasLeader := l.raw.BasicStatus().RaftState == raft.StateLeader
+	l.raw.Tick()
+	hasSteppedDown := wasLeader && l.raw.BasicStatus().RaftState != raft.StateLeader
 	if latest := l.succession.decision.Load(); latest != nil && latest.leader.NodeID != 0 {
 		l.silence.rank = latest.view.GetElectionRank()
 	}
 	l.silence.tickCount++
-	if l.silence.tickCount == firstCampaignTicks+campaignSpacingTicks*l.silence.rank && l.isInSilentTerm() {
+	isTurn := l.silence.tickCount == firstCampaignTicks+campaignSpacingTicks*l.silence.rank && l.isInSilentTerm()
+	if isTurn || hasSteppedDown {
 		// raft ignores this on a replica that may not stand.
 		_ = l.raw.Campaign()
 	}

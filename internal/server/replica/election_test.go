@@ -62,3 +62,27 @@ func TestFollowerGrantsAPreVoteOnlyWhileItsLeaderIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerDoesNotWaitForALeaderThatHasSteppedDown(t *testing.T) {
+	s := newFollowerLoop(t, 0)
+	requireNoError(t, s.receiveMessage(&raftpb.Message{
+		Type: raftpb.MsgPreVote.Enum(), From: new(getTestReplicaID(2)), To: &s.replicaID, Term: new(uint64(3)),
+		LogTerm: new(uint64(2)), Index: new(uint64(9)),
+	}))
+	for range campaignSpacingTicks {
+		s.tick()
+	}
+	if state := s.raw.BasicStatus().RaftState; state != raft.StatePreCandidate {
+		t.Errorf("%d ticks after its leader's PreVote, the follower is in %v; expected its own", campaignSpacingTicks, state)
+	}
+}
+
+func TestLeaderThatStepsDownStartsAPreVoteAtOnce(t *testing.T) {
+	s := newLeaderOfLaggingFollower(t)
+	for s.raw.BasicStatus().RaftState == raft.StateLeader {
+		s.tick()
+	}
+	if state := s.raw.BasicStatus().RaftState; state != raft.StatePreCandidate {
+		t.Errorf("the former leader is in %v; expected a PreVote", state)
+	}
+}

@@ -160,8 +160,7 @@ func (l *loop) tick() {
 	l.pendingTickCount++
 	if l.pendingTickCount >= l.getTimeoutFactor() {
 		l.pendingTickCount = 0
-		l.raw.Tick()
-		l.tickLeaderSilence()
+		l.tickRaft()
 	}
 	if l.GetLeadership().NodeID != 0 {
 		l.lastLeaderAt = now
