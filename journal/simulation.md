@@ -49,8 +49,8 @@ Limits of the model:
 
 - An election is one atomic step, so there are no split votes, and clients always find the owner's
   leader. Measured write gaps are therefore those of the protocol, and lower than real ones.
-- `storecopy` and staging are ports. A change to the real ones must be repeated here, and
-  their goroutines and locks are not tested.
+- Staging is a model, as `storecopy` was until [library.md](library.md). A change to the real one must be repeated here, and
+  goroutines and locks are not tested.
 - Members are wiped and rejoin, but no node is replaced by another, no disk is old, and no partition is dropped.
 
 ## Bugs found

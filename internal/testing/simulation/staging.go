@@ -11,7 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-// The limits are those of packages staging and storecopy.
+// The limits are those of packages staging and move.
 const (
 	maxUnappliedBytes   = 2 << 30
 	maxAppliedBytes     = 2 << 30
