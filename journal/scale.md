@@ -171,6 +171,18 @@ The only failed requests were 975 writes of group 1. All histories (4.9 million 
 - I interrupted four scans of the second run and two early starts of the third, to start all eight together. The third run scanned the same keys. Its baseline is only 5 s, and the other traffic ended 60 s into it, before its two slowest moves.
 - `bench` does not check answers while a node is down, so the destroyed node was removed from its group first.
 
+### Trial of the third series on 24 data nodes
+
+Commit `84ae51b`, default settings, no imposed limits, one run. Eight of the 80 groups (1, 4, 9, 12, 17, 33, 49 and 65) had their share of the traffic: 68,103 reads/s and 10,205 writes/s.
+No request failed, and every check passed. Steal time is a share of a machine's busy time. It was 7% at the median.
+
+| Move of 5 GB | MB/s | Destination ratio, reads / writes | Its baseline, ms | Its worst 5 s | Source ratio | Write gap, ms | Steal time, %: source; destination; generator |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 to 9 | 187 | 1.61 / 1.47 | 10.5 | 6.4 | 0.90 | 45 | 36, 20, 6; 19, 31, 15; 4 |
+| 4 to 12 | 183 | **2.10 / 2.08** | 8.7 | 3.7 | 1.02 | 30 | 3, 15, 2; 5, 30, 12; 33 |
+
+The sources' second baseline was only 0.70 to 0.85 of their first, perhaps because of the load's compactions, so the full series waits 25 s after the load instead of 12.
+
 ## One large move
 
 Six 8-core machines for each shape, with nodes on four cores, the `reference` caps and traffic, 1 ms of delay and huge pages. The `blobs` machines were six of the twelve above with little steal time. One machine of each cluster was lost and
