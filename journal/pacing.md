@@ -300,3 +300,55 @@ One run of 1 GB with the files in memory gave 1.43. I did not find the cause, an
 
 I set three limits of new tests after seeing them fail. The run that measures the disk's capacity lasts 150 s, not 90, which dilutes the stalls at
 its start. At 40 requests/s the controller has 80 s to react, not 30. A link's window must deliver 90% of its capacity, not 95%.
+
+## What limits one move on separate machines
+
+Seven 8-core machines with the `reference` caps, TLS and `blobs`. In twelve moves of 8 GB on two sets of machines, a hash of the second chose a fixed rate,
+so that drift cancelled. A UDP ping between the machines ran beside them.
+
+| Delivered MB/s | Destination's read p99 over that at 25 MB/s | Ping p50 and p99, ms |
+| --- | --- | --- |
+| About 25 | 1 (8-12 ms) | 2.2 and 5.4 |
+| 140 | 1.3-1.7, once 3 | |
+| 196 | 1.6-2.0 in one series, 1.6-3.6 in the other | 3.6-4.2 and 9-11 |
+| 210-231 | 2.0-3.3 | 4.2-5.7 and 10-18 |
+
+The ping doubles too, and it shares nothing with a node but the network, a user-space tunnel. So the network's delay under load is the harm, and about
+190 MB/s is the most that these machines allow within 2x. Other settings were switched by the second in the same way. None was kept.
+
+| Setting | Change of the destination's p99 (standard error about 6%) |
+| --- | --- |
+| Read rounds to both followers; six rounds in flight | None |
+| Blocks of 64 KiB | 0% and +12% |
+| One disk write at a time | None |
+| A bucket's burst of 2 ms | None; on the source -24, -29, -13 and +9%, with errors of 5-14% |
+| No forwarding to the leader | None |
+| One system call for all TLS records of a block | +3% and -4%; its CPU gain was not measured |
+
+The CPU profiles are flat: 13-22% in context switches, 7-10% in page allocation, 5-9% in AES, 4-5% in memmove, and 16% in the kernel's copy on an exporter.
+
+I then guessed that the controller was too cautious, or that BBR's pacing delayed foreground packets. Whole moves of 10 GB at commit 071b936, in this order, support neither guess.
+The direction alternated together with the congestion control, so that comparison is weak. Only the first run scanned its data afterwards; its steal time was 5-47%.
+
+| Rate | Congestion control | MB/s | Destination ratio (baseline, ms) | Source ratio |
+| --- | --- | --- | --- | --- |
+| Default | CUBIC | 107 | 1.94 (6.2) | 7.31 |
+| Fixed at 230 | BBR | 177 | 1.78 (17.3) | 0.73 |
+| Fixed at 230 | CUBIC | 171 | 1.52 (9.2) | 1.02 |
+| Fixed at 230 | BBR | 187 | 1.84 (12.0) | 1.28 |
+| Fixed at 230 | CUBIC | 151 | 1.49 (11.1) | 1.37 |
+| A target of 1.9 | CUBIC | No report; I did not find out why | | |
+| A target of 1.9 | BBR | 186 | 3.14 (9.5) | 1.31 |
+
+The default target already reached 1.94, and a higher one broke the limit, so it stays at 1.55. The fixed rate was faster and within the limit, but against baselines
+1.5 to 3 times as high. It delivered only 66-81% of 230 MB/s, and waited mostly for downloads. In the first run the source's p99 rose fourfold while its pauses showed ratios of 1.0-2.1;
+its leader then handed over for steal time. The progress fell back by a window in three runs, and two of those waited 9 s at the end for a lagging replica.
+
+On one real disk, the worst stalls all began about 15 s into the move. They were log syncs of 15-45 ms on all nodes at once. Staging starts to unlink applied files at about that
+time, but I have not confirmed that as the cause.
+
+## Reacting to a sudden harm
+
+With eight moves, a leader refused reads for seconds while the next comparison was up to 4 s away, and then cut the rate by a sixth. Cutting on refusals alone would stop a move off an
+overloaded source. So a jump of latency now only advances the next pause, and a comparison may halve the limit. The bound on low errors stays, since one stall within a pause causes one.
+`TestRateFallsWithinSecondsOnceBulkWorkFailsRequests` covers it in the model; [move-rate-runs.md](move-rate-runs.md) has the real runs.

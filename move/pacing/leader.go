@@ -9,8 +9,11 @@ const (
 	// targetRatio is the typical p99 of a window with bulk work over that of a pause. Clients see a higher
 	// ratio, about 1.8, because their p99 over a whole move is set by its worst windows.
 	targetRatio = 1.55
-	// An error is the natural logarithm of a ratio over targetRatio. One comparison counts with at most maxError.
-	maxError = 0.7
+	// An error is the natural logarithm of a ratio over targetRatio. One stall within a pause makes it very low, so
+	// it counts with at least minError. A high error needs many slow windows, and maxError halves the limit.
+	minError, maxError = -0.7, 1.75
+	// A p99 of alarmRatio times that of the latest pause, in alarmTicks consecutive ticks, advances the next pause.
+	alarmRatio, alarmTicks = 2 * targetRatio, 3
 	// The limit changes by this share of each error. The controller searches at first, and while the mean
 	// error is beyond searchError. It then has a pause in every period, and otherwise in one of steadyPeriodCount.
 	searchGain, steadyGain = 0.4, 0.25
@@ -41,9 +44,9 @@ func (l *harmLimit) addComparison(harm, usage float64, windowTicks int64) {
 	if math.IsNaN(harm) {
 		harm = 0
 	}
-	latestError, gain := min(max(harm-math.Log(targetRatio), -maxError), maxError), steadyGain
+	latestError, gain := min(max(harm-math.Log(targetRatio), minError), maxError), steadyGain
 	// Longer windows make comparisons rare, so each must do more.
-	if l.isSearching || windowTicks > 1 {
+	if l.isSearching || windowTicks > 1 || latestError > 2*searchError {
 		gain = searchGain
 	}
 	l.meanError += errorWeight * (latestError - l.meanError)
@@ -61,6 +64,8 @@ type groupController struct {
 	// scheduled is the pause that is measured next.
 	scheduled                  pause
 	comparisonCount, idleTicks int
+	// pausedLogLatency is the result of getLogLatency for the latest pause. It is valid once comparisonCount > 0.
+	pausedLogLatency [signalCount]float64
 }
 
 // restart forgets all measurements, and continues from bytesPerSecond, which is 0 for no limit.
@@ -98,6 +103,9 @@ func (c *groupController) step(tick int64, usage float64, history *latencyHistor
 		c.comparePause(usage, history)
 		c.scheduled = pause{}
 	}
+	if c.scheduled.startTick > tick+noticeTicks && c.hasLatencyJumped(tick, history) {
+		c.scheduled = findNextPause(tick+noticeTicks, c.scheduled.tickCount, 1)
+	}
 	if c.scheduled != (pause{}) || c.idleTicks > 0 {
 		return
 	}
@@ -112,6 +120,21 @@ func (c *groupController) step(tick int64, usage float64, history *latencyHistor
 	}
 }
 
+// hasLatencyJumped reports whether the ticks before tick were all much slower than the latest pause. That alone
+// lowers no limit, because only a comparison shows whether bulk work is the cause.
+func (c *groupController) hasLatencyJumped(tick int64, history *latencyHistory) bool {
+	for signal := range signalCount {
+		lowest := math.Inf(1)
+		for start := tick - alarmTicks; start < tick; start++ {
+			lowest = min(lowest, history.getLogLatency(signal, start, 1))
+		}
+		if c.comparisonCount > 0 && lowest > c.pausedLogLatency[signal]+math.Log(alarmRatio) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *groupController) comparePause(usage float64, history *latencyHistory) {
 	c.comparisonCount++
 	var ratios [signalCount]float64
@@ -119,6 +142,7 @@ func (c *groupController) comparePause(usage float64, history *latencyHistory) {
 		harm := history.measureHarm(signal, c.scheduled)
 		c.limits[signal].addComparison(harm, usage, c.scheduled.tickCount)
 		ratios[signal] = math.Exp(harm)
+		c.pausedLogLatency[signal] = history.getLogLatency(signal, c.scheduled.startTick, c.scheduled.tickCount)
 	}
 	limit, _ := c.getLimit()
 	c.logger.Debug("pacing comparison", "read_ratio", float32(ratios[ReadLatency]), "write_ratio", float32(ratios[WriteLatency]),
