@@ -74,6 +74,30 @@ One more run with warming, at a load of 94-158, had no spike: 60 ms for the move
 Four fifths of this partition are hot, so the warming is as large as the copy, and the cutover waits for it. That wait is at most 5 s whatever
 the size. Under the earlier pacing the warming's reads probably also lowered the copy's rate. Neither was measured at 20 GB.
 
+## The overload after a cutover on `cold`
+
+On separate machines with 6,000 IOPS and a cgroup of 4 GiB, the destination's ratio after the cutover was 43 and 466. I suspected the 5 s timeout and the
+skipping of sparse ranges. Neither was the cause: the warming kept up with the copy and loaded about 1.2 GB, and the cutover did not wait for it.
+
+**The block cache and the page cache held the same blocks.** The node had 1.8 GB of RSS, 1.4 GB of it block cache, and 2.25 GB of page cache. Without any move,
+the source took 5,200 of its 6,000 IOPS, about what an LRU cache of 2.25 GB alone would need. Any further miss then saturated the disk.
+
+The diagnosis used groups of one replica on machines of 6 cores, 8 GB of `blobs` and commit 6381b2d, one run each:
+
+| `--cache-size` | Page cache, GB | Source's IOPS before the move | Destination's IOPS after the cutover | Read p99 of its other partitions in those 10 s, ms | Cutover ratio | MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default, 1.3 GiB | 2.25 | 5,200 | The cap for 10 s, then 4,300 | 2,327 | 89 | 82 |
+| 256 MiB | 3.3 | 1,950 | 2,700, then 2,200 | 14 | 2.3 | 116 |
+
+In both runs the source's only replica had to export, which saturated its IOPS and failed reads during the move. Pacing did not prevent that.
+The destination's ratios over the move were 51 and 7.4, with 0.5 to 2.3 cores of steal time.
+
+In a cgroup, blocks now get 96 MiB plus a sixteenth of the limit, or twice the size of the indexes. Key filters can still use the rest of the share.
+The cost is about 20 µs for each read that the larger block cache would have served ([partition-store.md](partition-store.md)). These were not built:
+
+- **A large block cache with direct reads.** It must leave room for every other share at its maximum, while the page cache uses whatever is free. It also holds blocks uncompressed.
+- **Shrinking the block cache once the disk is busy.** glibc does not return scattered 16 KiB blocks without `malloc_trim`, which locks the only arena.
+
 ## Left open
 
 - The destination's followers stay cold, so an election just after a cutover has the old spike.

@@ -16,7 +16,11 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 )
 
-const cacheTuningInterval = time.Second
+const (
+	cacheTuningInterval = time.Second
+	// storedBytesInterval is longer, because measuring the stored bytes locks each store's database.
+	storedBytesInterval = time.Minute
+)
 
 // newResourceBudget derives the node's budget from its environment and its flags.
 func newResourceBudget(config Config) (*resources.Budget, error) {
@@ -36,7 +40,7 @@ func newResourceBudget(config Config) (*resources.Budget, error) {
 	budget := resources.NewBudget(resources.Limits{
 		MemoryBytes:     min(cmp.Or(int64(config.MemoryLimitBytes), environment.SelectMemoryLimit(1)), availableBytes),
 		DescriptorCount: environment.DescriptorCount, CacheBytes: int64(config.CacheBytes),
-		ExistingStoreCount: len(stores),
+		CgroupBytes: environment.CgroupBytes, ExistingStoreCount: len(stores),
 	})
 	config.Logger.Info("resource budget", "memory_bytes", budget.MemoryBytes, "cache_bytes", budget.CacheBytes,
 		"open_files", budget.DescriptorCount, "max_partitions", budget.StoreCount,
@@ -50,8 +54,8 @@ func newResourceBudget(config Config) (*resources.Budget, error) {
 	return budget, nil
 }
 
-// tuneCache keeps the block cache from taking memory that other processes of the machine need, unless
-// --cache-size is set. Nodes that share a machine each derive their limit from the whole of it.
+// tuneCache keeps the block cache from taking memory that the page cache or other processes of the machine need,
+// unless --cache-size is set. Nodes that share a machine each derive their limit from the whole of it.
 func (n *node) tuneCache(ctx context.Context) {
 	proc, err := procfs.NewDefaultFS()
 	if n.config.CacheBytes != 0 || err != nil {
@@ -59,7 +63,12 @@ func (n *node) tuneCache(ctx context.Context) {
 	}
 	release := func() {}
 	defer func() { release() }()
+	var measuredAt time.Time
 	_ = notify.RunPeriodically(ctx, cacheTuningInterval, func() error {
+		if time.Since(measuredAt) >= storedBytesInterval {
+			n.engine.YieldCache(n.resources.SelectPageCacheBytes(n.engine.GetStoredBytes()))
+			measuredAt = time.Now()
+		}
 		memory, err := proc.Meminfo()
 		if err != nil || memory.MemTotalBytes == nil || memory.MemAvailableBytes == nil {
 			return nil

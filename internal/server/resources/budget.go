@@ -19,6 +19,9 @@ const (
 	MinDescriptorCount = 256
 
 	minCacheBytes = 96 << 20
+	// In a cgroup, blocks get minCacheBytes and one part in cgroupCacheDivisor of its limit, or else one part in
+	// indexCacheDivisor of the stored bytes, which is twice the size of the tables' indexes.
+	cgroupCacheDivisor, indexCacheDivisor = 16, 400
 	// cachedTableBytes is the heap that one entry of the table cache takes.
 	cachedTableBytes = 1280
 	// descriptorsPerStore is the 10 that an open Pebble database holds apart from its tables, the output of a
@@ -34,6 +37,8 @@ type Limits struct {
 	DescriptorCount int
 	// CacheBytes, unless 0, replaces the block cache's share. Any excess over that share is added to MemoryBytes.
 	CacheBytes int64
+	// CgroupBytes is the Environment's. It bounds the node's memory and its page cache together.
+	CgroupBytes int64
 	// ExistingStoreCount is the number of stores on disk. They open even if they exceed their share.
 	ExistingStoreCount int
 }
@@ -42,6 +47,7 @@ type Limits struct {
 type Budget struct {
 	MemoryBytes     int64
 	DescriptorCount int
+	cgroupBytes     int64
 
 	// CacheBytes sizes the block cache, and MemtableBytes the memtables of all stores.
 	CacheBytes, MemtableBytes int64
@@ -81,7 +87,7 @@ type Budget struct {
 
 // NewBudget divides limits. A limit below its minimum gets the shares of the minimum.
 func NewBudget(limits Limits) *Budget {
-	b := &Budget{MemoryBytes: max(limits.MemoryBytes, MinMemoryBytes)}
+	b := &Budget{MemoryBytes: max(limits.MemoryBytes, MinMemoryBytes), cgroupBytes: limits.CgroupBytes}
 	b.divideMemory()
 	if limits.CacheBytes != 0 {
 		b.MemoryBytes += max(limits.CacheBytes-b.CacheBytes, 0)
@@ -151,6 +157,19 @@ func (b *Budget) GetPauseThreshold() int64 { return b.MemoryBytes - (b.MemoryByt
 // quarter of the machine available. It covers only an eighth of the distance, because other nodes do the same.
 func (b *Budget) SelectCacheSize(usedBytes, machineBytes, availableBytes int64) int64 {
 	return min(max(usedBytes+(availableBytes-machineBytes/4)/8, minCacheBytes), b.CacheBytes)
+}
+
+// SelectPageCacheBytes returns the part of CacheBytes that a node with storedBytes of tables leaves to the page cache.
+//
+// Every block enters the block cache through the page cache, so the two hold mostly the same blocks, and only the
+// larger one saves disk reads. Without a cgroup, the page cache has at least the half of the machine that is outside
+// the default limit. In a cgroup, it has only what the node leaves. See journal/cache-warming.md.
+func (b *Budget) SelectPageCacheBytes(storedBytes int64) int64 {
+	if b.cgroupBytes == 0 {
+		return 0
+	}
+	blockBytes := max(minCacheBytes+b.cgroupBytes/cgroupCacheDivisor, storedBytes/indexCacheDivisor)
+	return max(b.CacheBytes-blockBytes, 0)
 }
 
 // String names the limits, for logs and refusals.

@@ -79,3 +79,19 @@ func TestHeapLimitLeavesRoomForMalloc(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockCacheYieldsToPageCacheOnlyInCgroup(t *testing.T) {
+	for _, test := range []struct{ memoryBytes, cgroupBytes, storedBytes, minBlockBytes, maxBlockBytes int64 }{
+		{4 << 30, 0, 10e9, 1300 << 20, 1400 << 20},
+		{4 << 30, 4 << 30, 10e9, 256 << 20, 400 << 20},
+		{MinMemoryBytes, MinMemoryBytes, 1e12, minCacheBytes, minCacheBytes},
+		// The indexes of 2 TB take 2.4 GB.
+		{16 << 30, 16 << 30, 2e12, 2 * 2.4e9, 6 << 30},
+	} {
+		b := NewBudget(Limits{MemoryBytes: test.memoryBytes, CgroupBytes: test.cgroupBytes})
+		blockBytes := b.CacheBytes - b.SelectPageCacheBytes(test.storedBytes)
+		if blockBytes < test.minBlockBytes || blockBytes > test.maxBlockBytes {
+			t.Errorf("blocks get %d bytes in %+v", blockBytes, test)
+		}
+	}
+}

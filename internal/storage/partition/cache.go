@@ -7,6 +7,21 @@ func (e *Engine) WithholdCache(byteCount int64) (release func()) {
 	return e.blockCache.Reserve(int(byteCount))
 }
 
+// YieldCache keeps blocks out of byteCount of the block cache, and replaces any previous call. Key filters may still
+// use those bytes, and take them first.
+func (e *Engine) YieldCache(byteCount int64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.yieldedCacheBytes = byteCount
+	e.reserveFilterCacheLocked()
+}
+
+// reserveFilterCacheLocked must follow each change of filterBytes or yieldedCacheBytes.
+func (e *Engine) reserveFilterCacheLocked() {
+	e.releaseFilterCache()
+	e.releaseFilterCache = e.WithholdCache(max(e.filterBytes, e.yieldedCacheBytes))
+}
+
 // reservedBlockReadUnits are never released. A semaphore's capacity cannot be 0, so PauseBlockReads sets it to this.
 const reservedBlockReadUnits = 1
 

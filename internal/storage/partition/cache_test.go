@@ -22,3 +22,32 @@ func TestPauseStopsQueuedBlockReadsWithoutWaitingForRunningOnes(t *testing.T) {
 	resume()
 	requireReadCount(1)
 }
+
+func TestYieldedCacheHoldsFiltersButNoBlocks(t *testing.T) {
+	const keyCount, valueBytes = 1000, 4 << 10
+	store, random := newSource(t), newRandom(1)
+	for keyIndex := range keyCount {
+		store.write(newPut(formatKey(keyIndex), generateBytes(random, valueBytes)))
+	}
+	store.compactAll()
+	view := store.openView()
+	defer view.Close()
+	engine, capacityBytes := store.engine, store.engine.blockCache.MaxSize()
+	requireScanIsCached := func(expected bool) {
+		t.Helper()
+		requireNoError(t, view.Scan(nil, nil, func(_, _ []byte) bool { return true }))
+		if cachedBytes := engine.blockCache.Size(); cachedBytes >= keyCount*valueBytes*3/4 != expected {
+			t.Fatalf("with %d bytes yielded and %d in filters, a scan of %d bytes leaves %d cached",
+				engine.yieldedCacheBytes, engine.filterBytes, keyCount*valueBytes, cachedBytes)
+		}
+	}
+	engine.YieldCache(capacityBytes)
+	requireScanIsCached(false)
+	engine.newKeyFilter(1<<20, 1<<20).free()
+	requireScanIsCached(false)
+
+	// The sum of the filter and the yielded bytes exceeds the cache, and the larger of them does not.
+	engine.YieldCache(engine.filterLimitBytes * 5 / 4)
+	defer engine.newKeyFilter(1, engine.filterLimitBytes).free()
+	requireScanIsCached(true)
+}

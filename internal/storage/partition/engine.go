@@ -88,6 +88,9 @@ type Engine struct {
 	filterBytes, filterLimitBytes int64
 	// releaseUnusedCache ends the reservation of reserveUnusedCacheLocked.
 	releaseUnusedCache func()
+	// releaseFilterCache ends the reservation of the larger of filterBytes and yieldedCacheBytes.
+	releaseFilterCache func()
+	yieldedCacheBytes  int64
 }
 
 // NewEngine returns an engine with no open store.
@@ -114,6 +117,7 @@ func NewEngine(config EngineConfig) *Engine {
 			cmp.Or(config.CompactionCount, math.MaxInt)), compactionPacer),
 		stores:             make(map[*Store]struct{}),
 		releaseUnusedCache: func() {},
+		releaseFilterCache: func() {},
 		reclaimerWakeup:    make(chan struct{}, 1),
 		exiting:            make(chan struct{}),
 	}
@@ -197,6 +201,14 @@ func (e *Engine) GetCacheMetrics() pebble.CacheMetrics {
 	defer e.mutex.Unlock()
 	metrics.Size += e.filterBytes
 	return metrics
+}
+
+// GetStoredBytes returns the sum of GetStoredBytes over the open stores.
+func (e *Engine) GetStoredBytes() (storedBytes int64) {
+	for _, store := range e.listStores() {
+		storedBytes += int64(store.GetStoredBytes())
+	}
+	return storedBytes
 }
 
 func (e *Engine) listStores() []*Store {

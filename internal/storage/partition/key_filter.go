@@ -37,12 +37,12 @@ func (e *Engine) newKeyFilter(minBytes, maxBytes int64) *keyFilter {
 		return nil
 	}
 	e.filterBytes += sizeBytes
-	releaseCache := e.WithholdCache(sizeBytes)
+	e.reserveFilterCacheLocked()
 	return &keyFilter{words: words, releaseBudget: func() {
-		releaseCache()
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		e.filterBytes -= sizeBytes
+		e.reserveFilterCacheLocked()
 	}}
 }
 
