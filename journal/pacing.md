@@ -350,5 +350,6 @@ time, but I have not confirmed that as the cause.
 ## Reacting to a sudden harm
 
 With eight moves, a leader refused reads for seconds while the next comparison was up to 4 s away, and then cut the rate by a sixth. Cutting on refusals alone would stop a move off an
-overloaded source. So a jump of latency now only advances the next pause, and a comparison may halve the limit. The bound on low errors stays, since one stall within a pause causes one.
+overloaded source. So a jump of latency now only advances the next pause, and a comparison may halve the limit. My first version (b80fe12) allowed that for any one comparison. A saturated source had
+consecutive ratios of 9.05, 1.77, 0.46, 0.63, 4.16, 0.46 and 6.84, which would have worn its limit down, so a high error now counts fully only when it repeats.
 `TestRateFallsWithinSecondsOnceBulkWorkFailsRequests` covers it in the model; [move-rate-runs.md](move-rate-runs.md) has the real runs.

@@ -9,9 +9,9 @@ const (
 	// targetRatio is the typical p99 of a window with bulk work over that of a pause. Clients see a higher
 	// ratio, about 1.8, because their p99 over a whole move is set by its worst windows.
 	targetRatio = 1.55
-	// An error is the natural logarithm of a ratio over targetRatio. One stall within a pause makes it very low, so
-	// it counts with at least minError. A high error needs many slow windows, and maxError halves the limit.
-	minError, maxError = -0.7, 1.75
+	// An error is the natural logarithm of a ratio over targetRatio. One comparison counts with at most maxError,
+	// because it may be noise. A higher error that repeats counts with up to maxRepeatedError, which halves the limit.
+	maxError, maxRepeatedError = 0.7, 1.75
 	// A p99 of alarmRatio times that of the latest pause, in alarmTicks consecutive ticks, advances the next pause.
 	alarmRatio, alarmTicks = 2 * targetRatio, 3
 	// The limit changes by this share of each error. The controller searches at first, and while the mean
@@ -35,6 +35,8 @@ const (
 type harmLimit struct {
 	// bytesPerSecond is +Inf until the first comparison.
 	bytesPerSecond, meanError float64
+	// previousError is the error of the latest comparison, without any bound.
+	previousError float64
 	// isSearching is true while the limit is far from the target: too high, or too low and in effect.
 	isSearching bool
 }
@@ -44,9 +46,12 @@ func (l *harmLimit) addComparison(harm, usage float64, windowTicks int64) {
 	if math.IsNaN(harm) {
 		harm = 0
 	}
-	latestError, gain := min(max(harm-math.Log(targetRatio), minError), maxError), steadyGain
+	measuredError := harm - math.Log(targetRatio)
+	highestError := min(max(l.previousError, maxError), maxRepeatedError)
+	latestError, gain := min(max(measuredError, -maxError), highestError), steadyGain
+	l.previousError = measuredError
 	// Longer windows make comparisons rare, so each must do more.
-	if l.isSearching || windowTicks > 1 || latestError > 2*searchError {
+	if l.isSearching || windowTicks > 1 {
 		gain = searchGain
 	}
 	l.meanError += errorWeight * (latestError - l.meanError)
