@@ -13,6 +13,8 @@ const (
 	// A run that exceeds either limit scores 0.
 	maxWriteGapMs = 2000
 	maxP99Ratio   = 2
+	// A run also scores 0 if an overloaded source keeps less than this share of its successful requests per second.
+	minGoodputRatio = 0.5
 
 	windowSeconds = 5
 
@@ -74,18 +76,36 @@ func (r *RunResult) computeScore(config *Config, roofline *Roofline) {
 		}
 	}
 	for _, latency := range r.Latencies {
-		name := fmt.Sprintf("%s %ss in group %d", latency.Role, latency.Operation, latency.Group)
-		if math.IsInf(float64(latency.BaselineP99Ms), 1) || math.IsInf(float64(latency.MoveP99Ms), 1) {
-			r.ZeroScoreReasons = append(r.ZeroScoreReasons,
-				"over 1% of "+name+" failed during the baseline or the move")
-		} else if latency.MoveRatio > maxP99Ratio {
-			r.ZeroScoreReasons = append(r.ZeroScoreReasons,
-				fmt.Sprintf("the p99 ratio of %s is %.2f", name, latency.MoveRatio))
+		if reason := latency.findZeroScoreReason(config); reason != "" {
+			r.ZeroScoreReasons = append(r.ZeroScoreReasons, reason)
 		}
 	}
 	if len(r.ZeroScoreReasons) == 0 {
 		r.Score = r.Rate
 	}
+}
+
+// findZeroScoreReason returns the limit that these requests exceeded, or "". A source that config overloads sheds
+// requests without a move too. Its p99 is then infinite, so its successful requests are compared instead.
+func (l *LatencyResult) findZeroScoreReason(config *Config) string {
+	name := fmt.Sprintf("%s %ss in group %d", l.Role, l.Operation, l.Group)
+	hasBaselineFailures := math.IsInf(float64(l.BaselineP99Ms), 1)
+	isOverloaded := hasBaselineFailures && l.Role == roleSource && (config.SourceLoad > 0 || config.SourceCPU > 0)
+	switch {
+	case isOverloaded && l.Goodput.BaselineRate == 0:
+		return "all " + name + " failed during the baseline"
+	case isOverloaded && l.Goodput.RateRatio < minGoodputRatio:
+		return fmt.Sprintf("the goodput ratio of %s is %.2f", name, l.Goodput.RateRatio)
+	case isOverloaded && l.Goodput.P99Ratio > maxP99Ratio:
+		return fmt.Sprintf("the p99 ratio of successful %s is %.2f", name, l.Goodput.P99Ratio)
+	case isOverloaded:
+		return ""
+	case hasBaselineFailures || math.IsInf(float64(l.MoveP99Ms), 1):
+		return "over 1% of " + name + " failed during the baseline or the move"
+	case l.MoveRatio > maxP99Ratio:
+		return fmt.Sprintf("the p99 ratio of %s is %.2f", name, l.MoveRatio)
+	}
+	return ""
 }
 
 // CountRequests returns the number of requests of all streams, and how many of them failed.

@@ -87,6 +87,39 @@ func TestScoreIsZeroOnlyWhenARuleIsBroken(t *testing.T) {
 	}
 }
 
+func TestOverloadedSourceIsScoredBySuccessfulRequests(t *testing.T) {
+	for _, test := range []struct {
+		stream, expectedReason                 string
+		sourceLoad                             float64
+		baselineSuccessCount, moveSuccessCount uint64
+		moveMicroseconds                       uint32
+	}{
+		{"group-1/read", "", 1.2, 80, 60, 2000},
+		{"group-1/read", "successful source reads in group 1 is 2.10", 1.2, 80, 60, 2100},
+		{"group-1/read", "goodput ratio of source reads in group 1 is 0.25", 1.2, 80, 20, 1000},
+		{"group-1/read", "all source reads", 1.2, 0, 0, 1000},
+		{"group-1/read", "over 1% of source reads", 0.9, 100, 80, 1000},
+		{"group-1/read", "over 1% of source reads", 0, 80, 80, 1000},
+		{"group-2/read", "over 1% of destination reads", 1.2, 80, 80, 1000},
+	} {
+		run, config := newTestRun(), newTestConfig()
+		config.SourceLoad = test.sourceLoad
+		delete(run.Streams, "moving-1/read")
+		for second, requests := range run.Streams[test.stream].Latencies {
+			microseconds, successCount := test.moveMicroseconds, test.moveSuccessCount
+			if second < run.MoveStartSecond {
+				microseconds, successCount = 1000, test.baselineSuccessCount
+			}
+			requests.Counts, requests.FailureCount = map[uint32]uint64{microseconds: successCount}, 100-successCount
+		}
+		run.computeScore(&config, nil)
+		reasons := strings.Join(run.ZeroScoreReasons, "; ")
+		if (run.Score > 0) != (test.expectedReason == "") || !strings.Contains(reasons, test.expectedReason) {
+			t.Errorf("%+v: score is %v because of %q", test, run.Score, reasons)
+		}
+	}
+}
+
 func TestRatiosUseTheirOwnPeriods(t *testing.T) {
 	run, config := newTestRun(), newTestConfig()
 	config.JumpFactor, config.JumpStart, config.JumpDuration = 3, 2*time.Second, time.Second
