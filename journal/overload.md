@@ -112,6 +112,40 @@ was overloaded too, so pacing reported no limit. It also took every batch while 
 
 `61b3dcd` is the last row, and also counts a spared exporter's download time. [promises.md](promises.md) has its runs.
 
+## A move off a CPU-bound source, on separate machines
+
+The build of about `071b936`. Seven 8-core AMD EPYC virtual machines, nodes on four cores, TLS, 250 MiB/s and 2.5 Gbit/s enforced from outside.
+The partition was **4 GB** of `graph`, not 20 GB, beside 500 MB per group, with baselines of 8 s. These are all the runs, in order, back and forth on the
+same data. Three of each were planned; the machines' allowance was mostly lost to idle time. Every answer was right.
+
+| | `--source-load 1.2` | `--source-load 1.2` | `--source-load 0.9` | `--source-cpu 0.9` |
+| --- | --- | --- | --- | --- |
+| Requests/s offered to the partition | 48,961 | 86,462 | 63,514 | 55,104 |
+| **MB/s** | **131** | **186** | **201** | **222** |
+| Move, and its catch-up (sampled every 2 s), s | 30.3, 13 | 21.4, 6 | 19.8, 5 | 17.9, 5 |
+| Write gap, ms | 315 | 438 | 241 | 220 |
+| New terms: source, destination | 0, 2 | 0, 0 | 0, 0 | 0, 1 |
+| Source's goodput ratio: reads, writes | 0.96, 1.00 | 0.72, 0.69 | 1.02, 1.00 | 0.96, 1.00 |
+| Source's p99 ratio of successes: reads, writes | 1.83, 4.94 | 2.59, 2.83 | 1.51, 2.44 | 1.80, 2.11 |
+| Destination's p99 ratio: reads, writes | 3.03, 2.66 | 3.63, 4.35 | 0.65, 0.54 | 2.63, 2.57 |
+| Destination's baseline read p99, ms | 45 | 56 | 98 | 36 |
+| Generator's send delay p99, ms | 45 | 50 | 29 | 47 |
+| Steal time over busy time: generator; five of the six nodes | 43%; 3-36% | 21%; 2-38% | 18%; 14-36% | 8%; 4-34% |
+
+The promise held: each move completed with a gap under 2 s, and the source kept its leader. 200 MB/s was missed at 120%. **Every run scores 0,** because some p99 ratio is over 2.
+
+- **Fixed costs.** At most 1% was copied after 2 s. The copy then ran at 230 to 410 MB/s, mostly limited by the latency controller.
+- **The catch-up** began 100,000 to 220,000 writes behind. That backlog grows with the copy's duration, so a larger partition may not amortize it.
+- **The controller's comparisons are noisy on a saturated leader.** Consecutive read ratios were 9.05, 1.77, 0.46, 0.63, 4.16, 0.46 and 6.84, and the limit stayed at 130 to 190 stored MB/s.
+- **The destination's new terms** were not traced. The two of the first run took under 10 ms each, and the handovers logged in the minutes around it had the cause `steal_time`.
+- **The destination's ratios include the generator's delay.** One process sends both the overload and the destination's traffic. A separate generator was not tried.
+- **The measured capacity is the best step of 3 s.** At 0.9 of it, and at 90% of the cores, reads already failed before the move or had a p99 over 0.6 s.
+
+One run on the busy development machine (1.5 GB in memory, `--source-load 1.2`, 2% steal time) gave 118 MB/s, a gap of 404 ms, no new term, and destination ratios of 5.8 and 5.0.
+
+`bench` scored every real overload 0, since over 1% of its requests fail by definition. It now compares such a source's successful requests: at most twice their p99, and at least half their rate.
+The second limit mirrors the first and has no other basis. The rule changes none of the scores above.
+
 ## A leader's log at its cap
 
 Finding 8 refused writes for 120 s for another reason. Both followers had truncated their logs, so neither saw a need to flush through the leader's slightly later checkpoint. A follower now
