@@ -19,6 +19,8 @@ const (
 	// roleDelayFactor is the margin on the delay that comes with the role, which varies with the load.
 	roleDelayFactor = 2
 
+	// A new leader can be replaced as Degraded after minDegradedAge samples, and as Slow after LongWindow.
+	minDegradedAge = 2 * ShortWindow
 	// stalledExclusion, in samples, is how long a replica that stalled as the leader for one of leaderOnlyCauses
 	// gets the leadership back only from a leader that stalls too.
 	stalledExclusion = 3000
@@ -173,11 +175,15 @@ func (j *Judge) Decide(view *View) (successorID uint64, verdict Verdict) {
 		}
 		return successorID, Stalled
 	}
-	if view.IsFrozen || j.sampleCount-j.leaderSince <= LongWindow {
+	age := j.sampleCount - j.leaderSince
+	if view.IsFrozen || age <= minDegradedAge {
 		return 0, Comparable
 	}
-	// A request accepts the delay that the leader had at that time, and so stands until that has degraded.
 	minVerdict := Slow
+	if age <= LongWindow {
+		minVerdict = Degraded
+	}
+	// A request accepts the delay that the leader had at that time, and so stands until that has degraded.
 	if view.IsRequested {
 		if minVerdict = Degraded; Compare(leader, j.requestedDelay) < Degraded {
 			return 0, Comparable

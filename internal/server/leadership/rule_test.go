@@ -197,6 +197,14 @@ func TestSuccessorThatHangsIsReplacedToo(t *testing.T) {
 	}
 }
 
+func TestLeaderThatDegradesSoonAfterAHandoverIsReplaced(t *testing.T) {
+	g := newModelGroup()
+	g.run(8*time.Second, newSteadySamples(StealTime, 10, 0, 1))
+	g.requireOneHandover(t, 2, 5*time.Second)
+	g.run(time.Minute, newSteadySamples(Scheduling, 10, 60, 7))
+	g.requireOneHandover(t, 3, time.Second)
+}
+
 // Node 1 has the best machine, but cannot commit, which only shows while it leads.
 func TestReplicaThatStalledGetsNoPlannedHandover(t *testing.T) {
 	g := newModelGroup()
