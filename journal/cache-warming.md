@@ -98,6 +98,12 @@ The cost is about 20 µs for each read that the larger block cache would have se
 - **A large block cache with direct reads.** It must leave room for every other share at its maximum, while the page cache uses whatever is free. It also holds blocks uncompressed.
 - **Shrinking the block cache once the disk is busy.** glibc does not return scattered 16 KiB blocks without `malloc_trim`, which locks the only arena.
 
+## The held move now crosses the profile's link
+
+On `071b936` the held move of 600 MB had a median of 5 ms before the cutover, and 27 ms in each interval of the 10 s after it. That is no cold
+cache. Its client keeps calling the source's leader, which forwards. Since `c9da666` a forwarded call has the `slow` profile's round trip of 20 ms between
+groups; the runs above dialed it outside the profile. Less that round trip, the median is 7 ms.
+
 ## Left open
 
 - The destination's followers stay cold, so an election just after a cutover has the old spike.
