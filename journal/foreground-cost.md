@@ -86,6 +86,27 @@ So the mover has no priority of its own, only a short scheduler queue. More writ
 
 What remains: under overload each read gets a goroutine after 3 ms, and growing their stacks was 15% of one leader's profile.
 
+## Against commit 4000748
+
+`bench traffic --profile reference --tls --shape graph --size 30MB --warmup 2s --duration 5s`, with files in memory on the development machine, not on
+separate machines. "Old" is `4000748` with the `graph` workload added to its benchmark, and its own client. "New" is `eee4404`. The variants alternated
+in three rounds, whose load averages were 75 to 105, 40 to 90 and 9 to 32. Steal time was not recorded. Every answer was right. Read p99 in ms:
+
+| Requests/s | Old | New | New, with lower thread priority |
+| --- | --- | --- | --- |
+| 11,500 | 25, 26, 6.3 | | |
+| 17,250 | 32, 30, 8.1 | | |
+| 23,000 | 45, 36, 12.7 | 47, 26, 6.8 | |
+| 34,500 | 83, 24, 26 | 92, 38, 7.9 | |
+| 46,000 | | 111, 72, 23 | 100, 20, 19 |
+| 69,000 | | 85,000 failed, 207, 782 | |
+
+Only the third round was quiet. There, a p99 of 8 ms holds at 2.0 times the rate (writes: 7.6 and 8.8 ms), but one of 23 to 26 ms at only 1.3 times.
+The busy rounds show no consistent gain. **Twice the rate is not established.**
+
+Not taken: running each flush and compaction on a locked thread with its niceness raised by 5. Its p99 was lower in all three pairs, but it always ran
+second while the machine's load fell, and its effect on compaction debt under heavy overwrites was not measured. It deserves a run on quiet machines.
+
 ## Loading in random order
 
 `BenchmarkRandomOrderLoad`, 400 MB of 60-byte records, `GOMAXPROCS=4`, compactions included. The three variants ran at the same time, four times.
