@@ -113,3 +113,5 @@ Dropped large packets now cost 1.3-1.5 s, and hung reads 1.1 s. Twelve moves wit
 **Missed:** the goals of a 300 ms median gap, and of 2 s for a CPU or link that slows tenfold. A link of 20 ms is only slow, so it takes the
 long window; a shorter one would follow every burst of steal time. **Not measured:** real steal time, for which `stolen-cpu` is a
 stand-in through another signal; separate machines; and 30 minutes of moves on real processes.
+
+[slow-node-trials.md](slow-node-trials.md) has later trials on separate machines, with elections in turns and a verdict between slow and stalled.
