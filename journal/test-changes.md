@@ -84,3 +84,4 @@ after the first review, and repeats some of its verdicts. "Mutant" means a build
 
 `TestOperatorControlsAndReversesMove` failed in CI on `978262a`. A load interval had ended between its import and its dry run, which then
 rightly called a move at 1 KiB/s unbounded. The test now waits for a bounded estimate, and requires the same exact figures of it.
+`TestLookupOutlivesTheDialThatStartedIt` had a data race on its own counter, which is now atomic. Its assertions are the same.

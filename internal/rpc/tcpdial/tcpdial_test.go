@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,9 +13,9 @@ import (
 func TestLookupOutlivesTheDialThatStartedIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const failoverDelay, dialTimeout = 5 * time.Second, 3 * time.Second
-		lookupCount := 0
+		var lookupCount atomic.Int64
 		d := &dialer{lookUpHost: func(ctx context.Context, _ string) ([]string, error) {
-			lookupCount++
+			lookupCount.Add(1)
 			time.Sleep(failoverDelay)
 			return []string{"127.0.0.1"}, ctx.Err()
 		}}
@@ -28,15 +29,15 @@ func TestLookupOutlivesTheDialThatStartedIt(t *testing.T) {
 			t.Fatalf("the first dial returned %v; expected a timeout", err)
 		}
 		time.Sleep(failoverDelay - dialTimeout + time.Second)
-		if err := resolveHost(); err != nil || lookupCount != 1 {
+		if err := resolveHost(); err != nil || lookupCount.Load() != 1 {
 			t.Fatalf("the second dial returned %v after %d lookups; expected the first lookup's answer",
-				err, lookupCount)
+				err, lookupCount.Load())
 		}
 		time.Sleep(answerLifetime)
 		_ = resolveHost()
 		time.Sleep(failoverDelay + answerLifetime)
-		if lookupCount != 2 {
-			t.Fatalf("there were %d lookups; expected 2, since the answer has expired", lookupCount)
+		if lookupCount.Load() != 2 {
+			t.Fatalf("there were %d lookups; expected 2, since the answer has expired", lookupCount.Load())
 		}
 	})
 }
