@@ -53,6 +53,12 @@ It compared `peers` with the original placement. It now checks only what never c
 group's members from its newest node's file. `node replace` may still put a majority on one host, and `status` reports that: with
 one of three hosts dead, it is the only way back to three replicas.
 
+## A member that `status` listed and commands refused
+
+`TestLeaderAndDeadNodeAreReplacedDuringMove` failed once in CI, on `c1bfb70`: `leader transfer` said that group 0 had no node 10002, which `status`
+had just listed. A poll read the control group's members before its call, so its answer could be newer than the record that commands check.
+It now reads them after the call too. A unit test adds a node during a poll.
+
 ## Name lookups
 
 A resolver passes over a dead name server after 5 s, and dials ended after 3 s. A longer dial timeout would delay every reconnection

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -33,6 +34,9 @@ func newFakeSummary() *clusterpb.Summary {
 // fakeGroup is three Peer servers on loopback over one real catalog. It has no mover: a test applies
 // the mover's commands.
 type fakeGroup struct {
+	// beforeNextStatus runs once, when the next GetGroupStatus call arrives.
+	beforeNextStatus atomic.Pointer[func()]
+
 	id  uint64
 	log *memoryLog
 	// nodes is the initial membership.
@@ -152,6 +156,9 @@ func (n *fakeNode) Propose(
 func (n *fakeNode) GetGroupStatus(
 	_ context.Context, request *clusterpb.GetGroupStatusRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
+	if action := n.beforeNextStatus.Swap(nil); action != nil {
+		(*action)()
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if err := n.checkLeader(); err != nil {

@@ -6,12 +6,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"google.golang.org/grpc/peer"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 func TestAddGroupChecksNodes(t *testing.T) {
@@ -150,4 +152,27 @@ func TestAdminActionIsLoggedWithCaller(t *testing.T) {
 			t.Errorf("the log lacks %q:\n%s", expected, output)
 		}
 	}
+}
+
+func TestControlNodeThatJoinsDuringAPollIsAMemberOnceStatusListsIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, Config{})
+	group := c.groups[controlGroupID]
+	newNode := group.startNode(t, 100)
+	addNode := func() {
+		c.log.runLocked(func() {
+			c.log.members = &clusterpb.GroupAddress{Nodes: append(slices.Clone(c.log.members.Nodes), newNode)}
+		})
+		_, err := group.applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_ExpectMember{
+			ExpectMember: &clusterpb.ExpectMember{Node: newNode},
+		}})
+		if err != nil {
+			t.Errorf("ExpectMember for node %d failed: %v", newNode.Id, err)
+		}
+	}
+	group.beforeNextStatus.Store(&addNode)
+	waitUntil(t, "the status lists the new node", func() bool {
+		return containsNode(listMembers(mustCall(c, (*Service).GetStatus, nil).Groups[controlGroupID]), newNode.Id)
+	})
+	mustCall(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: newNode.Id})
 }

@@ -84,6 +84,16 @@ func (s *session) getControlRecord() *clusterpb.GroupRecord {
 	return &clusterpb.GroupRecord{Id: controlGroupID, Nodes: sortNodes(s.Store.GetMembers().GetNodes())}
 }
 
+// updateControlRecord sets the control group's record to this replica's present membership.
+func (s *session) updateControlRecord() {
+	record := s.getControlRecord()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !hasSameNodes(record.Nodes, s.groups[controlGroupID].record.Nodes) {
+		s.applyGroup(record)
+	}
+}
+
 // runGroupPolls returns when the session ends or the group is removed.
 func (s *session) runGroupPolls(target *group) {
 	for {
@@ -123,12 +133,9 @@ func (s *session) runGroupPolls(target *group) {
 // pollGroup asks the group's leader for its status, and records its membership and progress before it returns.
 func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	if target.id == controlGroupID {
-		record := s.getControlRecord()
-		s.mutex.Lock()
-		if !hasSameNodes(record.Nodes, target.record.Nodes) {
-			s.applyGroup(record)
-		}
-		s.mutex.Unlock()
+		s.updateControlRecord()
+		// The answer can list a node that joins during the call, and commands must accept each node that status lists.
+		defer s.updateControlRecord()
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
