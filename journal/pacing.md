@@ -345,7 +345,9 @@ The default target already reached 1.94, and a higher one broke the limit, so it
 its leader then handed over for steal time. The progress fell back by a window in three runs, and two of those waited 9 s at the end for a lagging replica.
 
 On one real disk, the worst stalls all began about 15 s into the move. They were log syncs of 15-45 ms on all nodes at once. Staging starts to unlink applied files at about that
-time, but I have not confirmed that as the cause.
+time, but that is not the cause. Alternately on a dedicated machine with 3 GB, commit 6ffb1f6 had the stalls in three runs of three (165, 165 and 150 MB/s; destination ratios 3.95, 3.32 and 23).
+With no unlinking it had them in two of three (166, 161 and 147 MB/s; 2.65, 3.45 and 5.27). They begin once the three replicas have written 7-8 GB, and delay both groups' writes alike but no reads.
+Reads had ratios of 2.2-2.9 all the same: most seconds were near 2, and the second of the cutover had a p99 of 22-37 ms in every run.
 
 ## Reacting to a sudden harm
 
