@@ -89,7 +89,8 @@ What remains: under overload each read gets a goroutine after 3 ms, and growing 
 ## Against commit 4000748
 
 `bench traffic --profile reference --tls --shape graph --size 30MB --warmup 2s --duration 5s`, with files in memory on the development machine, not on
-separate machines. "Old" is `4000748` with the `graph` workload added to its benchmark, and its own client. "New" is `eee4404`. The variants alternated
+separate machines. Nodes had `GOMAXPROCS=4` and were not pinned.
+"Old" is `4000748` with the `graph` workload added to its benchmark, and its own client. "New" is `eee4404`. The variants alternated
 in three rounds, whose load averages were 75 to 105, 40 to 90 and 9 to 32. Steal time was not recorded. Every answer was right. Read p99 in ms:
 
 | Requests/s | Old | New | New, with lower thread priority |
@@ -105,7 +106,7 @@ Only the third round was quiet. There, a p99 of 8 ms holds at 2.0 times the rate
 The busy rounds show no consistent gain. **Twice the rate is not established.**
 
 Not taken: running each flush and compaction on a locked thread with its niceness raised by 5. Its p99 was lower in all three pairs, but it always ran
-second while the machine's load fell, and its effect on compaction debt under heavy overwrites was not measured. It deserves a run on quiet machines.
+second while the machine's load fell, and its effect on compaction debt under heavy overwrites was not measured. It needs a run on quiet machines with pinned nodes.
 
 ## Loading in random order
 
