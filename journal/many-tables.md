@@ -10,7 +10,7 @@ miss to a third, according to commit 240bd60; the runs behind that figure were l
 
 ## A move and ten minutes of traffic
 
-Commit 6b32556, one run for each size. Both clusters ran at once on one disk of a shared 32-core machine, with a load average of 33 to 104. Nodes had `GOMAXPROCS=4`,
+Commit 071b936, one run for each size. Both clusters ran at once on one disk of a shared 32-core machine, with a load average of 33 to 104 and 3 to 4% of steal time. Nodes had `GOMAXPROCS=4`,
 `--memory-limit 4GiB` and `--chunk-size 16KiB`. An idle move made one table of each chunk of a `graph` partition, and its replicas were restarted.
 The partition then moved back under 5,750 requests/s of `graph` traffic, which includes deletions, and was served for ten minutes.
 
@@ -34,3 +34,18 @@ The partition then moved back under 5,750 requests/s of `graph` traffic, which i
 - The larger run scores 0 for its p99 ratios. The machine's load average rose from about 50 to over 70 during that move, and the run cannot separate the two causes.
 - **The ten minutes did not have 65,536 tables.** Under traffic the destination stayed below 2,300 tables for the first 230 s of the copy, presumably because
   compactions merged the small tables. Only the source served at the full count, for the 395 s of the baselines and the move.
+
+## The table cache by itself
+
+`BenchmarkManyTables` at fa4f1fc, files in memory, µs for each `Get`. The three runs of a cell were consecutive, and the last cell ran in a separate process.
+
+| Tables | Block cache | 2,800 cached tables | All tables cached |
+| --- | --- | --- | --- |
+| 100 | 64 MiB | 2.7, 2.3, 2.4 | 2.4, 2.4, 2.3 |
+| 100 | 2 GiB | 2.2, 2.1, 2.4 | 2.6, 2.5, 2.3 |
+| 6,500 | 64 MiB | 51, 47, 48 | 14, 15, 13 |
+| 6,500 | 2 GiB | 43, 45, 41 | 5.2, 4.0, 4.6 |
+| 65,536 | 64 MiB | 93, 95, 92 | 30, 33, 34 |
+| 65,536 | 2 GiB | 41, 41, 53 | 9.3, 7.7, 8.6 |
+
+At 65,536 tables, caching all of them raises the heap from 760 to 1,960 bytes for each table.

@@ -23,13 +23,14 @@ to four cores that other processes also used. The runs alternated in this order,
 | Nodes | Seed | Seconds | MB/s | CPU seconds of each replica | Load average at the end | Steal time |
 | --- | --- | --- | --- | --- | --- | --- |
 | 4000748 | 1 | 684 | 4.9 | 1,711, 1,698, 1,815 | 59 | 5% |
-| 6b32556 | 1 | 150 | 22.5 | 332, 356, 388 | 74 | 1% |
+| 071b936 | 1 | 150 | 22.5 | 332, 356, 388 | 74 | 1% |
 | 4000748 | 2 | 682 | 5.0 | 1,585, 1,687, 1,807 | 47 | 2% |
-| 6b32556 | 2 | 100 | 33.7 | 335, 311, 329 | 31 | 1% |
+| 071b936 | 2 | 100 | 33.7 | 335, 311, 329 | 31 | 1% |
 | 4000748 | 3 | 520 | 6.5 | 1,681, 1,720, 1,696 | 28 | 2% |
-| 6b32556 | 3 | 96 | 35.1 | 315, 309, 319 | 30 | 2% |
+| 071b936 | 3 | 96 | 35.1 | 315, 309, 319 | 30 | 2% |
 
-The rate is 4.5, 6.8 and 5.4 times as high, at a fifth of the CPU time.
+The rate is 4.5, 6.8 and 5.4 times as high, at a fifth of the CPU time. In one profile of the new code, compactions and flushes were 49%
+of a replica, reads of previous records 17%, and building the filter 8%.
 
 ## 50 GB on separate machines
 
