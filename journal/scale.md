@@ -13,7 +13,7 @@ machine. Moving partitions are `blobs`. A figure is from one run unless stated.
 | --- | --- |
 | Eight moves that share four groups: 90 MB/s each inside the p99 limit | Inside the limit in three runs of three; the rate is **missed:** slowest 19-27 MB/s |
 | 240 machines serve the users' traffic, lose a machine, and answer correctly | Met |
-| Eight moves there: 80 MB/s each inside the p99 limit | **Missed:** 19 of 24 reach it; one destination in each run exceeds the limit |
+| Eight moves there: 80 MB/s each inside the p99 limit | Met at `f2ab32e` in one run, with noisy baselines. **Missed** at `8deeaee`: 19 of 24 reach it; one destination in each run exceeds the limit |
 | One move of 20 GB or more: 80 MB/s inside the p99 limit | All six reach the rate; **three exceed the limit** |
 | 1,002 nodes: 100 moves under faults complete and verify | Met, twice |
 | 80% of linear throughput on unshared machines | Met without pacing; **missed** with it (71-73%), and by the slowest move in both |
@@ -182,6 +182,39 @@ No request failed, and every check passed. Steal time is a share of a machine's 
 | 4 to 12 | 183 | **2.10 / 2.08** | 8.7 | 3.7 | 1.02 | 30 | 3, 15, 2; 5, 30, 12; 33 |
 
 The sources' second baseline was only 0.70 to 0.85 of their first, perhaps because of the load's compactions, so the full series waits 25 s after the load instead of 12.
+
+### The third series
+
+Commit `f2ab32e`, default settings, TLS, huge pages, no imposed limits, and the same skewed traffic on 100 MB per group. Groups 1-3 had 8-core machines, groups 4-16 had 6 cores, and the others 2, 1 and 1.
+Only those others had their leaders chosen with `leader transfer`. Three 2-core machines ran the control group. Each pair of moving groups had an 8-core generator, and sixteen 4-core generators served the rest.
+Each move is 4 GB, not 5, to save time, and its partition has 1,150 more requests/s. The 16 groups' page caches were dropped before each run, but the sources' block caches still held 3 to 4 GiB in the two groups that I looked at.
+
+**Three runs were planned, and only the first was measured completely.** The machines' budget ended the second before its reports were written.
+
+During the first run's 36 s of moves, the cluster served 400,136 reads/s and 60,011 writes/s, and the moving partitions 7,743 and 1,166 more. The median group's p50 was 6 ms and its p99 17-18 ms; the worst group's p99 was 78 ms.
+No read or write of that traffic failed. All histories (1.0 million operations) were linearizable, every key matched the model, and the moved partitions' replicas verified.
+
+The moves began within a second. Each ratio covers its own move, against the 15 s before it. Pairs are reads / writes; the baseline and the noise ratio are those of reads. Steal time is a share of busy time: 9% at the median of all machines.
+
+| Move | MB/s | Destination ratio | Its baseline, ms (noise) | Its worst 5 s; 1 s | Source ratio | Its baseline, ms (noise) | Write gap, ms | Steal time, %: source; destination; generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 to 9 | 125 | 1.50 / 1.54 | 17.3 (1.61) | 2.6; 3.4 | 1.37 / 1.42 | 17.5 (0.71) | 60 | 20, 44, 73; 36, 36, 17; 44 |
+| 2 to 10 | 135 | 1.75 / 1.70 | 9.6 (0.80) | 2.6; 3.1 | 1.22 / 1.29 | 9.0 (0.46) | 42 | 20, 9, 59; 27, 19, 33; 12 |
+| 3 to 11 | 115 | 0.73 / 0.69 | 47.1 (1.28) | 1.4; 2.1 | 0.82 / 0.81 | 43.0 (1.02) | 91 | 36, 12, 11; 43, 55, 10; 59 |
+| 4 to 12 | 180 | 0.62 / 0.62 | 42.2 (1.42) | 1.5; 2.2 | 0.76 / 0.78 | 38.9 (1.13) | 88 | 19, 4, 9; 21, 5, 27; 60 |
+| 5 to 13 | 154 | 1.18 / 1.21 | 8.3 (0.72) | 1.3; 1.8 | 0.57 / 0.61 | 16.5 (1.33) | 31 | 23, 25, 2; 6, 19, 18; 9 |
+| 6 to 14 | 157 | 1.28 / 1.25 | 17.7 (0.25) | 1.4; 1.6 | 1.13 / 1.07 | 13.8 (0.05) | 47 | 20, 21, 21; 30, 46, 26; 17 |
+| 7 to 15 | 169 | 1.30 / 1.38 | 9.0 (0.84) | 3.1; 4.5 | 0.87 / 0.92 | 20.5 (0.61) | 44 | 32, 10, 37; 44, 2, 19; 17 |
+| 8 to 16 | 198 | 1.29 / 1.26 | 9.9 (0.72) | 1.9; 1.8 | 1.01 / 1.05 | 10.2 (0.58) | 53 | 18, 4, 8; 27, 11, 22; 28 |
+
+A move's last 5 s window extends past its end. In the second run all eight partitions moved back, at 177, 174, 108, 133, 143, 167, 186 and 139 MB/s, with cutovers of 16 to 75 ms. **Its ratios, write gaps and final checks are missing.**
+
+- **The ratios of moves 3 and 4 say little.** Their generators had 60% steal time and baselines of 39-47 ms, which would hide a move's effect. The trial's 2.10 shows that the limit does not always hold at such rates.
+- The 16 groups handed over their leadership 59 times in about 200 s, always with `cause=steal_time`, and often back to the previous leader within 10 to 30 s. Whether that helped was not measured.
+- At least three source replicas fell behind during the load, at 99-125 MB/s, and were repaired for 51, 86 and 150 s. The last, in group 1, was still in repair throughout its move.
+  Three destination replicas received 40, 110 and 863 MB by repair.
+- The script lost 90 s. It sent 89 `partition create` commands while the groups were still registering, and repeated each until it succeeded. Only five ever reported success, although all the partitions then existed.
+  Probably a first attempt failed after its partition was recorded, and the later ones were refused as duplicates. The error messages were not kept.
 
 ## One large move
 
