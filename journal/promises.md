@@ -6,7 +6,8 @@ The fault tests were written with the system, so they can share its wrong assump
 README, `docs/` and the two public `.proto` files, by a model that had not written the system. It is not in this repository, and
 imports only `api/bulkmoverpb` and `client`.
 
-The [latest round](#the-round-after-the-first-release), up to `94d3269`, found no wrong answer, and one promise that the code no longer
+The [latest round](#the-round-after-the-library-was-separated), up to `0015b67`, found no wrong answer, and a missed p99 on machines
+with two cores. The [round before](#the-round-after-the-first-release), up to `94d3269`, found no wrong answer, and one promise that the code no longer
 matched. Its [repeat](#the-repeat-after-the-last-fixes), up to `fb33f3d`, found no violation. The sections before them describe
 the rounds for the first release.
 
@@ -430,3 +431,87 @@ of them from another group. A completed move lost at most 57 MB of progress, und
   checker names the fault only for a violation. The 12 nodes and the clients had 10 cores of a machine that also ran other tests.
 - Finding 14 was closed by changing the documented window from 8 chunks to 16, not by changing the code.
 - What the previous round did not check is still not checked.
+
+## The round after the library was separated
+
+A third checker was written by a model that wrote none of the product, so its verdicts are model-labelled. It is not in this
+repository. It imports only `api/bulkmoverpb` and `client`, and starts its own processes. Timing is random, and no run is seeded.
+
+### Promises and checks
+
+| Promise | Check |
+| --- | --- |
+| Linearizable calls, atomic batches and moves (1, 3) | Each read, scan and swap matches one version that agrees with real time. Keys with unique values get the zone test of Gibbons and Korach, which admits unknown outcomes. Every byte of a value is compared. |
+| No lost write, and no refused write applies (3) | Each write without an ID also adds a key of its own, which the final scan must have or lack. |
+| A write with an ID applies at most once | It is interrupted, sent to random nodes, and repeated up to 20 s later, with the same result. The final version counts the applied writes. |
+| Writes resume within 2 s (3) | The gap between one sequential client's acknowledged writes, with one failed node. A group's faults start at least 11 s apart. |
+| Equal digests before ownership changes (1) | Each move's digests and owner. The checker's own digest equals each replica's rescan. |
+| A completed move is durable (2) | The source is killed and the destination leader's disk is emptied at completion. |
+| Foreground p99 (4) | 800 reads and 200 writes per second in an open loop, to another partition of the destination |
+| Moves resume, and lose no work (5, 7) | A move ends in 240 s, and aborts only if cancelled. Its progress falls by at most one window. A replica's received bytes are counted. |
+| No disk amplification (6) | `write_bytes` in `/proc/PID/io` |
+| Followers catch up (8) | The bytes of a repair, and the leader's log during the outage |
+| Old and empty disks, damage, and a lost control group | The same checks of the history, and recovery within 120 s |
+
+Two partitions move without a break, and some moves are paused, cancelled or reversed. Every data node also gets direct calls.
+On one machine, chunks have 1 MiB, the log retention is 4 MiB, and six clusters share 32 cores at a load average of about 40 to 100.
+
+| Run | Faults |
+| --- | --- |
+| One node, in two clusters | Kill, restart, pause, terminate, intermittent CPU; an empty or old disk; slow, stalled or failed syncs; stalled reads; isolation, one-way and single-link blocks, blocked clients, dropped large packets, delay; handovers |
+| Several nodes | Both leaders killed, paused or emptied; a group, the control group or all nodes killed; rotating pauses; separated groups; damaged files; a slow link; a full disk |
+| 11 directed sequences | Among them: an old or empty disk meets a lagging node; a paused mover resumes after a move away and back; a replica that missed the cutover joins the majority; a cancelled reverse move and a restart; damage in every destination replica |
+| `examples/embedded` | Kills, pauses and intermittent CPU, for a leader, a group or all nodes, at an election timeout of 300 ms |
+| Six machines, one at a time | A power loss of each, two partitions, a pause, 20 IOPS, 20% packet loss, a delay of 150 ms |
+| Six machines at once | 8 power losses, which drop unsynced writes. Twice only a majority returned, each time another one. Once a disk of each group was emptied. |
+
+### Runs
+
+| Commit | Where | Faults | Completed moves | Acknowledged writes | Reads | Late repeats | Longest gap |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `84ae51b` | One machine, a trial | 19 | 113 | 62,651 | 30,448 | 4,603 | 1,367 ms |
+| `87ba4dc` | One machine | 173 | 948 | 752,793 | 381,361 | 63,588 | 1,545 ms |
+| `87ba4dc` | Six machines, one at a time | 12 | 158 | 109,233 | 60,646 | 10,660 | 561 ms |
+| `87ba4dc` | Six machines at once | 8 | 155 | 84,617 | 45,561 | 8,831 | 5,143 ms, 3 s of it without power |
+| `f2ab32e` | One machine | 178 | 1,228 | 872,063 | 435,615 | 71,816 | 1,792 ms |
+| `0015b67` | One machine | 182 | 1,220 | 923,770 | 464,618 | 75,708 | 1,426 ms |
+
+**No answer was wrong, no acknowledged write was lost, and no single fault stopped writes for 2 s.** The longest gaps follow dropped
+large packets or a stalled sync at a leader. With both leaders killed, a replica received 1.03 to 1.09 times the partition. A follower that
+missed 60 MB of overwrites received 0.01 times it. The six machines had 2 cores each, and 4 to 16% steal time.
+
+### Findings
+
+15. **The foreground p99 rose 2.6 to 4.1 times on machines with two cores.** Not fixed. The run was on `87ba4dc` with default settings,
+    a 2 GB partition, disks of 250 MiB/s and links of 2,500 Mbit/s. Its steal time was not collected.
+
+    | Move, MB/s | Read p99 before and during, ms | Write p99, ms |
+    | --- | --- | --- |
+    | 80 | 7.8, **22.3** | 8.6, **22.5** |
+    | 102 | 7.3, **29.8** | 8.0, **29.0** |
+    | 56 | 8.3, **28.8** | 9.1, **28.8** |
+
+    It was not profiled. The network's tunnel runs on the same two cores, so requests may wait before they reach the node, where pacing
+    cannot measure them.
+16. **A small partition under scattered writes is rewritten during its move.** Not fixed. For 150 MB, one destination's new files had 165 MB
+    in staging and 152 MB in the store, 2.1 times the partition. The written keys lie in 64 evenly spaced ranges, and the small log retention
+    probably forces the flushes. Guarantee 6 permits "some compaction". Default sizes were not tried.
+17. **A move can report 0 copied bytes after a restart or an election,** until its new mover has read the checkpoint. Not fixed. No work is
+    lost. The trial reported it as lost progress, and the checker now counts such reports separately.
+
+### Errors of the checker, and planted errors
+
+- `write_bytes` overstates the writes to a reused log segment. On this kernel, 1,000 synced overwrites of 4 KiB in a cached file counted as 285 MB,
+  while the device wrote 4.2 MB. An idle move back to its former owner therefore failed the limit of 1.1 with 1.28 to 1.30. With the log
+  evicted from the page cache first, both directions give 1.03.
+- Under writes the same counter gave 1.25 to 6.94, the latter despite the eviction. **The checker's limit of 1.5 on that figure was removed
+  after it failed,** so the later runs do not check amplification under writes. Finding 16 counts file sizes instead.
+- Each run plants a stale read, a lost write and a refused write that applied in its record. With versions, it also plants a stale versioned read and a
+  repeated write. All were reported.
+- Four faulty builds were each reported in one run of 40 s: without `Log.Sync`, without stored write results, without ReadIndex, and with
+  a tenfold election timeout.
+
+### Not checked
+
+TLS, membership changes, upgrades, overload, fenced writers, clock steps, memory during a repair, and partitions over 2 GB. The embedded host
+had no power loss or network fault. The separate machines did not repeat their runs on the last commit, and ran no faulty build.

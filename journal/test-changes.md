@@ -80,8 +80,21 @@ after the first review, and repeats some of its verdicts. "Mutant" means a build
 | `TestEachServiceChecksTheCertificate` | As strict. Only `ControlWitness` on a data node may be unimplemented, and it must still deny the other roles. |
 | The client's former `...IsNotResent` tests | As strict for the new promise: success, one ID, and exactly two attempts after a lost answer. `TestNoRefusalAfterAnUnknownAttemptIsDefinite` has the old assertions on the error. |
 
-## Not yet reviewed: the dry run's estimate
+## Third review, from `e0ee648` to `0015b67`
 
-`TestOperatorControlsAndReversesMove` failed in CI on `978262a`. A load interval had ended between its import and its dry run, which then
-rightly called a move at 1 KiB/s unbounded. The test now waits for a bounded estimate, and requires the same exact figures of it.
-`TestLookupOutlivesTheDialThatStartedIt` had a data race on its own counter, which is now atomic. Its assertions are the same.
+This review is model-labelled, by a model that wrote none of the changes. It compared the tokens of every existing test, test helper and
+simulator function. Most changes are renames.
+
+| Test | Verdict |
+| --- | --- |
+| `TestReceiverIsSlowOnlyAtUnderHalfOfTheMajoritysSpeed` | **Weaker, restored.** Its successor checks the ratio of speeds, but the limit moved to the mover without a unit test. `straggler_test.go` has both cases, and fails with a limit of 1.5 or 3. |
+| `checkTransferInvariant` | **Looser by design.** The simulator now builds real change batches, which omit rewritten keys, so such a key may hold any earlier value. Other keys are checked as before, and so is the cutover. |
+| `checkRelease` | **Looser by design.** A majority suffices, but only if the group abandons a kept copy that a reverse move has changed. The product already did that, and docs/guarantees.md now says so. |
+| `TestSlowExporterLosesItsChunks` | **Looser by design.** The slow exporter may get one new chunk, not none. The test gained a slow link and a lower bound on the time. |
+| The simulator's `admitWrite` | It refuses writes at a limit, as a node does. That ended two failing seeds of 3,000. The bound on the log is unchanged. |
+| `TestNoFreezeWhileWritesOutrunTheMove`, `TestMoveAbortsBelowTheChangeIndexFloor` | As strict. Each still requires its abort, under the conditions that now cause it. |
+| `TestOperatorControlsAndReversesMove` | As strict. It failed in CI on `978262a`, when a load interval ended between its import and its dry run. It now waits for a bounded estimate, and requires the same figures. |
+| `TestLookupOutlivesTheDialThatStartedIt` | As strict. Its own counter had a data race, and is now atomic. |
+| `TestEachServiceChecksTheCertificate`, `TestHTTPPathsCheckTheCertificate` | As strict. Monitors may now read the status, and `CancelMove` keeps the case of a call for administrators. |
+| `TestSourceLeaderExportsChunksOnlyWithoutTwoFollowers`, `TestRequestedOrFrozenLeaderStaysUnlessItIsFarSlower`, `TestEstimateMove` | As strict: exact counts for the new rule, or the same cases |
+| `TestFollowerWaitsLongerForAnOverloadedLeader`, `TestLargeNodeCachesTheIndexOfTwoTerabytes`, `TestPageRefreshesInBrowser` | Stricter |
