@@ -6,8 +6,8 @@ The fault tests were written with the system, so they can share its wrong assump
 README, `docs/` and the two public `.proto` files, by a model that had not written the system. It is not in this repository, and
 imports only `api/bulkmoverpb` and `client`.
 
-The [latest round](#the-round-after-the-library-was-separated), up to `0015b67`, found no wrong answer, and a missed p99 on machines
-with two cores. The [round before](#the-round-after-the-first-release), up to `94d3269`, found no wrong answer, and one promise that the code no longer
+The [latest round](#the-round-after-the-library-was-separated), up to `0015b67`, found no wrong answer, but missed the limit on
+the p99 in five of six moves. The [round before](#the-round-after-the-first-release), up to `94d3269`, found no wrong answer, and one promise that the code no longer
 matched. Its [repeat](#the-repeat-after-the-last-fixes), up to `fb33f3d`, found no violation. The sections before them describe
 the rounds for the first release.
 
@@ -493,6 +493,16 @@ missed 60 MB of overwrites received 0.01 times it. The six machines had 2 cores 
 
     It was not profiled. The network's tunnel runs on the same two cores, so requests may wait before they reach the node, where pacing
     cannot measure them.
+
+    **On one machine, two of three short moves also missed the limit for writes.** That was `0015b67` with `dev --profile reference` and 1.2 GB.
+    Each move took about 8 s, which may be too short for pacing to settle. Longer moves were not tried.
+
+    | Move, MB/s | Read p99 before and during, ms | Write p99, ms |
+    | --- | --- | --- |
+    | 153 | 6.0, 9.8 | 10.0, 15.8 |
+    | 142 | 5.2, 10.0 | 7.3, **17.7** |
+    | 142 | 5.0, 9.4 | 6.9, **15.1** |
+
 16. **A small partition under scattered writes is rewritten during its move.** Not fixed. For 150 MB, one destination's new files had 165 MB
     in staging and 152 MB in the store, 2.1 times the partition. The written keys lie in 64 evenly spaced ranges, and the small log retention
     probably forces the flushes. Guarantee 6 permits "some compaction". Default sizes were not tried.
