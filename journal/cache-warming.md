@@ -104,6 +104,38 @@ On `071b936` the held move of 600 MB had a median of 5 ms before the cutover, an
 cache. Its client keeps calling the source's leader, which forwards. Since `c9da666` a forwarded call has the `slow` profile's round trip of 20 ms between
 groups; the runs above dialed it outside the profile. Less that round trip, the median is 7 ms.
 
+### Three runs with groups of three
+
+Default settings, 8 GB of `blobs`, 1 GB of other data, and the change above on commit eee4404, which precedes the pacing changes of b80fe12. Pairs are reads / writes.
+I destroyed the client's machine before I had checked that its files were copied, and so lost the latencies of runs 2 and 3. All three runs ended with equal digests.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| MB/s | 138 | 139 | About 160, from the source's log: 49.6 s to the commit |
+| IOPS of the destination's leader in the 10 s after the cutover, mean (highest second) | 2,816 (3,493) | 3,181 (3,758) | 3,137 (4,137) |
+| Cutover ratio of the other partitions | 1.07 / 1.06 | Lost | Lost |
+| Destination ratio over the move | 1.92 / 1.94 | Lost | Lost |
+| Source ratio over the move | **2.14** / 1.53 | Lost | Lost |
+| Worst minute after, source | 0.98 / 1.10 | Lost | Lost |
+| Worst minute after, destination | **1.65 / 1.57** | Lost | Lost |
+
+Steal time during the first move was 3 to 29% on the data nodes. The machines had 45 handovers for steal time in 43 minutes, idle ones included.
+
+### The source's deletion
+
+Run 1 did not reproduce a worst minute of 2 to 8. The source's write p99 was 8.6 ms in the 17 s of its deletion, and 14 ms in the 20 s before.
+Its baseline on `cold` includes the hot reads, which lowers the ratio, and a move of 16 GB on `reference` was not repeated.
+
+Discards do not count against the cap of 250 MiB/s. One capped machine wrote and synced 4 KiB 500 times a second beside a deletion, once for about 5 s in each case:
+
+| Truncation step | None, first and last | 1 MiB | 1 MiB | 1 MiB | 1 MiB | 256 KiB | 8 MiB | 32 MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| MiB/s freed | 0 | 435 | 240 | 125 | 32 | 117 | 127 | 509 |
+| Sync p99, ms | 10.3, 1.4 | 6.0 | 3.6 | 2.0 | 1.6 | 7.6 | 2.5 | 2.8 |
+
+The noise exceeds the differences, so the rate is unchanged. Two other suspects appeared. The source had two or three handovers after each move. In run 1, its replicas also
+wrote up to 26 MiB/s instead of 3 while the deferral of compactions decayed, probably to compact the kept copy. Neither was isolated.
+
 ## Left open
 
 - The destination's followers stay cold, so an election just after a cutover has the old spike.
