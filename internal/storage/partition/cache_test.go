@@ -23,13 +23,20 @@ func TestPauseStopsQueuedBlockReadsWithoutWaitingForRunningOnes(t *testing.T) {
 	requireReadCount(1)
 }
 
-func TestYieldedCacheHoldsFiltersButNoBlocks(t *testing.T) {
-	const keyCount, valueBytes = 1000, 4 << 10
+// newCompactedSource returns a source whose keyCount records are all in tables, so that reading them loads blocks.
+func newCompactedSource(t *testing.T, keyCount, valueBytes int) *testStore {
+	t.Helper()
 	store, random := newSource(t), newRandom(1)
 	for keyIndex := range keyCount {
 		store.write(newPut(formatKey(keyIndex), generateBytes(random, valueBytes)))
 	}
 	store.compactAll()
+	return store
+}
+
+func TestYieldedCacheHoldsFiltersButNoBlocks(t *testing.T) {
+	const keyCount, valueBytes = 1000, 4 << 10
+	store := newCompactedSource(t, keyCount, valueBytes)
 	view := store.openView()
 	defer view.Close()
 	engine, capacityBytes := store.engine, store.engine.blockCache.MaxSize()

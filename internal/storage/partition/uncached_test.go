@@ -8,11 +8,7 @@ import (
 
 func TestBulkScansDoNotFillBlockCache(t *testing.T) {
 	const keyCount, valueBytes = 1000, 4 << 10
-	store, random := newSource(t), newRandom(1)
-	for keyIndex := range keyCount {
-		store.write(newPut(formatKey(keyIndex), generateBytes(random, valueBytes)))
-	}
-	store.compactAll()
+	store := newCompactedSource(t, keyCount, valueBytes)
 	view := store.openView()
 	defer view.Close()
 	initialBytes := store.engine.GetCacheMetrics().Size
