@@ -167,24 +167,25 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Admin_GetStatus_FullMethodName        = "/bulkmover.v1.Admin/GetStatus"
-	Admin_CreatePartition_FullMethodName  = "/bulkmover.v1.Admin/CreatePartition"
-	Admin_GetPartition_FullMethodName     = "/bulkmover.v1.Admin/GetPartition"
-	Admin_ListPartitions_FullMethodName   = "/bulkmover.v1.Admin/ListPartitions"
-	Admin_DropPartition_FullMethodName    = "/bulkmover.v1.Admin/DropPartition"
-	Admin_VerifyPartition_FullMethodName  = "/bulkmover.v1.Admin/VerifyPartition"
-	Admin_StartMove_FullMethodName        = "/bulkmover.v1.Admin/StartMove"
-	Admin_GetMove_FullMethodName          = "/bulkmover.v1.Admin/GetMove"
-	Admin_ListMoves_FullMethodName        = "/bulkmover.v1.Admin/ListMoves"
-	Admin_UpdateMove_FullMethodName       = "/bulkmover.v1.Admin/UpdateMove"
-	Admin_CancelMove_FullMethodName       = "/bulkmover.v1.Admin/CancelMove"
-	Admin_AddGroup_FullMethodName         = "/bulkmover.v1.Admin/AddGroup"
-	Admin_SetGroupDraining_FullMethodName = "/bulkmover.v1.Admin/SetGroupDraining"
-	Admin_RemoveGroup_FullMethodName      = "/bulkmover.v1.Admin/RemoveGroup"
-	Admin_AcceptRestore_FullMethodName    = "/bulkmover.v1.Admin/AcceptRestore"
-	Admin_ReplaceNode_FullMethodName      = "/bulkmover.v1.Admin/ReplaceNode"
-	Admin_RemoveNode_FullMethodName       = "/bulkmover.v1.Admin/RemoveNode"
-	Admin_TransferLeader_FullMethodName   = "/bulkmover.v1.Admin/TransferLeader"
+	Admin_GetStatus_FullMethodName         = "/bulkmover.v1.Admin/GetStatus"
+	Admin_GetSequenceNumber_FullMethodName = "/bulkmover.v1.Admin/GetSequenceNumber"
+	Admin_CreatePartition_FullMethodName   = "/bulkmover.v1.Admin/CreatePartition"
+	Admin_GetPartition_FullMethodName      = "/bulkmover.v1.Admin/GetPartition"
+	Admin_ListPartitions_FullMethodName    = "/bulkmover.v1.Admin/ListPartitions"
+	Admin_DropPartition_FullMethodName     = "/bulkmover.v1.Admin/DropPartition"
+	Admin_VerifyPartition_FullMethodName   = "/bulkmover.v1.Admin/VerifyPartition"
+	Admin_StartMove_FullMethodName         = "/bulkmover.v1.Admin/StartMove"
+	Admin_GetMove_FullMethodName           = "/bulkmover.v1.Admin/GetMove"
+	Admin_ListMoves_FullMethodName         = "/bulkmover.v1.Admin/ListMoves"
+	Admin_UpdateMove_FullMethodName        = "/bulkmover.v1.Admin/UpdateMove"
+	Admin_CancelMove_FullMethodName        = "/bulkmover.v1.Admin/CancelMove"
+	Admin_AddGroup_FullMethodName          = "/bulkmover.v1.Admin/AddGroup"
+	Admin_SetGroupDraining_FullMethodName  = "/bulkmover.v1.Admin/SetGroupDraining"
+	Admin_RemoveGroup_FullMethodName       = "/bulkmover.v1.Admin/RemoveGroup"
+	Admin_AcceptRestore_FullMethodName     = "/bulkmover.v1.Admin/AcceptRestore"
+	Admin_ReplaceNode_FullMethodName       = "/bulkmover.v1.Admin/ReplaceNode"
+	Admin_RemoveNode_FullMethodName        = "/bulkmover.v1.Admin/RemoveNode"
+	Admin_TransferLeader_FullMethodName    = "/bulkmover.v1.Admin/TransferLeader"
 )
 
 // AdminClient is the client API for Admin service.
@@ -194,6 +195,8 @@ const (
 // Admin manages partitions, moves and membership. It is routed like Directory.
 type AdminClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// GetSequenceNumber returns a value for the sequence_number of one request and its repetitions.
+	GetSequenceNumber(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GetSequenceNumberResponse, error)
 	CreatePartition(ctx context.Context, in *CreatePartitionRequest, opts ...grpc.CallOption) (*Partition, error)
 	GetPartition(ctx context.Context, in *PartitionRequest, opts ...grpc.CallOption) (*Partition, error)
 	ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListPartitionsResponse, error)
@@ -230,6 +233,16 @@ func (c *adminClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
 	err := c.cc.Invoke(ctx, Admin_GetStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetSequenceNumber(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GetSequenceNumberResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetSequenceNumberResponse)
+	err := c.cc.Invoke(ctx, Admin_GetSequenceNumber_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -413,6 +426,8 @@ func (c *adminClient) TransferLeader(ctx context.Context, in *TransferLeaderRequ
 // Admin manages partitions, moves and membership. It is routed like Directory.
 type AdminServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
+	// GetSequenceNumber returns a value for the sequence_number of one request and its repetitions.
+	GetSequenceNumber(context.Context, *Empty) (*GetSequenceNumberResponse, error)
 	CreatePartition(context.Context, *CreatePartitionRequest) (*Partition, error)
 	GetPartition(context.Context, *PartitionRequest) (*Partition, error)
 	ListPartitions(context.Context, *ListPartitionsRequest) (*ListPartitionsResponse, error)
@@ -447,6 +462,9 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedAdminServer) GetSequenceNumber(context.Context, *Empty) (*GetSequenceNumberResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSequenceNumber not implemented")
 }
 func (UnimplementedAdminServer) CreatePartition(context.Context, *CreatePartitionRequest) (*Partition, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreatePartition not implemented")
@@ -534,6 +552,24 @@ func _Admin_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).GetStatus(ctx, req.(*GetStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetSequenceNumber_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetSequenceNumber(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetSequenceNumber_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetSequenceNumber(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -854,6 +890,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Admin_GetStatus_Handler,
+		},
+		{
+			MethodName: "GetSequenceNumber",
+			Handler:    _Admin_GetSequenceNumber_Handler,
 		},
 		{
 			MethodName: "CreatePartition",

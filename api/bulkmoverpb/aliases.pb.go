@@ -42,11 +42,13 @@ var MoveState_name = messagepb.MoveState_name
 var MoveState_value = messagepb.MoveState_value
 
 type Empty = messagepb.Empty
+type GetSequenceNumberResponse = messagepb.GetSequenceNumberResponse
 type LookupRequest = messagepb.LookupRequest
 type GetStatusRequest = messagepb.GetStatusRequest
 type ClusterStatus = messagepb.ClusterStatus
 type LoadSample = messagepb.LoadSample
 type GroupStatus = messagepb.GroupStatus
+type GroupInventory = messagepb.GroupInventory
 type NodeStatus = messagepb.NodeStatus
 type ScrubStatus = messagepb.ScrubStatus
 type Load = messagepb.Load

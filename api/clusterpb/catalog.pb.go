@@ -193,9 +193,13 @@ type Catalog struct {
 	// Every unfinished outgoing move, and each partition's latest one.
 	Moves map[uint64]*OutgoingMove `protobuf:"bytes,5,rep,name=moves,proto3" json:"moves,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The restore_count of the latest completed FenceStaleEpochs.
-	RestoreCount  uint64 `protobuf:"varint,6,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreCount uint64 `protobuf:"varint,6,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// The highest sequence_number of an ExpectMember or a ChangeMember.
+	MembershipSequenceNumber uint64 `protobuf:"varint,20,opt,name=membership_sequence_number,json=membershipSequenceNumber,proto3" json:"membership_sequence_number,omitempty"`
+	// The highest DropPartition.ended_through_id. It stands for the highest_id of every name without a record.
+	EndedThroughId uint64 `protobuf:"varint,21,opt,name=ended_through_id,json=endedThroughId,proto3" json:"ended_through_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -266,6 +270,20 @@ func (x *Catalog) GetMoves() map[uint64]*OutgoingMove {
 func (x *Catalog) GetRestoreCount() uint64 {
 	if x != nil {
 		return x.RestoreCount
+	}
+	return 0
+}
+
+func (x *Catalog) GetMembershipSequenceNumber() uint64 {
+	if x != nil {
+		return x.MembershipSequenceNumber
+	}
+	return 0
+}
+
+func (x *Catalog) GetEndedThroughId() uint64 {
+	if x != nil {
+		return x.EndedThroughId
 	}
 	return 0
 }
@@ -418,7 +436,9 @@ type PartitionRecord struct {
 	// The undecided outgoing move; 0 if none.
 	OutgoingMoveId uint64 `protobuf:"varint,7,opt,name=outgoing_move_id,json=outgoingMoveId,proto3" json:"outgoing_move_id,omitempty"`
 	// The log index of the last AdvanceFence since this group became the owner; 0 if none.
-	FenceIndex    uint64 `protobuf:"varint,20,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	FenceIndex uint64 `protobuf:"varint,20,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	// The latest move for which the group has applied a RevokeIncoming with prevents_activation; 0 if none.
+	RevokedMoveId uint64 `protobuf:"varint,21,opt,name=revoked_move_id,json=revokedMoveId,proto3" json:"revoked_move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +525,13 @@ func (x *PartitionRecord) GetOutgoingMoveId() uint64 {
 func (x *PartitionRecord) GetFenceIndex() uint64 {
 	if x != nil {
 		return x.FenceIndex
+	}
+	return 0
+}
+
+func (x *PartitionRecord) GetRevokedMoveId() uint64 {
+	if x != nil {
+		return x.RevokedMoveId
 	}
 	return 0
 }
@@ -1399,11 +1426,13 @@ func (x *CreatePartition) GetWritePosition() uint64 {
 
 // DropPartition is idempotent. id is newer than every earlier creation and move of the partition.
 type DropPartition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Id        uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Every operation up to this ID has ended in every group. The catalog forgets the names that only those have used.
+	EndedThroughId uint64 `protobuf:"varint,3,opt,name=ended_through_id,json=endedThroughId,proto3" json:"ended_through_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DropPartition) Reset() {
@@ -1446,6 +1475,13 @@ func (x *DropPartition) GetPartition() string {
 func (x *DropPartition) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *DropPartition) GetEndedThroughId() uint64 {
+	if x != nil {
+		return x.EndedThroughId
 	}
 	return 0
 }
@@ -1762,9 +1798,11 @@ func (x *CommitMove) GetLeftBehindNodeIds() []uint64 {
 
 // AbortMove is idempotent, and also fences a move that has not started. It is rejected after a commit.
 type AbortMove struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *MoveSpec              `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Spec   *MoveSpec              `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The destination has applied a RevokeIncoming with prevents_activation. The command then also reverts a commit.
+	IsRevoked     bool `protobuf:"varint,3,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1811,6 +1849,13 @@ func (x *AbortMove) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *AbortMove) GetIsRevoked() bool {
+	if x != nil {
+		return x.IsRevoked
+	}
+	return false
 }
 
 type MarkDelivered struct {
@@ -2135,9 +2180,11 @@ type Activate struct {
 	RetainChangesUntilUnixMs int64                  `protobuf:"varint,3,opt,name=retain_changes_until_unix_ms,json=retainChangesUntilUnixMs,proto3" json:"retain_changes_until_unix_ms,omitempty"`
 	// The summary that the source committed. A copy with another one does not apply the command, and is repaired.
 	// Absent in the log entries of protocol versions 1 and 2, which no store applies.
-	Summary       *Summary `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summary *Summary `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	// After the activation, the command still raises IncomingMove.retain_changes_until_unix_ms.
+	ExtendsRetention bool `protobuf:"varint,5,opt,name=extends_retention,json=extendsRetention,proto3" json:"extends_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Activate) Reset() {
@@ -2196,6 +2243,13 @@ func (x *Activate) GetSummary() *Summary {
 		return x.Summary
 	}
 	return nil
+}
+
+func (x *Activate) GetExtendsRetention() bool {
+	if x != nil {
+		return x.ExtendsRetention
+	}
+	return false
 }
 
 // DiscardIncoming removes an incoming store, or fences a move that has not begun.
@@ -2264,11 +2318,13 @@ func (x *DiscardIncoming) GetFailure() string {
 // RevokeIncoming stops a move without its source, and keeps its store. It is idempotent, and is rejected
 // once the move is prepared.
 type RevokeIncoming struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MoveId        uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
-	Partition     string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	MoveId    uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	Partition string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Makes the destination reject the move's Activate. The command is then rejected only after the activation.
+	PreventsActivation bool `protobuf:"varint,3,opt,name=prevents_activation,json=preventsActivation,proto3" json:"prevents_activation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RevokeIncoming) Reset() {
@@ -2315,11 +2371,20 @@ func (x *RevokeIncoming) GetPartition() string {
 	return ""
 }
 
+func (x *RevokeIncoming) GetPreventsActivation() bool {
+	if x != nil {
+		return x.PreventsActivation
+	}
+	return false
+}
+
 // ExpectMember permits a node to join. It is idempotent.
 type ExpectMember struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Node           *messagepb.NodeAddress `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	ReplacesNodeId uint64                 `protobuf:"varint,2,opt,name=replaces_node_id,json=replacesNodeId,proto3" json:"replaces_node_id,omitempty"`
+	// That of the operator's request; 0 if none. The command is rejected after one with a higher number.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2368,13 +2433,22 @@ func (x *ExpectMember) GetReplacesNodeId() uint64 {
 	return 0
 }
 
+func (x *ExpectMember) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type ChangeMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Action        ChangeMember_Action    `protobuf:"varint,1,opt,name=action,proto3,enum=bulkmover.cluster.v1.ChangeMember_Action" json:"action,omitempty"`
-	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Action    ChangeMember_Action    `protobuf:"varint,1,opt,name=action,proto3,enum=bulkmover.cluster.v1.ChangeMember_Action" json:"action,omitempty"`
+	NodeId    uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// As in ExpectMember.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeMember) Reset() {
@@ -2428,6 +2502,13 @@ func (x *ChangeMember) GetReplicaId() uint64 {
 	return 0
 }
 
+func (x *ChangeMember) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 // FenceStaleEpochs brings a group that was restored from old disks in line with the directory. Each
 // application gives up one partition that the group should no longer have. The one that finds none completes
 // the restore.
@@ -2440,6 +2521,14 @@ type FenceStaleEpochs struct {
 	Epochs map[string]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The moves into the group that have not ended.
 	IncomingMoveIds []uint64 `protobuf:"varint,4,rep,packed,name=incoming_move_ids,json=incomingMoveIds,proto3" json:"incoming_move_ids,omitempty"`
+	// False in the log entries of protocol version 3 and earlier, which lack the fields below. If it is true, every move
+	// out of the group up to last_id has ended, and the command ends it in the catalog too.
+	EndsOutgoingMoves bool `protobuf:"varint,5,opt,name=ends_outgoing_moves,json=endsOutgoingMoves,proto3" json:"ends_outgoing_moves,omitempty"`
+	// The creation ID of each partition in epochs.
+	CreationIds map[string]uint64 `protobuf:"bytes,6,rep,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The aborted moves into the group whose copies may be the only ones.
+	RevokedMoveIds  []uint64 `protobuf:"varint,7,rep,packed,name=revoked_move_ids,json=revokedMoveIds,proto3" json:"revoked_move_ids,omitempty"`
+	RemovedGroupIds []uint64 `protobuf:"varint,8,rep,packed,name=removed_group_ids,json=removedGroupIds,proto3" json:"removed_group_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2502,11 +2591,39 @@ func (x *FenceStaleEpochs) GetIncomingMoveIds() []uint64 {
 	return nil
 }
 
+func (x *FenceStaleEpochs) GetEndsOutgoingMoves() bool {
+	if x != nil {
+		return x.EndsOutgoingMoves
+	}
+	return false
+}
+
+func (x *FenceStaleEpochs) GetCreationIds() map[string]uint64 {
+	if x != nil {
+		return x.CreationIds
+	}
+	return nil
+}
+
+func (x *FenceStaleEpochs) GetRevokedMoveIds() []uint64 {
+	if x != nil {
+		return x.RevokedMoveIds
+	}
+	return nil
+}
+
+func (x *FenceStaleEpochs) GetRemovedGroupIds() []uint64 {
+	if x != nil {
+		return x.RemovedGroupIds
+	}
+	return nil
+}
+
 var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\x81\x05\n" +
+	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xe9\x05\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12M\n" +
@@ -2515,7 +2632,9 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"partitions\x12A\n" +
 	"\x06stores\x18\x04 \x03(\v2).bulkmover.cluster.v1.Catalog.StoresEntryR\x06stores\x12>\n" +
 	"\x05moves\x18\x05 \x03(\v2(.bulkmover.cluster.v1.Catalog.MovesEntryR\x05moves\x12#\n" +
-	"\rrestore_count\x18\x06 \x01(\x04R\frestoreCount\x1ad\n" +
+	"\rrestore_count\x18\x06 \x01(\x04R\frestoreCount\x12<\n" +
+	"\x1amembership_sequence_number\x18\x14 \x01(\x04R\x18membershipSequenceNumber\x12(\n" +
+	"\x10ended_through_id\x18\x15 \x01(\x04R\x0eendedThroughId\x1ad\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12;\n" +
 	"\x05value\x18\x02 \x01(\v2%.bulkmover.cluster.v1.PartitionRecordR\x05value:\x028\x01\x1a\\\n" +
@@ -2535,7 +2654,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x10replaces_node_id\x18\x05 \x01(\x04R\x0ereplacesNodeId\"O\n" +
 	"\fGroupAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xc3\x03\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xeb\x03\n" +
 	"\x0fPartitionRecord\x12A\n" +
 	"\x05state\x18\x01 \x01(\x0e2+.bulkmover.cluster.v1.PartitionRecord.StateR\x05state\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2546,7 +2665,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bincoming\x18\x06 \x01(\v2\".bulkmover.cluster.v1.IncomingMoveR\bincoming\x12(\n" +
 	"\x10outgoing_move_id\x18\a \x01(\x04R\x0eoutgoingMoveId\x12\x1f\n" +
 	"\vfence_index\x18\x14 \x01(\x04R\n" +
-	"fenceIndex\"R\n" +
+	"fenceIndex\x12&\n" +
+	"\x0frevoked_move_id\x18\x15 \x01(\x04R\rrevokedMoveId\"R\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ABSENT\x10\x00\x12\x12\n" +
 	"\x0eSTATE_INCOMING\x10\x01\x12\x11\n" +
@@ -2628,10 +2748,11 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12&\n" +
 	"\x0fmax_store_count\x18\x03 \x01(\x04R\rmaxStoreCount\x12%\n" +
-	"\x0ewrite_position\x18\x04 \x01(\x04R\rwritePosition\"=\n" +
+	"\x0ewrite_position\x18\x04 \x01(\x04R\rwritePosition\"g\n" +
 	"\rDropPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"/\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12(\n" +
+	"\x10ended_through_id\x18\x03 \x01(\x04R\x0eendedThroughId\"/\n" +
 	"\x0fVerifyPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\",\n" +
 	"\fAdvanceFence\x12\x1c\n" +
@@ -2649,10 +2770,12 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x127\n" +
 	"\asummary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12N\n" +
 	"\x13destination_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x12destinationSummary\x12/\n" +
-	"\x14left_behind_node_ids\x18\x05 \x03(\x04R\x11leftBehindNodeIds\"W\n" +
+	"\x14left_behind_node_ids\x18\x05 \x03(\x04R\x11leftBehindNodeIds\"v\n" +
 	"\tAbortMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"G\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"G\n" +
 	"\rMarkDelivered\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1d\n" +
 	"\n" +
@@ -2679,39 +2802,50 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\btransfer\x18\x03 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x12'\n" +
 	"\x0fprepare_attempt\x18\x04 \x01(\x04R\x0eprepareAttempt\x12\x19\n" +
 	"\bstore_id\x18\x05 \x01(\x04R\astoreId\x12/\n" +
-	"\x14min_bytes_per_second\x18\x06 \x01(\x04R\x11minBytesPerSecond\"\xba\x01\n" +
+	"\x14min_bytes_per_second\x18\x06 \x01(\x04R\x11minBytesPerSecond\"\xe7\x01\n" +
 	"\bActivate\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12>\n" +
 	"\x1cretain_changes_until_unix_ms\x18\x03 \x01(\x03R\x18retainChangesUntilUnixMs\x127\n" +
-	"\asummary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\"b\n" +
+	"\asummary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12+\n" +
+	"\x11extends_retention\x18\x05 \x01(\bR\x10extendsRetention\"b\n" +
 	"\x0fDiscardIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"G\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"x\n" +
 	"\x0eRevokeIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
-	"\tpartition\x18\x02 \x01(\tR\tpartition\"g\n" +
+	"\tpartition\x18\x02 \x01(\tR\tpartition\x12/\n" +
+	"\x13prevents_activation\x18\x03 \x01(\bR\x12preventsActivation\"\x90\x01\n" +
 	"\fExpectMember\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.bulkmover.v1.NodeAddressR\x04node\x12(\n" +
-	"\x10replaces_node_id\x18\x02 \x01(\x04R\x0ereplacesNodeId\"\x8d\x02\n" +
+	"\x10replaces_node_id\x18\x02 \x01(\x04R\x0ereplacesNodeId\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\xb6\x02\n" +
 	"\fChangeMember\x12A\n" +
 	"\x06action\x18\x01 \x01(\x0e2).bulkmover.cluster.v1.ChangeMember.ActionR\x06action\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\x81\x01\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x81\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ACTION_ADD_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x19\n" +
 	"\x15ACTION_RETIRE_REPLICA\x10\x03\x12\x18\n" +
-	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\x83\x02\n" +
+	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\xa5\x04\n" +
 	"\x10FenceStaleEpochs\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12J\n" +
 	"\x06epochs\x18\x03 \x03(\v22.bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntryR\x06epochs\x12*\n" +
-	"\x11incoming_move_ids\x18\x04 \x03(\x04R\x0fincomingMoveIds\x1a9\n" +
+	"\x11incoming_move_ids\x18\x04 \x03(\x04R\x0fincomingMoveIds\x12.\n" +
+	"\x13ends_outgoing_moves\x18\x05 \x01(\bR\x11endsOutgoingMoves\x12Z\n" +
+	"\fcreation_ids\x18\x06 \x03(\v27.bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntryR\vcreationIds\x12(\n" +
+	"\x10revoked_move_ids\x18\a \x03(\x04R\x0erevokedMoveIds\x12*\n" +
+	"\x11removed_group_ids\x18\b \x03(\x04R\x0fremovedGroupIds\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
+	"\x10CreationIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
@@ -2728,7 +2862,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),    // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),    // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -2765,30 +2899,31 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	nil,                           // 32: bulkmover.cluster.v1.Catalog.StoresEntry
 	nil,                           // 33: bulkmover.cluster.v1.Catalog.MovesEntry
 	nil,                           // 34: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	(*messagepb.NodeAddress)(nil), // 35: bulkmover.v1.NodeAddress
-	(*Summary)(nil),               // 36: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil), // 37: bulkmover.v1.MoveOptions
-	(*Write)(nil),                 // 38: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),              // 39: bulkmover.cluster.v1.Transfer
+	nil,                           // 35: bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	(*messagepb.NodeAddress)(nil), // 36: bulkmover.v1.NodeAddress
+	(*Summary)(nil),               // 37: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil), // 38: bulkmover.v1.MoveOptions
+	(*Write)(nil),                 // 39: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),              // 40: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
 	31, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
 	32, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
 	33, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	35, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	36, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 5: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 6: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 7: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	5,  // 8: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	36, // 9: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	37, // 9: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
 	5,  // 10: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	37, // 11: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	38, // 11: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
 	9,  // 12: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 13: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	36, // 14: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	36, // 15: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	38, // 16: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	37, // 14: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	37, // 15: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	39, // 16: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
 	12, // 17: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
 	13, // 18: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
 	14, // 19: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
@@ -2809,23 +2944,24 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	28, // 34: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
 	29, // 35: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
 	30, // 36: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
-	36, // 37: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	36, // 38: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	37, // 37: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	37, // 38: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
 	9,  // 39: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	5,  // 40: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	39, // 41: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	36, // 42: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	35, // 43: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	40, // 41: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	37, // 42: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	36, // 43: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
 	2,  // 44: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
 	34, // 45: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	6,  // 46: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 47: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 48: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	35, // 46: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	6,  // 47: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 48: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 49: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -2863,7 +2999,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,6 +86,7 @@ type ControlRecord struct {
 	//	*ControlRecord_LoadedTerm
 	//	*ControlRecord_GroupChanges
 	//	*ControlRecord_GroupProgress
+	//	*ControlRecord_MinSequenceNumber
 	Kind          isControlRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -198,6 +199,15 @@ func (x *ControlRecord) GetGroupProgress() *GroupProgress {
 	return nil
 }
 
+func (x *ControlRecord) GetMinSequenceNumber() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*ControlRecord_MinSequenceNumber); ok {
+			return x.MinSequenceNumber
+		}
+	}
+	return 0
+}
+
 type isControlRecord_Kind interface {
 	isControlRecord_Kind()
 }
@@ -232,6 +242,11 @@ type ControlRecord_GroupProgress struct {
 	GroupProgress *GroupProgress `protobuf:"bytes,8,opt,name=group_progress,json=groupProgress,proto3,oneof"`
 }
 
+type ControlRecord_MinSequenceNumber struct {
+	// The lowest sequence_number with which a request may change the object that the record's key names.
+	MinSequenceNumber uint64 `protobuf:"varint,9,opt,name=min_sequence_number,json=minSequenceNumber,proto3,oneof"`
+}
+
 func (*ControlRecord_LastId) isControlRecord_Kind() {}
 
 func (*ControlRecord_Group) isControlRecord_Kind() {}
@@ -245,6 +260,8 @@ func (*ControlRecord_LoadedTerm) isControlRecord_Kind() {}
 func (*ControlRecord_GroupChanges) isControlRecord_Kind() {}
 
 func (*ControlRecord_GroupProgress) isControlRecord_Kind() {}
+
+func (*ControlRecord_MinSequenceNumber) isControlRecord_Kind() {}
 
 // GroupChanges holds the latest accepted ReplaceNode, RemoveNode and TransferLeader requests, oldest first.
 type GroupChanges struct {
@@ -364,9 +381,15 @@ type GroupRecord struct {
 	// Set by RemoveGroup. The record remains, so that a restarted node cannot register the group again.
 	Removed bool `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
 	// Set by SetGroupDraining.
-	Draining      bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The IDs of the nodes that do not vote, in order.
+	LearnerIds []uint64 `protobuf:"varint,6,rep,packed,name=learner_ids,json=learnerIds,proto3" json:"learner_ids,omitempty"`
+	// The highest ID of a creation, drop or move that concerns the group. Absent in the records of earlier releases.
+	LastId *uint64 `protobuf:"varint,7,opt,name=last_id,json=lastId,proto3,oneof" json:"last_id,omitempty"`
+	// An ID above last_id that the group has applied, which shows that the control group's disks are old; 0 if none.
+	UnknownOperationId uint64 `protobuf:"varint,8,opt,name=unknown_operation_id,json=unknownOperationId,proto3" json:"unknown_operation_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -432,6 +455,27 @@ func (x *GroupRecord) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *GroupRecord) GetLearnerIds() []uint64 {
+	if x != nil {
+		return x.LearnerIds
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetLastId() uint64 {
+	if x != nil && x.LastId != nil {
+		return *x.LastId
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetUnknownOperationId() uint64 {
+	if x != nil {
+		return x.UnknownOperationId
+	}
+	return 0
 }
 
 // DirectoryEntry names the group that owns a partition.
@@ -533,8 +577,10 @@ type MoveRecord struct {
 	AbortReason string `protobuf:"bytes,4,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
 	// Set while the move is aborted, by a fence at its destination, and its source has not applied the abort.
 	IsAbortPending bool `protobuf:"varint,5,opt,name=is_abort_pending,json=isAbortPending,proto3" json:"is_abort_pending,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set before the destination is first asked to revoke the move. From then on a commit at the source is not final.
+	IsRevocationStarted bool `protobuf:"varint,6,opt,name=is_revocation_started,json=isRevocationStarted,proto3" json:"is_revocation_started,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MoveRecord) Reset() {
@@ -602,11 +648,18 @@ func (x *MoveRecord) GetIsAbortPending() bool {
 	return false
 }
 
+func (x *MoveRecord) GetIsRevocationStarted() bool {
+	if x != nil {
+		return x.IsRevocationStarted
+	}
+	return false
+}
+
 var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x1eclusterpb/group_progress.proto\"\xc6\x03\n" +
+	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x1eclusterpb/group_progress.proto\"\xf8\x03\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\alast_id\x18\x02 \x01(\x04H\x00R\x06lastId\x129\n" +
@@ -616,7 +669,8 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\vloaded_term\x18\x06 \x01(\x04H\x00R\n" +
 	"loadedTerm\x12I\n" +
 	"\rgroup_changes\x18\a \x01(\v2\".bulkmover.cluster.v1.GroupChangesH\x00R\fgroupChanges\x12L\n" +
-	"\x0egroup_progress\x18\b \x01(\v2#.bulkmover.cluster.v1.GroupProgressH\x00R\rgroupProgressB\x06\n" +
+	"\x0egroup_progress\x18\b \x01(\v2#.bulkmover.cluster.v1.GroupProgressH\x00R\rgroupProgress\x120\n" +
+	"\x13min_sequence_number\x18\t \x01(\x04H\x00R\x11minSequenceNumberB\x06\n" +
 	"\x04kind\"K\n" +
 	"\fGroupChanges\x12;\n" +
 	"\achanges\x18\x01 \x03(\v2!.bulkmover.cluster.v1.GroupChangeR\achanges\"[\n" +
@@ -624,13 +678,19 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\xca\x01\n" +
+	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\xc7\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\x12D\n" +
 	"\x10registered_nodes\x18\x03 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x0fregisteredNodes\x12\x18\n" +
 	"\aremoved\x18\x04 \x01(\bR\aremoved\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\"\xa4\x02\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x1f\n" +
+	"\vlearner_ids\x18\x06 \x03(\x04R\n" +
+	"learnerIds\x12\x1c\n" +
+	"\alast_id\x18\a \x01(\x04H\x00R\x06lastId\x88\x01\x01\x120\n" +
+	"\x14unknown_operation_id\x18\b \x01(\x04R\x12unknownOperationIdB\n" +
+	"\n" +
+	"\b_last_id\"\xa4\x02\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -641,7 +701,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +
-	"\x0eSTATE_DROPPING\x10\x02\"\xbc\x01\n" +
+	"\x0eSTATE_DROPPING\x10\x02\"\xf0\x01\n" +
 	"\n" +
 	"MoveRecord\x12&\n" +
 	"\x04move\x18\x01 \x01(\v2\x12.bulkmover.v1.MoveR\x04move\x12\x1a\n" +
@@ -649,7 +709,8 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12!\n" +
 	"\fabort_reason\x18\x04 \x01(\tR\vabortReason\x12(\n" +
-	"\x10is_abort_pending\x18\x05 \x01(\bR\x0eisAbortPendingB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x10is_abort_pending\x18\x05 \x01(\bR\x0eisAbortPending\x122\n" +
+	"\x15is_revocation_started\x18\x06 \x01(\bR\x13isRevocationStartedB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_control_proto_rawDescOnce sync.Once
@@ -709,7 +770,9 @@ func file_clusterpb_control_proto_init() {
 		(*ControlRecord_LoadedTerm)(nil),
 		(*ControlRecord_GroupChanges)(nil),
 		(*ControlRecord_GroupProgress)(nil),
+		(*ControlRecord_MinSequenceNumber)(nil),
 	}
+	file_clusterpb_control_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -7,6 +7,7 @@
 package clusterpb
 
 import (
+	messagepb "github.com/porchester-graph/bulkmover/api/messagepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -170,8 +171,11 @@ type GroupProgress struct {
 	MembersIndex uint64 `protobuf:"varint,6,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	// The highest index that the group is known to have committed.
 	CommittedIndex uint64 `protobuf:"varint,7,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in the answer to GetGroupProgress: the recorded voters, in order of ID; empty if the group is not registered.
+	// Only exactly these nodes may form the group again.
+	Voters        []*messagepb.NodeAddress `protobuf:"bytes,15,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupProgress) Reset() {
@@ -251,6 +255,13 @@ func (x *GroupProgress) GetCommittedIndex() uint64 {
 		return x.CommittedIndex
 	}
 	return 0
+}
+
+func (x *GroupProgress) GetVoters() []*messagepb.NodeAddress {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
 }
 
 type GetGroupProgressRequest struct {
@@ -335,7 +346,7 @@ var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\n" +
-	"\x1eclusterpb/group_progress.proto\x12\x14bulkmover.cluster.v1\"\\\n" +
+	"\x1eclusterpb/group_progress.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\"\\\n" +
 	"\x11AcknowledgedState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1f\n" +
@@ -346,7 +357,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\xd1\x03\n" +
+	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\x84\x04\n" +
 	"\rGroupProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x127\n" +
@@ -354,7 +365,8 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\x12l\n" +
 	"\x13acknowledged_states\x18\x05 \x03(\v2;.bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntryR\x12acknowledgedStates\x12#\n" +
 	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x12'\n" +
-	"\x0fcommitted_index\x18\a \x01(\x04R\x0ecommittedIndex\x1an\n" +
+	"\x0fcommitted_index\x18\a \x01(\x04R\x0ecommittedIndex\x121\n" +
+	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xb2\x01\n" +
@@ -384,15 +396,17 @@ var file_clusterpb_group_progress_proto_goTypes = []any{
 	(*GroupProgress)(nil),           // 2: bulkmover.cluster.v1.GroupProgress
 	(*GetGroupProgressRequest)(nil), // 3: bulkmover.cluster.v1.GetGroupProgressRequest
 	nil,                             // 4: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
+	(*messagepb.NodeAddress)(nil),   // 5: bulkmover.v1.NodeAddress
 }
 var file_clusterpb_group_progress_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.GroupProgress.acknowledged_states:type_name -> bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
-	0, // 1: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 1: bulkmover.cluster.v1.GroupProgress.voters:type_name -> bulkmover.v1.NodeAddress
+	0, // 2: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_group_progress_proto_init() }

@@ -124,6 +124,53 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{0}
 }
 
+type GetSequenceNumberResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Higher than every earlier one. A request that carries it is refused, with Refusal.superseded, once a request with
+	// a higher one has been answered for the same partition, move, node or group. It therefore cannot undo that request,
+	// however long it is delayed. A request with 0 is ordered by its arrival.
+	SequenceNumber uint64 `protobuf:"varint,1,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GetSequenceNumberResponse) Reset() {
+	*x = GetSequenceNumberResponse{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSequenceNumberResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSequenceNumberResponse) ProtoMessage() {}
+
+func (x *GetSequenceNumberResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSequenceNumberResponse.ProtoReflect.Descriptor instead.
+func (*GetSequenceNumberResponse) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetSequenceNumberResponse) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type LookupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -133,7 +180,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[1]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +192,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[1]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +205,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{1}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LookupRequest) GetPartition() string {
@@ -178,7 +225,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[2]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +237,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[2]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +250,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{2}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetStatusRequest) GetHistoryGroup() uint64 {
@@ -228,7 +275,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[3]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +287,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[3]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +300,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{3}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -300,7 +347,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +359,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +372,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{4}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LoadSample) GetUnixMs() int64 {
@@ -385,13 +432,17 @@ type GroupStatus struct {
 	Draining bool `protobuf:"varint,15,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The number of cores that the leader may use.
 	LeaderCoreCount uint32 `protobuf:"varint,12,opt,name=leader_core_count,json=leaderCoreCount,proto3" json:"leader_core_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the group's catalog holds; absent if no leader answered.
+	Inventory *GroupInventory `protobuf:"bytes,20,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// A sentence for each disagreement between the group and the control group's records.
+	Conflicts     []string `protobuf:"bytes,21,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +454,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +467,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{5}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupStatus) GetId() uint64 {
@@ -503,6 +554,91 @@ func (x *GroupStatus) GetLeaderCoreCount() uint32 {
 	return 0
 }
 
+func (x *GroupStatus) GetInventory() *GroupInventory {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetConflicts() []string {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+type GroupInventory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest ID of a creation, drop or move, and the highest sequence_number, that the group has applied.
+	HighestOperationId    uint64 `protobuf:"varint,1,opt,name=highest_operation_id,json=highestOperationId,proto3" json:"highest_operation_id,omitempty"`
+	HighestSequenceNumber uint64 `protobuf:"varint,2,opt,name=highest_sequence_number,json=highestSequenceNumber,proto3" json:"highest_sequence_number,omitempty"`
+	// The number of owned partitions, incoming copies and kept copies.
+	StoreCount uint64 `protobuf:"varint,3,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	// The move ID of each incoming copy, by partition name.
+	IncomingMoveIds map[string]uint64 `protobuf:"bytes,4,rep,name=incoming_move_ids,json=incomingMoveIds,proto3" json:"incoming_move_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GroupInventory) Reset() {
+	*x = GroupInventory{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupInventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupInventory) ProtoMessage() {}
+
+func (x *GroupInventory) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupInventory.ProtoReflect.Descriptor instead.
+func (*GroupInventory) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GroupInventory) GetHighestOperationId() uint64 {
+	if x != nil {
+		return x.HighestOperationId
+	}
+	return 0
+}
+
+func (x *GroupInventory) GetHighestSequenceNumber() uint64 {
+	if x != nil {
+		return x.HighestSequenceNumber
+	}
+	return 0
+}
+
+func (x *GroupInventory) GetStoreCount() uint64 {
+	if x != nil {
+		return x.StoreCount
+	}
+	return 0
+}
+
+func (x *GroupInventory) GetIncomingMoveIds() map[string]uint64 {
+	if x != nil {
+		return x.IncomingMoveIds
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -562,7 +698,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +710,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +723,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -819,7 +955,7 @@ type ScrubStatus struct {
 
 func (x *ScrubStatus) Reset() {
 	*x = ScrubStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +967,7 @@ func (x *ScrubStatus) String() string {
 func (*ScrubStatus) ProtoMessage() {}
 
 func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +980,7 @@ func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
 func (*ScrubStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScrubStatus) GetReadBackPendingBytes() uint64 {
@@ -898,7 +1034,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1046,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1059,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Load) GetReadsPerSecond() float64 {
@@ -999,7 +1135,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1147,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1160,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Partition) GetName() string {
@@ -1105,16 +1241,18 @@ func (x *Partition) GetUnavailableReason() string {
 }
 
 type CreatePartitionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1264,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1277,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreatePartitionRequest) GetName() string {
@@ -1156,16 +1294,25 @@ func (x *CreatePartitionRequest) GetGroup() uint64 {
 	return 0
 }
 
+func (x *CreatePartitionRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type PartitionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// For DropPartition, from GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1324,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1337,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartitionRequest) GetName() string {
@@ -1198,6 +1345,13 @@ func (x *PartitionRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *PartitionRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
 }
 
 type ListPartitionsRequest struct {
@@ -1213,7 +1367,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1379,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1392,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListPartitionsRequest) GetAllowUnavailable() bool {
@@ -1272,7 +1426,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1438,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1451,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*Partition {
@@ -1322,7 +1476,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1488,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1501,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Verification) GetName() string {
@@ -1401,7 +1555,7 @@ type MoveOptions struct {
 
 func (x *MoveOptions) Reset() {
 	*x = MoveOptions{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1567,7 @@ func (x *MoveOptions) String() string {
 func (*MoveOptions) ProtoMessage() {}
 
 func (x *MoveOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1580,7 @@ func (x *MoveOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOptions.ProtoReflect.Descriptor instead.
 func (*MoveOptions) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveOptions) GetPaused() bool {
@@ -1494,7 +1648,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1660,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1673,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveProgress) GetState() MoveState {
@@ -1676,7 +1830,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1842,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1855,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Move) GetId() uint64 {
@@ -1866,13 +2020,15 @@ type StartMoveRequest struct {
 	// When set, the request is refused unless the partition has this creation_id, and is in this group.
 	ExpectedCreationId  uint64 `protobuf:"varint,7,opt,name=expected_creation_id,json=expectedCreationId,proto3" json:"expected_creation_id,omitempty"`
 	ExpectedSourceGroup uint64 `protobuf:"varint,8,opt,name=expected_source_group,json=expectedSourceGroup,proto3" json:"expected_source_group,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2040,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2053,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StartMoveRequest) GetPartition() string {
@@ -1956,6 +2112,13 @@ func (x *StartMoveRequest) GetExpectedSourceGroup() uint64 {
 	return 0
 }
 
+func (x *StartMoveRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type MoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1965,7 +2128,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2140,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2153,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveRequest) GetId() uint64 {
@@ -2010,7 +2173,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2185,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2198,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListMovesRequest) GetMaxEndedCount() uint32 {
@@ -2055,7 +2218,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2230,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2243,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -2100,14 +2263,16 @@ type UpdateMoveRequest struct {
 	KeepSourceMs *uint64                `protobuf:"varint,5,opt,name=keep_source_ms,json=keepSourceMs,proto3,oneof" json:"keep_source_ms,omitempty"`
 	// When set, the request is refused if the move is paused, or holds its cutover and is not in
 	// MOVE_STATE_READY.
-	RequireReady  bool `protobuf:"varint,6,opt,name=require_ready,json=requireReady,proto3" json:"require_ready,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequireReady bool `protobuf:"varint,6,opt,name=require_ready,json=requireReady,proto3" json:"require_ready,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpdateMoveRequest) Reset() {
 	*x = UpdateMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2284,7 @@ func (x *UpdateMoveRequest) String() string {
 func (*UpdateMoveRequest) ProtoMessage() {}
 
 func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2297,7 @@ func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMoveRequest.ProtoReflect.Descriptor instead.
 func (*UpdateMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdateMoveRequest) GetId() uint64 {
@@ -2177,6 +2342,13 @@ func (x *UpdateMoveRequest) GetRequireReady() bool {
 	return false
 }
 
+func (x *UpdateMoveRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type NodeAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2187,7 +2359,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2371,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2384,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeAddress) GetId() uint64 {
@@ -2239,7 +2411,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2423,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2436,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddGroupRequest) GetId() uint64 {
@@ -2282,16 +2454,18 @@ func (x *AddGroupRequest) GetNodes() []*NodeAddress {
 }
 
 type SetGroupDrainingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Draining      bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Group    uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Draining bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetGroupDrainingRequest) Reset() {
 	*x = SetGroupDrainingRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2477,7 @@ func (x *SetGroupDrainingRequest) String() string {
 func (*SetGroupDrainingRequest) ProtoMessage() {}
 
 func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2490,7 @@ func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetGroupDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetGroupDrainingRequest) GetGroup() uint64 {
@@ -2333,16 +2507,25 @@ func (x *SetGroupDrainingRequest) GetDraining() bool {
 	return false
 }
 
+func (x *SetGroupDrainingRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type AcceptRestoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AcceptRestoreRequest) Reset() {
 	*x = AcceptRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2537,7 @@ func (x *AcceptRestoreRequest) String() string {
 func (*AcceptRestoreRequest) ProtoMessage() {}
 
 func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2550,7 @@ func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AcceptRestoreRequest) GetGroup() uint64 {
@@ -2377,18 +2560,27 @@ func (x *AcceptRestoreRequest) GetGroup() uint64 {
 	return 0
 }
 
+func (x *AcceptRestoreRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type RemoveGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Also removes an unavailable group that retains source copies. Those moves can no longer be reversed.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2592,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2605,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -2430,6 +2622,13 @@ func (x *RemoveGroupRequest) GetForce() bool {
 	return false
 }
 
+func (x *RemoveGroupRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type ReplaceNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 adds new_node to group and removes no node.
@@ -2438,14 +2637,16 @@ type ReplaceNodeRequest struct {
 	// Ignored unless old_node_id is 0.
 	Group uint64 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	// A repeated request with the same non-empty request_id continues the first, and succeeds if that did.
-	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2658,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2671,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -2501,18 +2702,27 @@ func (x *ReplaceNodeRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *ReplaceNodeRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type RemoveNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// As in ReplaceNodeRequest.
-	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2734,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2747,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -2554,20 +2764,29 @@ func (x *RemoveNodeRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *RemoveNodeRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type TransferLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// 0 selects any current voter.
 	NodeId uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// As in ReplaceNodeRequest.
-	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2798,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2811,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -2616,6 +2835,13 @@ func (x *TransferLeaderRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *TransferLeaderRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type Verification_Replica struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -2630,7 +2856,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2868,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2881,7 @@ func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification_Replica.ProtoReflect.Descriptor instead.
 func (*Verification_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Verification_Replica) GetNodeId() uint64 {
@@ -2700,7 +2926,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2938,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2951,7 @@ func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress_Replica.ProtoReflect.Descriptor instead.
 func (*MoveProgress_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *MoveProgress_Replica) GetNodeId() uint64 {
@@ -2761,7 +2987,9 @@ var File_bulkmoverpb_admin_proto protoreflect.FileDescriptor
 const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17bulkmoverpb/admin.proto\x12\fbulkmover.v1\x1a\x14bulkmoverpb/kv.proto\"\a\n" +
-	"\x05Empty\"-\n" +
+	"\x05Empty\"D\n" +
+	"\x19GetSequenceNumberResponse\x12'\n" +
+	"\x0fsequence_number\x18\x01 \x01(\x04R\x0esequenceNumber\"-\n" +
 	"\rLookupRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
@@ -2779,7 +3007,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x03 \x01(\x02R\n" +
 	"writeP99Ms\x12#\n" +
 	"\rincoming_rate\x18\x04 \x01(\x02R\fincomingRate\x12#\n" +
-	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xe1\x03\n" +
+	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xbb\x04\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12.\n" +
@@ -2793,7 +3021,18 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\n" +
 	" \x01(\x04R\x0ecommittedIndex\x12\x1a\n" +
 	"\bdraining\x18\x0f \x01(\bR\bdraining\x12*\n" +
-	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\"\xcf\b\n" +
+	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
+	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
+	"\tconflicts\x18\x15 \x03(\tR\tconflicts\"\xbe\x02\n" +
+	"\x0eGroupInventory\x120\n" +
+	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
+	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
+	"\vstore_count\x18\x03 \x01(\x04R\n" +
+	"storeCount\x12]\n" +
+	"\x11incoming_move_ids\x18\x04 \x03(\v21.bulkmover.v1.GroupInventory.IncomingMoveIdsEntryR\x0fincomingMoveIds\x1aB\n" +
+	"\x14IncomingMoveIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\b\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2860,12 +3099,14 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vcreation_id\x18\n" +
 	" \x01(\x04R\n" +
 	"creationId\x12-\n" +
-	"\x12unavailable_reason\x18\x0f \x01(\tR\x11unavailableReason\"B\n" +
+	"\x12unavailable_reason\x18\x0f \x01(\tR\x11unavailableReason\"k\n" +
 	"\x16CreatePartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\x04R\x05group\"&\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"O\n" +
 	"\x10PartitionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x80\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x80\x01\n" +
 	"\x15ListPartitionsRequest\x12+\n" +
 	"\x11allow_unavailable\x18\x01 \x01(\bR\x10allowUnavailable\x12\x1d\n" +
 	"\n" +
@@ -2944,7 +3185,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x16estimated_change_count\x18\x19 \x01(\x04R\x14estimatedChangeCount\x127\n" +
 	"\x18written_bytes_per_second\x18\x1a \x01(\x01R\x15writtenBytesPerSecond\x12>\n" +
 	"\x1bprojected_destination_cores\x18\x14 \x01(\x01R\x19projectedDestinationCores\x124\n" +
-	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\"\xda\x02\n" +
+	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\"\x83\x03\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
@@ -2954,20 +3195,22 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12(\n" +
 	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\x120\n" +
 	"\x14expected_creation_id\x18\a \x01(\x04R\x12expectedCreationId\x122\n" +
-	"\x15expected_source_group\x18\b \x01(\x04R\x13expectedSourceGroup\"\x1d\n" +
+	"\x15expected_source_group\x18\b \x01(\x04R\x13expectedSourceGroup\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x1d\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\":\n" +
 	"\x10ListMovesRequest\x12&\n" +
 	"\x0fmax_ended_count\x18\x01 \x01(\rR\rmaxEndedCount\"=\n" +
 	"\x11ListMovesResponse\x12(\n" +
-	"\x05moves\x18\x01 \x03(\v2\x12.bulkmover.v1.MoveR\x05moves\"\x94\x02\n" +
+	"\x05moves\x18\x01 \x03(\v2\x12.bulkmover.v1.MoveR\x05moves\"\xbd\x02\n" +
 	"\x11UpdateMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x12\x1e\n" +
 	"\bmax_rate\x18\x03 \x01(\x04H\x01R\amaxRate\x88\x01\x01\x12&\n" +
 	"\fhold_cutover\x18\x04 \x01(\bH\x02R\vholdCutover\x88\x01\x01\x12)\n" +
 	"\x0ekeep_source_ms\x18\x05 \x01(\x04H\x03R\fkeepSourceMs\x88\x01\x01\x12#\n" +
-	"\rrequire_ready\x18\x06 \x01(\bR\frequireReadyB\t\n" +
+	"\rrequire_ready\x18\x06 \x01(\bR\frequireReady\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumberB\t\n" +
 	"\a_pausedB\v\n" +
 	"\t_max_rateB\x0f\n" +
 	"\r_hold_cutoverB\x11\n" +
@@ -2977,30 +3220,36 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"R\n" +
 	"\x0fAddGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"K\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"t\n" +
 	"\x17SetGroupDrainingRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\",\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"U\n" +
 	"\x14AcceptRestoreRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x04R\x05group\":\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"c\n" +
 	"\x12RemoveGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x9f\x01\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\xc8\x01\n" +
 	"\x12ReplaceNodeRequest\x12\x1e\n" +
 	"\vold_node_id\x18\x01 \x01(\x04R\toldNodeId\x124\n" +
 	"\bnew_node\x18\x02 \x01(\v2\x19.bulkmover.v1.NodeAddressR\anewNode\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\x04R\x05group\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\"K\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"t\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"e\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x8e\x01\n" +
 	"\x15TransferLeaderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId*\xe9\x01\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber*\xe9\x01\n" +
 	"\tMoveState\x12\x1a\n" +
 	"\x16MOVE_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11MOVE_STATE_QUEUED\x10\x01\x12\x16\n" +
@@ -3013,10 +3262,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12MOVE_STATE_ABORTED\x10\b2\x84\x01\n" +
 	"\tDirectory\x12:\n" +
 	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12;\n" +
-	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xc1\n" +
-	"\n" +
+	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\x94\v\n" +
 	"\x05Admin\x12H\n" +
-	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12P\n" +
+	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12Q\n" +
+	"\x11GetSequenceNumber\x12\x13.bulkmover.v1.Empty\x1a'.bulkmover.v1.GetSequenceNumberResponse\x12P\n" +
 	"\x0fCreatePartition\x12$.bulkmover.v1.CreatePartitionRequest\x1a\x17.bulkmover.v1.Partition\x12G\n" +
 	"\fGetPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x17.bulkmover.v1.Partition\x12[\n" +
 	"\x0eListPartitions\x12#.bulkmover.v1.ListPartitionsRequest\x1a$.bulkmover.v1.ListPartitionsResponse\x12D\n" +
@@ -3051,108 +3300,115 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
-	(MoveState)(0),                  // 0: bulkmover.v1.MoveState
-	(*Empty)(nil),                   // 1: bulkmover.v1.Empty
-	(*LookupRequest)(nil),           // 2: bulkmover.v1.LookupRequest
-	(*GetStatusRequest)(nil),        // 3: bulkmover.v1.GetStatusRequest
-	(*ClusterStatus)(nil),           // 4: bulkmover.v1.ClusterStatus
-	(*LoadSample)(nil),              // 5: bulkmover.v1.LoadSample
-	(*GroupStatus)(nil),             // 6: bulkmover.v1.GroupStatus
-	(*NodeStatus)(nil),              // 7: bulkmover.v1.NodeStatus
-	(*ScrubStatus)(nil),             // 8: bulkmover.v1.ScrubStatus
-	(*Load)(nil),                    // 9: bulkmover.v1.Load
-	(*Partition)(nil),               // 10: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil),  // 11: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),        // 12: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),   // 13: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),  // 14: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),            // 15: bulkmover.v1.Verification
-	(*MoveOptions)(nil),             // 16: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),            // 17: bulkmover.v1.MoveProgress
-	(*Move)(nil),                    // 18: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),        // 19: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),             // 20: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),        // 21: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),       // 22: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),       // 23: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),             // 24: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),         // 25: bulkmover.v1.AddGroupRequest
-	(*SetGroupDrainingRequest)(nil), // 26: bulkmover.v1.SetGroupDrainingRequest
-	(*AcceptRestoreRequest)(nil),    // 27: bulkmover.v1.AcceptRestoreRequest
-	(*RemoveGroupRequest)(nil),      // 28: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),      // 29: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),       // 30: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),   // 31: bulkmover.v1.TransferLeaderRequest
-	(*Verification_Replica)(nil),    // 32: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),    // 33: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                   // 34: bulkmover.v1.Route
+	(MoveState)(0),                    // 0: bulkmover.v1.MoveState
+	(*Empty)(nil),                     // 1: bulkmover.v1.Empty
+	(*GetSequenceNumberResponse)(nil), // 2: bulkmover.v1.GetSequenceNumberResponse
+	(*LookupRequest)(nil),             // 3: bulkmover.v1.LookupRequest
+	(*GetStatusRequest)(nil),          // 4: bulkmover.v1.GetStatusRequest
+	(*ClusterStatus)(nil),             // 5: bulkmover.v1.ClusterStatus
+	(*LoadSample)(nil),                // 6: bulkmover.v1.LoadSample
+	(*GroupStatus)(nil),               // 7: bulkmover.v1.GroupStatus
+	(*GroupInventory)(nil),            // 8: bulkmover.v1.GroupInventory
+	(*NodeStatus)(nil),                // 9: bulkmover.v1.NodeStatus
+	(*ScrubStatus)(nil),               // 10: bulkmover.v1.ScrubStatus
+	(*Load)(nil),                      // 11: bulkmover.v1.Load
+	(*Partition)(nil),                 // 12: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil),    // 13: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),          // 14: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),     // 15: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),    // 16: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),              // 17: bulkmover.v1.Verification
+	(*MoveOptions)(nil),               // 18: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),              // 19: bulkmover.v1.MoveProgress
+	(*Move)(nil),                      // 20: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),          // 21: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),               // 22: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),          // 23: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),         // 24: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),         // 25: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),               // 26: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),           // 27: bulkmover.v1.AddGroupRequest
+	(*SetGroupDrainingRequest)(nil),   // 28: bulkmover.v1.SetGroupDrainingRequest
+	(*AcceptRestoreRequest)(nil),      // 29: bulkmover.v1.AcceptRestoreRequest
+	(*RemoveGroupRequest)(nil),        // 30: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),        // 31: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),         // 32: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),     // 33: bulkmover.v1.TransferLeaderRequest
+	nil,                               // 34: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	(*Verification_Replica)(nil),      // 35: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),      // 36: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                     // 37: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
-	6,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
-	18, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
-	5,  // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
-	7,  // 3: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
-	9,  // 4: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
-	10, // 5: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
-	8,  // 6: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	9,  // 7: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	10, // 8: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	32, // 9: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	0,  // 10: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	33, // 11: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	16, // 12: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	17, // 13: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	16, // 14: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	18, // 15: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	24, // 16: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	24, // 17: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 18: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	1,  // 19: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	3,  // 20: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	11, // 21: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	12, // 22: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	13, // 23: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	12, // 24: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	12, // 25: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	19, // 26: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	20, // 27: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	21, // 28: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	23, // 29: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	20, // 30: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	25, // 31: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	26, // 32: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	28, // 33: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	27, // 34: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	29, // 35: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	30, // 36: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	31, // 37: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	34, // 38: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	34, // 39: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	4,  // 40: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	10, // 41: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	10, // 42: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	14, // 43: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 44: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	15, // 45: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	18, // 46: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	18, // 47: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	22, // 48: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	18, // 49: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	18, // 50: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	6,  // 51: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	6,  // 52: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	1,  // 53: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	6,  // 54: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	6,  // 55: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 56: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	6,  // 57: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	38, // [38:58] is the sub-list for method output_type
-	18, // [18:38] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
+	20, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
+	6,  // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
+	9,  // 3: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
+	11, // 4: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
+	12, // 5: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
+	8,  // 6: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
+	34, // 7: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	10, // 8: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	11, // 9: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	12, // 10: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	35, // 11: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	0,  // 12: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	36, // 13: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	18, // 14: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	19, // 15: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	18, // 16: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	20, // 17: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	26, // 18: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	26, // 19: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	3,  // 20: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	1,  // 21: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	4,  // 22: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	1,  // 23: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	13, // 24: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	14, // 25: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	15, // 26: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	14, // 27: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	14, // 28: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	21, // 29: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	22, // 30: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	23, // 31: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	25, // 32: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	22, // 33: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	27, // 34: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	28, // 35: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	30, // 36: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	29, // 37: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	31, // 38: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	32, // 39: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	33, // 40: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	37, // 41: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	37, // 42: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	5,  // 43: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	2,  // 44: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	12, // 45: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	12, // 46: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	16, // 47: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 48: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	17, // 49: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	20, // 50: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	20, // 51: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	24, // 52: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	20, // 53: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	20, // 54: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	7,  // 55: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	7,  // 56: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	1,  // 57: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	7,  // 58: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	7,  // 59: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	7,  // 60: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	7,  // 61: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	41, // [41:62] is the sub-list for method output_type
+	20, // [20:41] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -3161,14 +3417,14 @@ func file_bulkmoverpb_admin_proto_init() {
 		return
 	}
 	file_bulkmoverpb_kv_proto_init()
-	file_bulkmoverpb_admin_proto_msgTypes[22].OneofWrappers = []any{}
+	file_bulkmoverpb_admin_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

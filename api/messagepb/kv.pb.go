@@ -1373,6 +1373,8 @@ type Refusal struct {
 	CurrentFence []byte `protobuf:"bytes,10,opt,name=current_fence,json=currentFence,proto3" json:"current_fence,omitempty"`
 	// With REASON_STALE_WRITE_ID, the position for the next WriteID.
 	WritePosition uint64 `protobuf:"varint,11,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
+	// With REASON_INVALID: the request's sequence_number is too old. A new request needs a new one.
+	Superseded    bool `protobuf:"varint,12,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1442,13 @@ func (x *Refusal) GetWritePosition() uint64 {
 		return x.WritePosition
 	}
 	return 0
+}
+
+func (x *Refusal) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 // Route locates a group.
@@ -1758,7 +1767,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
-	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xc0\x03\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xe0\x03\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12\x1d\n" +
@@ -1766,7 +1775,10 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\fR\tclusterId\x12#\n" +
 	"\rcurrent_fence\x18\n" +
 	" \x01(\fR\fcurrentFence\x12%\n" +
-	"\x0ewrite_position\x18\v \x01(\x04R\rwritePosition\"\xe8\x01\n" +
+	"\x0ewrite_position\x18\v \x01(\x04R\rwritePosition\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\f \x01(\bR\n" +
+	"superseded\"\xe8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x14\n" +
