@@ -142,6 +142,9 @@ func (r *Replica) Close() {
 // Entry is a committed entry of the host's log.
 type Entry struct {
 	Index uint64
+	// Term is that of the leader that created the entry. It lets the replica recognize a store or a peer from another
+	// history, as after a restore from old disks. With a term of 0, only indexes are compared.
+	Term uint64
 	// Command is nil for an entry of the host's own, which only advances the index.
 	Command *clusterpb.Command
 	// SizeBytes is the command's encoded size.
@@ -168,6 +171,7 @@ func (r *Replica) Apply(entries ...Entry) {
 	defer r.catalogMutex.Unlock()
 	now := time.Now()
 	for _, entry := range entries {
+		r.catalog.RecordTerm(entry.Index, entry.Term)
 		if r.appliedIndex = entry.Index; entry.Command.GetWrite() == nil {
 			r.lastNonWriteIndex = entry.Index
 		}

@@ -198,8 +198,10 @@ type Catalog struct {
 	MembershipSequenceNumber uint64 `protobuf:"varint,20,opt,name=membership_sequence_number,json=membershipSequenceNumber,proto3" json:"membership_sequence_number,omitempty"`
 	// The highest DropPartition.ended_through_id. It stands for the highest_id of every name without a record.
 	EndedThroughId uint64 `protobuf:"varint,21,opt,name=ended_through_id,json=endedThroughId,proto3" json:"ended_through_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first recorded entry of each recent term, in ascending order. Absent before format version 3.
+	TermStarts    []*LogPosition `protobuf:"bytes,10,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -286,6 +288,13 @@ func (x *Catalog) GetEndedThroughId() uint64 {
 		return x.EndedThroughId
 	}
 	return 0
+}
+
+func (x *Catalog) GetTermStarts() []*LogPosition {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
 }
 
 type Member struct {
@@ -2623,7 +2632,7 @@ var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xe9\x05\n" +
+	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xad\x06\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12M\n" +
@@ -2634,7 +2643,10 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x05moves\x18\x05 \x03(\v2(.bulkmover.cluster.v1.Catalog.MovesEntryR\x05moves\x12#\n" +
 	"\rrestore_count\x18\x06 \x01(\x04R\frestoreCount\x12<\n" +
 	"\x1amembership_sequence_number\x18\x14 \x01(\x04R\x18membershipSequenceNumber\x12(\n" +
-	"\x10ended_through_id\x18\x15 \x01(\x04R\x0eendedThroughId\x1ad\n" +
+	"\x10ended_through_id\x18\x15 \x01(\x04R\x0eendedThroughId\x12B\n" +
+	"\vterm_starts\x18\n" +
+	" \x03(\v2!.bulkmover.cluster.v1.LogPositionR\n" +
+	"termStarts\x1ad\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12;\n" +
 	"\x05value\x18\x02 \x01(\v2%.bulkmover.cluster.v1.PartitionRecordR\x05value:\x028\x01\x1a\\\n" +
@@ -2900,68 +2912,70 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	nil,                           // 33: bulkmover.cluster.v1.Catalog.MovesEntry
 	nil,                           // 34: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
 	nil,                           // 35: bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
-	(*messagepb.NodeAddress)(nil), // 36: bulkmover.v1.NodeAddress
-	(*Summary)(nil),               // 37: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil), // 38: bulkmover.v1.MoveOptions
-	(*Write)(nil),                 // 39: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),              // 40: bulkmover.cluster.v1.Transfer
+	(*LogPosition)(nil),           // 36: bulkmover.cluster.v1.LogPosition
+	(*messagepb.NodeAddress)(nil), // 37: bulkmover.v1.NodeAddress
+	(*Summary)(nil),               // 38: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil), // 39: bulkmover.v1.MoveOptions
+	(*Write)(nil),                 // 40: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),              // 41: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
 	31, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
 	32, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
 	33, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	36, // 4: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
-	0,  // 5: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
-	5,  // 6: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
-	8,  // 7: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
-	5,  // 8: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	37, // 9: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 10: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	38, // 11: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
-	9,  // 12: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	1,  // 13: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	37, // 14: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	37, // 15: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	39, // 16: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	12, // 17: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	13, // 18: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	14, // 19: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	16, // 20: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
-	15, // 21: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
-	9,  // 22: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	17, // 23: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	18, // 24: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	19, // 25: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	20, // 26: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	21, // 27: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	22, // 28: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	23, // 29: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	24, // 30: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	25, // 31: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	26, // 32: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	27, // 33: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
-	28, // 34: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	29, // 35: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	30, // 36: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
-	37, // 37: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	37, // 38: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 39: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 40: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	40, // 41: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	37, // 42: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	36, // 43: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 44: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	34, // 45: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	35, // 46: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
-	6,  // 47: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 48: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 49: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	36, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
+	37, // 5: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	0,  // 6: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
+	5,  // 7: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
+	8,  // 8: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
+	5,  // 9: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	38, // 10: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 11: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
+	39, // 12: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	9,  // 13: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	1,  // 14: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
+	38, // 15: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	38, // 16: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	40, // 17: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	12, // 18: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	13, // 19: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	14, // 20: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	16, // 21: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	15, // 22: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 23: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	17, // 24: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	18, // 25: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	19, // 26: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	20, // 27: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	21, // 28: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	22, // 29: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	23, // 30: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	24, // 31: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	25, // 32: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	26, // 33: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	27, // 34: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	28, // 35: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	29, // 36: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	30, // 37: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
+	38, // 38: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	38, // 39: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 40: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 41: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	41, // 42: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	38, // 43: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	37, // 44: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 45: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	34, // 46: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	35, // 47: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	6,  // 48: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 49: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 50: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }

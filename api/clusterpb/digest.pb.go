@@ -23,9 +23,11 @@ const (
 
 // DigestSample is the summary that one replica's copy of a store had at one applied index.
 type DigestSample struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Summary       *Summary               `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Summary      *Summary               `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The SampleDigests entry that requested the sample. Correct replicas have equal samples for one entry.
+	Entry         *LogPosition `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +72,13 @@ func (x *DigestSample) GetAppliedIndex() uint64 {
 func (x *DigestSample) GetSummary() *Summary {
 	if x != nil {
 		return x.Summary
+	}
+	return nil
+}
+
+func (x *DigestSample) GetEntry() *LogPosition {
+	if x != nil {
+		return x.Entry
 	}
 	return nil
 }
@@ -159,10 +168,11 @@ var File_clusterpb_digest_proto protoreflect.FileDescriptor
 
 const file_clusterpb_digest_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/digest.proto\x12\x14bulkmover.cluster.v1\x1a\x15clusterpb/store.proto\"l\n" +
+	"\x16clusterpb/digest.proto\x12\x14bulkmover.cluster.v1\x1a\x15clusterpb/store.proto\"\xa5\x01\n" +
 	"\fDigestSample\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x127\n" +
-	"\asummary\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\"\xc5\x01\n" +
+	"\asummary\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x127\n" +
+	"\x05entry\x18\x03 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\x05entry\"\xc5\x01\n" +
 	"\rDigestSamples\x12R\n" +
 	"\vby_store_id\x18\x01 \x03(\v22.bulkmover.cluster.v1.DigestSamples.ByStoreIdEntryR\tbyStoreId\x1a`\n" +
 	"\x0eByStoreIdEntry\x12\x10\n" +
@@ -189,16 +199,18 @@ var file_clusterpb_digest_proto_goTypes = []any{
 	(*GetDigestSamplesRequest)(nil), // 2: bulkmover.cluster.v1.GetDigestSamplesRequest
 	nil,                             // 3: bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry
 	(*Summary)(nil),                 // 4: bulkmover.cluster.v1.Summary
+	(*LogPosition)(nil),             // 5: bulkmover.cluster.v1.LogPosition
 }
 var file_clusterpb_digest_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.DigestSample.summary:type_name -> bulkmover.cluster.v1.Summary
-	3, // 1: bulkmover.cluster.v1.DigestSamples.by_store_id:type_name -> bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry
-	0, // 2: bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry.value:type_name -> bulkmover.cluster.v1.DigestSample
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 1: bulkmover.cluster.v1.DigestSample.entry:type_name -> bulkmover.cluster.v1.LogPosition
+	3, // 2: bulkmover.cluster.v1.DigestSamples.by_store_id:type_name -> bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry
+	0, // 3: bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry.value:type_name -> bulkmover.cluster.v1.DigestSample
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_digest_proto_init() }

@@ -390,6 +390,60 @@ func (x *SnapshotBound) GetIndex() uint64 {
 	return 0
 }
 
+// LogPosition identifies an entry of a group's log, and with it every earlier entry.
+type LogPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// 0 if unknown.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_clusterpb_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // StoreState is stored atomically with a store's data.
 type StoreState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -411,13 +465,23 @@ type StoreState struct {
 	// True during a repair of a damaged store. The hashes of unreadable records cannot be subtracted from the
 	// summary, so the repair ends by adopting its peer's.
 	IsSummaryUnknown bool `protobuf:"varint,10,opt,name=is_summary_unknown,json=isSummaryUnknown,proto3" json:"is_summary_unknown,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// All of the store's data is from the history that ends at the entry with this term and with the higher of this
+	// index and applied_index. It is stored before any data from a later term. Absent if the term is unknown.
+	History *LogPosition `protobuf:"bytes,11,opt,name=history,proto3" json:"history,omitempty"`
+	// The number of events, such as restores of a key range, after which the digest has not yet been recomputed from
+	// the records.
+	PendingRescanCount uint64 `protobuf:"varint,12,opt,name=pending_rescan_count,json=pendingRescanCount,proto3" json:"pending_rescan_count,omitempty"`
+	// Whether the records were found to differ from the summary. The store then serves nothing, and is replaced.
+	HasWrongRecords bool `protobuf:"varint,13,opt,name=has_wrong_records,json=hasWrongRecords,proto3" json:"has_wrong_records,omitempty"`
+	// Whether another replica had another digest, and no majority has confirmed this one since.
+	IsDisputed    bool `protobuf:"varint,14,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +493,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +506,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreState) GetFormatVersion() uint32 {
@@ -515,6 +579,34 @@ func (x *StoreState) GetIsSummaryUnknown() bool {
 	return false
 }
 
+func (x *StoreState) GetHistory() *LogPosition {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *StoreState) GetPendingRescanCount() uint64 {
+	if x != nil {
+		return x.PendingRescanCount
+	}
+	return 0
+}
+
+func (x *StoreState) GetHasWrongRecords() bool {
+	if x != nil {
+		return x.HasWrongRecords
+	}
+	return false
+}
+
+func (x *StoreState) GetIsDisputed() bool {
+	if x != nil {
+		return x.IsDisputed
+	}
+	return false
+}
+
 // File identifies an SSTable by its XXH3-128 checksum.
 type File struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -529,7 +621,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +633,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +646,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *File) GetChecksumHigh() uint64 {
@@ -605,7 +697,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +709,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +722,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetRange() *KeyRange {
@@ -686,7 +778,7 @@ type SnapshotBoundLimit struct {
 
 func (x *SnapshotBoundLimit) Reset() {
 	*x = SnapshotBoundLimit{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +790,7 @@ func (x *SnapshotBoundLimit) String() string {
 func (*SnapshotBoundLimit) ProtoMessage() {}
 
 func (x *SnapshotBoundLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +803,7 @@ func (x *SnapshotBoundLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBoundLimit.ProtoReflect.Descriptor instead.
 func (*SnapshotBoundLimit) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotBoundLimit) GetMaxBytes() uint64 {
@@ -753,7 +845,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +857,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +870,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeBatch) GetFrom() uint64 {
@@ -855,7 +947,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +959,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +972,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transfer) GetChunks() []*Chunk {
@@ -917,7 +1009,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1021,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1034,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Write) GetPartition() string {
@@ -998,7 +1090,7 @@ type Write_Condition struct {
 
 func (x *Write_Condition) Reset() {
 	*x = Write_Condition{}
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1102,7 @@ func (x *Write_Condition) String() string {
 func (*Write_Condition) ProtoMessage() {}
 
 func (x *Write_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1115,7 @@ func (x *Write_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write_Condition.ProtoReflect.Descriptor instead.
 func (*Write_Condition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Write_Condition) GetKey() []byte {
@@ -1080,7 +1172,10 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\fchange_bytes\x18\x06 \x01(\x04R\vchangeBytes\"B\n" +
 	"\rSnapshotBound\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8f\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"7\n" +
+	"\vLogPosition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xcb\x05\n" +
 	"\n" +
 	"StoreState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
@@ -1093,7 +1188,12 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x18change_index_added_bytes\x18\b \x01(\x04R\x15changeIndexAddedBytes\x12;\n" +
 	"\x1achange_index_trimmed_bytes\x18\t \x01(\x04R\x17changeIndexTrimmedBytes\x12,\n" +
 	"\x12is_summary_unknown\x18\n" +
-	" \x01(\bR\x10isSummaryUnknown\"\x83\x01\n" +
+	" \x01(\bR\x10isSummaryUnknown\x12;\n" +
+	"\ahistory\x18\v \x01(\v2!.bulkmover.cluster.v1.LogPositionR\ahistory\x120\n" +
+	"\x14pending_rescan_count\x18\f \x01(\x04R\x12pendingRescanCount\x12*\n" +
+	"\x11has_wrong_records\x18\r \x01(\bR\x0fhasWrongRecords\x12\x1f\n" +
+	"\vis_disputed\x18\x0e \x01(\bR\n" +
+	"isDisputed\"\x83\x01\n" +
 	"\x04File\x12#\n" +
 	"\rchecksum_high\x18\x01 \x01(\x06R\fchecksumHigh\x12!\n" +
 	"\fchecksum_low\x18\x02 \x01(\x06R\vchecksumLow\x12\x12\n" +
@@ -1147,23 +1247,24 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 	return file_clusterpb_store_proto_rawDescData
 }
 
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_clusterpb_store_proto_goTypes = []any{
 	(*KeyRange)(nil),           // 0: bulkmover.cluster.v1.KeyRange
 	(*Summary)(nil),            // 1: bulkmover.cluster.v1.Summary
 	(*ResultTable)(nil),        // 2: bulkmover.cluster.v1.ResultTable
 	(*Checkpoint)(nil),         // 3: bulkmover.cluster.v1.Checkpoint
 	(*SnapshotBound)(nil),      // 4: bulkmover.cluster.v1.SnapshotBound
-	(*StoreState)(nil),         // 5: bulkmover.cluster.v1.StoreState
-	(*File)(nil),               // 6: bulkmover.cluster.v1.File
-	(*Chunk)(nil),              // 7: bulkmover.cluster.v1.Chunk
-	(*SnapshotBoundLimit)(nil), // 8: bulkmover.cluster.v1.SnapshotBoundLimit
-	(*ChangeBatch)(nil),        // 9: bulkmover.cluster.v1.ChangeBatch
-	(*Transfer)(nil),           // 10: bulkmover.cluster.v1.Transfer
-	(*Write)(nil),              // 11: bulkmover.cluster.v1.Write
-	(*Write_Condition)(nil),    // 12: bulkmover.cluster.v1.Write.Condition
-	(*messagepb.Mutation)(nil), // 13: bulkmover.v1.Mutation
-	(*messagepb.WriteID)(nil),  // 14: bulkmover.v1.WriteID
+	(*LogPosition)(nil),        // 5: bulkmover.cluster.v1.LogPosition
+	(*StoreState)(nil),         // 6: bulkmover.cluster.v1.StoreState
+	(*File)(nil),               // 7: bulkmover.cluster.v1.File
+	(*Chunk)(nil),              // 8: bulkmover.cluster.v1.Chunk
+	(*SnapshotBoundLimit)(nil), // 9: bulkmover.cluster.v1.SnapshotBoundLimit
+	(*ChangeBatch)(nil),        // 10: bulkmover.cluster.v1.ChangeBatch
+	(*Transfer)(nil),           // 11: bulkmover.cluster.v1.Transfer
+	(*Write)(nil),              // 12: bulkmover.cluster.v1.Write
+	(*Write_Condition)(nil),    // 13: bulkmover.cluster.v1.Write.Condition
+	(*messagepb.Mutation)(nil), // 14: bulkmover.v1.Mutation
+	(*messagepb.WriteID)(nil),  // 15: bulkmover.v1.WriteID
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	2,  // 0: bulkmover.cluster.v1.Summary.results:type_name -> bulkmover.cluster.v1.ResultTable
@@ -1173,23 +1274,24 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	0,  // 4: bulkmover.cluster.v1.StoreState.coverage:type_name -> bulkmover.cluster.v1.KeyRange
 	3,  // 5: bulkmover.cluster.v1.StoreState.move:type_name -> bulkmover.cluster.v1.Checkpoint
 	3,  // 6: bulkmover.cluster.v1.StoreState.repair:type_name -> bulkmover.cluster.v1.Checkpoint
-	0,  // 7: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
-	1,  // 8: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
-	6,  // 9: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
-	8,  // 10: bulkmover.cluster.v1.Chunk.snapshot_bound_limit:type_name -> bulkmover.cluster.v1.SnapshotBoundLimit
-	1,  // 11: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
-	6,  // 12: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
-	4,  // 13: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	7,  // 14: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
-	9,  // 15: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
-	13, // 16: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
-	12, // 17: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
-	14, // 18: bulkmover.cluster.v1.Write.id:type_name -> bulkmover.v1.WriteID
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 7: bulkmover.cluster.v1.StoreState.history:type_name -> bulkmover.cluster.v1.LogPosition
+	0,  // 8: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
+	1,  // 9: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
+	7,  // 10: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
+	9,  // 11: bulkmover.cluster.v1.Chunk.snapshot_bound_limit:type_name -> bulkmover.cluster.v1.SnapshotBoundLimit
+	1,  // 12: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
+	7,  // 13: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
+	4,  // 14: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	8,  // 15: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
+	10, // 16: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
+	14, // 17: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
+	13, // 18: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
+	15, // 19: bulkmover.cluster.v1.Write.id:type_name -> bulkmover.v1.WriteID
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -1203,7 +1305,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,8 +19,8 @@ import (
 )
 
 // A catalog of any version from minFormatVersion is also a valid one of formatVersion. Version 2 added states
-// that an older binary would misread, such as a store that two moves share.
-const minFormatVersion, formatVersion = 1, 2
+// that an older binary would misread, such as a store that two moves share. Version 3 added the table of terms.
+const minFormatVersion, formatVersion = 1, 3
 
 // Catalog is one replica's instance of the state machine.
 type Catalog struct {

@@ -213,7 +213,7 @@ func TestVersion1CatalogDecodes(t *testing.T) {
 
 func TestDecodeNamesTheCause(t *testing.T) {
 	edits := map[string]func(*clusterpb.Catalog){
-		"format version 3": func(state *clusterpb.Catalog) { state.FormatVersion = 3 },
+		"format version 4": func(state *clusterpb.Catalog) { state.FormatVersion = 4 },
 		"store 1":          func(state *clusterpb.Catalog) { clear(state.Stores) },
 		"store 9":          func(state *clusterpb.Catalog) { state.Stores[9] = &clusterpb.StoreRecord{} },
 		`partition "p"`:    func(state *clusterpb.Catalog) { clear(state.Moves) },

@@ -39,7 +39,7 @@ func checkInvariants(state *clusterpb.Catalog) error {
 			return fmt.Errorf("store %d belongs to no partition", id)
 		}
 	}
-	return nil
+	return checkTermStarts(state.TermStarts)
 }
 
 // sharesKeptStore reports whether the record of partition name is a reverse move into a kept copy.

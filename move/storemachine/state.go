@@ -23,7 +23,7 @@ var (
 	ErrDigestMismatch = errors.New("record digest differs from the peer's")
 )
 
-// CopyState returns a state whose scalar fields and summary may be modified. Its coverage and
+// CopyState returns a state whose scalar fields and summary may be modified. Its coverage, history and
 // checkpoints are shared with state, so they may only be replaced.
 func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 	summary := &clusterpb.Summary{Version: state.Summary.Version}
@@ -48,6 +48,10 @@ func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 		ChangeIndexAddedBytes:   state.ChangeIndexAddedBytes,
 		ChangeIndexTrimmedBytes: state.ChangeIndexTrimmedBytes,
 		IsSummaryUnknown:        state.IsSummaryUnknown,
+		History:                 state.History,
+		PendingRescanCount:      state.PendingRescanCount,
+		HasWrongRecords:         state.HasWrongRecords,
+		IsDisputed:              state.IsDisputed,
 	}
 }
 

@@ -85,7 +85,7 @@ func (h *host) Apply(entry *raft.Log) any {
 	}
 	done := make(chan outcome, 1)
 	h.member.Apply(move.Entry{
-		Index: entry.Index, Command: command, SizeBytes: len(entry.Data),
+		Index: entry.Index, Term: entry.Term, Command: command, SizeBytes: len(entry.Data),
 		Done: func(result move.Result, err error) { done <- outcome{result, err} },
 	})
 	h.hasReplayedLog.Store(entry.Index > h.replayIndex)

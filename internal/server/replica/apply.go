@@ -55,7 +55,7 @@ func (l *loop) applyBatch(entries []decodedEntry) (needsAnnouncement bool) {
 		l.appliedIndex, l.appliedTerm = entry.GetIndex(), entry.GetTerm()
 		l.appliedBytes += uint64(len(entry.GetData()))
 		next := &batch[position]
-		next.Index, next.SizeBytes = entry.GetIndex(), len(entry.GetData())
+		next.Index, next.Term, next.SizeBytes = entry.GetIndex(), entry.GetTerm(), len(entry.GetData())
 		if entry.header.term != entry.GetTerm() {
 			continue
 		}
