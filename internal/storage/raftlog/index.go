@@ -24,7 +24,7 @@ type entryIndex struct {
 	lastIndex uint64
 	// sizeBytes is the sum over spans.
 	sizeBytes uint64
-	// canExtend is whether the last span ends with the last entry record of the stream.
+	// canExtend is whether the last span ends with the last entry record of the stream, and no truncation drops it.
 	canExtend bool
 }
 

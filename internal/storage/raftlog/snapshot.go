@@ -84,10 +84,13 @@ func (l *Log) planTruncation(snapshot *raftpb.Snapshot) (manifest, error) {
 		return manifest{}, fmt.Errorf("entry has term %d, snapshot has term %d", term, expectedTerm)
 	}
 	m := l.captureManifest(snapshot)
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// No span that outlives the truncation may start before replayOffset, because earlier segments are released.
 	if index < l.index.lastIndex {
 		m.replayOffset = l.index.spans[l.index.findSpan(index+1)].startOffset
+	} else {
+		l.index.canExtend = false
 	}
 	return m, nil
 }
