@@ -54,7 +54,12 @@ func (l *loop) isInSilentTerm() bool {
 // tickRaft advances raft's clock, and starts a PreVote at this replica's turn. A leader that steps down for lack of
 // responses starts one at once. That tells its followers, and if it was only slow, it leads again with its warm cache.
 func (l *loop) tickRaft() {
-	wasLeader := l.raw.BasicStatus().RaftState == raft.StateLeader
+	status := l.raw.BasicStatus()
+	// An election's timeout starts when its vote requests are sent, or a slow disk would use it up.
+	if status.RaftState == raft.StateCandidate && l.ownVoteTerm < status.GetTerm() {
+		return
+	}
+	wasLeader := status.RaftState == raft.StateLeader
 	l.raw.Tick()
 	hasSteppedDown := wasLeader && l.raw.BasicStatus().RaftState != raft.StateLeader
 	if latest := l.succession.decision.Load(); latest != nil && latest.leader.NodeID != 0 {

@@ -45,6 +45,8 @@ type loop struct {
 	// pendingTickCount counts the ticks since raft's latest.
 	pendingTickCount int
 	silence          leaderSilence
+	// ownVoteTerm is the latest term in which this replica's vote for itself has become durable.
+	ownVoteTerm uint64
 	// lastID is the last ID given to a proposal or a read. It starts at a random value, so that the
 	// results of other processes do not match.
 	lastID uint64
@@ -245,6 +247,7 @@ func (l *loop) handleReady(ready raft.Ready) error {
 	if ready.SoftState != nil || !raft.IsEmptyHardState(ready.HardState) {
 		l.updateLeadership()
 	}
+	var voteRequests []*raftpb.Message
 	for _, message := range ready.Messages {
 		switch {
 		case message.GetTo() == raft.LocalAppendThread:
@@ -254,9 +257,17 @@ func (l *loop) handleReady(ready raft.Ready) error {
 				return err
 			}
 			l.stepResponses(message)
-		case l.isVoteSafe(message):
+		case !l.isVoteSafe(message):
+		case message.GetType() == raftpb.MsgVote:
+			voteRequests = append(voteRequests, message)
+		default:
 			l.sendOrDefer(message)
 		}
+	}
+	// raft emits vote requests before their term is durable, and the other voters alone are a quorum. A replica that
+	// led and crashed before that sync could then lead the same term again, with different entries.
+	if len(voteRequests) > 0 {
+		l.appender.enqueue(&raftpb.Message{From: &l.replicaID, Responses: voteRequests})
 	}
 	l.completeReadBatches(ready.ReadStates)
 	return nil
@@ -298,8 +309,12 @@ func (l *loop) completeAppends(appended []*raftpb.Message) error {
 // stepResponses delivers the responses of a storage message that are addressed to this replica.
 func (l *loop) stepResponses(message *raftpb.Message) {
 	for _, response := range message.GetResponses() {
-		if response.GetTo() == l.replicaID {
-			_ = l.raw.Step(response)
+		if response.GetTo() != l.replicaID {
+			continue
 		}
+		if response.GetType() == raftpb.MsgVoteResp {
+			l.ownVoteTerm = response.GetTerm()
+		}
+		_ = l.raw.Step(response)
 	}
 }
