@@ -428,8 +428,10 @@ type ReplicaMetadata struct {
 	// The log at the earliest start that has not been checked against the control group's record; absent if
 	// every start has. The log itself can have grown since then, which would hide that it was old.
 	UncheckedStart *LogState `protobuf:"bytes,8,opt,name=unchecked_start,json=uncheckedStart,proto3" json:"unchecked_start,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent unless the replica may not vote or answer. Only a new log or an accepted restore removes it.
+	Fence         *ReplicaFence `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -518,6 +520,67 @@ func (x *ReplicaMetadata) GetUncheckedStart() *LogState {
 	return nil
 }
 
+func (x *ReplicaMetadata) GetFence() *ReplicaFence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type ReplicaFence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The text of the error that fenced the replica.
+	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The log has committed entries that the group lacks, so only an operator may discard it.
+	Diverged      bool `protobuf:"varint,2,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaFence) Reset() {
+	*x = ReplicaFence{}
+	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaFence) ProtoMessage() {}
+
+func (x *ReplicaFence) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaFence.ProtoReflect.Descriptor instead.
+func (*ReplicaFence) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplicaFence) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ReplicaFence) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 type WarmCacheRequest struct {
 	state protoimpl.MessageState    `protogen:"open.v1"`
 	Reads []*WarmCacheRequest_Reads `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
@@ -529,7 +592,7 @@ type WarmCacheRequest struct {
 
 func (x *WarmCacheRequest) Reset() {
 	*x = WarmCacheRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	mi := &file_clusterpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +604,7 @@ func (x *WarmCacheRequest) String() string {
 func (*WarmCacheRequest) ProtoMessage() {}
 
 func (x *WarmCacheRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	mi := &file_clusterpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +617,7 @@ func (x *WarmCacheRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmCacheRequest.ProtoReflect.Descriptor instead.
 func (*WarmCacheRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WarmCacheRequest) GetReads() []*WarmCacheRequest_Reads {
@@ -581,7 +644,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +656,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +669,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinRequest) GetNodeId() uint64 {
@@ -636,7 +699,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +711,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +724,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProposeResponse) GetIndex() uint64 {
@@ -695,7 +758,7 @@ type GetGroupStatusRequest struct {
 
 func (x *GetGroupStatusRequest) Reset() {
 	*x = GetGroupStatusRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +770,7 @@ func (x *GetGroupStatusRequest) String() string {
 func (*GetGroupStatusRequest) ProtoMessage() {}
 
 func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +783,7 @@ func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetGroupStatusRequest) GetControl() *GroupAddress {
@@ -740,7 +803,7 @@ type DescribePartitionsRequest struct {
 
 func (x *DescribePartitionsRequest) Reset() {
 	*x = DescribePartitionsRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +815,7 @@ func (x *DescribePartitionsRequest) String() string {
 func (*DescribePartitionsRequest) ProtoMessage() {}
 
 func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +828,7 @@ func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribePartitionsRequest) GetPartition() string {
@@ -786,7 +849,7 @@ type GetOutgoingMoveRequest struct {
 
 func (x *GetOutgoingMoveRequest) Reset() {
 	*x = GetOutgoingMoveRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +861,7 @@ func (x *GetOutgoingMoveRequest) String() string {
 func (*GetOutgoingMoveRequest) ProtoMessage() {}
 
 func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +874,7 @@ func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveRequest.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetOutgoingMoveRequest) GetMoveId() uint64 {
@@ -842,7 +905,7 @@ type GetOutgoingMoveResponse struct {
 
 func (x *GetOutgoingMoveResponse) Reset() {
 	*x = GetOutgoingMoveResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +917,7 @@ func (x *GetOutgoingMoveResponse) String() string {
 func (*GetOutgoingMoveResponse) ProtoMessage() {}
 
 func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +930,7 @@ func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveResponse.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetOutgoingMoveResponse) GetMove() *OutgoingMove {
@@ -902,7 +965,7 @@ type VerifyStoreRequest struct {
 
 func (x *VerifyStoreRequest) Reset() {
 	*x = VerifyStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +977,7 @@ func (x *VerifyStoreRequest) String() string {
 func (*VerifyStoreRequest) ProtoMessage() {}
 
 func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +990,7 @@ func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreRequest.ProtoReflect.Descriptor instead.
 func (*VerifyStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerifyStoreRequest) GetStoreId() uint64 {
@@ -954,7 +1017,7 @@ type VerifyStoreResponse struct {
 
 func (x *VerifyStoreResponse) Reset() {
 	*x = VerifyStoreResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1029,7 @@ func (x *VerifyStoreResponse) String() string {
 func (*VerifyStoreResponse) ProtoMessage() {}
 
 func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1042,7 @@ func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreResponse.ProtoReflect.Descriptor instead.
 func (*VerifyStoreResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VerifyStoreResponse) GetMaintained() *Summary {
@@ -1014,7 +1077,7 @@ type WatchStoreRequest struct {
 
 func (x *WatchStoreRequest) Reset() {
 	*x = WatchStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1089,7 @@ func (x *WatchStoreRequest) String() string {
 func (*WatchStoreRequest) ProtoMessage() {}
 
 func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1102,7 @@ func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchStoreRequest.ProtoReflect.Descriptor instead.
 func (*WatchStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchStoreRequest) GetPartition() string {
@@ -1117,14 +1180,18 @@ type StoreReport struct {
 	// Whether a key range of the copy is unreadable. The copy still exports its other records.
 	HasDamagedTable bool `protobuf:"varint,18,opt,name=has_damaged_table,json=hasDamagedTable,proto3" json:"has_damaged_table,omitempty"`
 	// Whether another replica has another digest, and no majority confirms this one.
-	IsDisputed    bool `protobuf:"varint,19,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	IsDisputed bool `protobuf:"varint,19,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	// The term of the entry at catalog_index.
+	CatalogTerm uint64 `protobuf:"varint,20,opt,name=catalog_term,json=catalogTerm,proto3" json:"catalog_term,omitempty"`
+	// As in bulkmover.v1.GroupStatus.
+	Incarnation   uint64 `protobuf:"varint,21,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1203,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1216,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreReport) GetCatalogIndex() uint64 {
@@ -1285,6 +1352,20 @@ func (x *StoreReport) GetIsDisputed() bool {
 	return false
 }
 
+func (x *StoreReport) GetCatalogTerm() uint64 {
+	if x != nil {
+		return x.CatalogTerm
+	}
+	return 0
+}
+
+func (x *StoreReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // ChangeBacklog measures the writes to a store after a log index.
 type ChangeBacklog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1300,7 +1381,7 @@ type ChangeBacklog struct {
 
 func (x *ChangeBacklog) Reset() {
 	*x = ChangeBacklog{}
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1393,7 @@ func (x *ChangeBacklog) String() string {
 func (*ChangeBacklog) ProtoMessage() {}
 
 func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1406,7 @@ func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBacklog.ProtoReflect.Descriptor instead.
 func (*ChangeBacklog) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeBacklog) GetIndexBytes() uint64 {
@@ -1359,7 +1440,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1452,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1465,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitRangeRequest) GetStoreId() uint64 {
@@ -1411,7 +1492,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1504,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1517,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRangeResponse) GetRanges() []*KeyRange {
@@ -1469,7 +1550,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1562,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1575,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportRequest) GetStoreId() uint64 {
@@ -1593,7 +1674,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1686,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1699,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportResponse) GetTransfer() *Transfer {
@@ -1644,7 +1725,7 @@ type ReleaseExportRequest struct {
 
 func (x *ReleaseExportRequest) Reset() {
 	*x = ReleaseExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1737,7 @@ func (x *ReleaseExportRequest) String() string {
 func (*ReleaseExportRequest) ProtoMessage() {}
 
 func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1750,7 @@ func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseExportRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseExportRequest) GetFile() *File {
@@ -1691,7 +1772,7 @@ type EncodedPeerAddress struct {
 
 func (x *EncodedPeerAddress) Reset() {
 	*x = EncodedPeerAddress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1784,7 @@ func (x *EncodedPeerAddress) String() string {
 func (*EncodedPeerAddress) ProtoMessage() {}
 
 func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1797,7 @@ func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedPeerAddress.ProtoReflect.Descriptor instead.
 func (*EncodedPeerAddress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EncodedPeerAddress) GetGroup() uint64 {
@@ -1763,7 +1844,7 @@ type StageFileRequest struct {
 
 func (x *StageFileRequest) Reset() {
 	*x = StageFileRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1856,7 @@ func (x *StageFileRequest) String() string {
 func (*StageFileRequest) ProtoMessage() {}
 
 func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1869,7 @@ func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageFileRequest.ProtoReflect.Descriptor instead.
 func (*StageFileRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StageFileRequest) GetStoreId() uint64 {
@@ -1864,7 +1945,7 @@ type LimitStagingRateRequest struct {
 
 func (x *LimitStagingRateRequest) Reset() {
 	*x = LimitStagingRateRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1957,7 @@ func (x *LimitStagingRateRequest) String() string {
 func (*LimitStagingRateRequest) ProtoMessage() {}
 
 func (x *LimitStagingRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1970,7 @@ func (x *LimitStagingRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStagingRateRequest.ProtoReflect.Descriptor instead.
 func (*LimitStagingRateRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LimitStagingRateRequest) GetStoreId() uint64 {
@@ -1920,7 +2001,7 @@ type CallProgress struct {
 
 func (x *CallProgress) Reset() {
 	*x = CallProgress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2013,7 @@ func (x *CallProgress) String() string {
 func (*CallProgress) ProtoMessage() {}
 
 func (x *CallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2026,7 @@ func (x *CallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallProgress.ProtoReflect.Descriptor instead.
 func (*CallProgress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CallProgress) GetCompletedBytes() uint64 {
@@ -1984,7 +2065,7 @@ type ApplyRepairRequest struct {
 
 func (x *ApplyRepairRequest) Reset() {
 	*x = ApplyRepairRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2077,7 @@ func (x *ApplyRepairRequest) String() string {
 func (*ApplyRepairRequest) ProtoMessage() {}
 
 func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2090,7 @@ func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRepairRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRepairRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ApplyRepairRequest) GetKind() isApplyRepairRequest_Kind {
@@ -2083,7 +2164,7 @@ type WarmCacheRequest_Reads struct {
 
 func (x *WarmCacheRequest_Reads) Reset() {
 	*x = WarmCacheRequest_Reads{}
-	mi := &file_clusterpb_peer_proto_msgTypes[28]
+	mi := &file_clusterpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2176,7 @@ func (x *WarmCacheRequest_Reads) String() string {
 func (*WarmCacheRequest_Reads) ProtoMessage() {}
 
 func (x *WarmCacheRequest_Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[28]
+	mi := &file_clusterpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2189,7 @@ func (x *WarmCacheRequest_Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmCacheRequest_Reads.ProtoReflect.Descriptor instead.
 func (*WarmCacheRequest_Reads) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{4, 0}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *WarmCacheRequest_Reads) GetPartition() string {
@@ -2147,7 +2228,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[29]
+	mi := &file_clusterpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2240,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[29]
+	mi := &file_clusterpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2253,7 @@ func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest_Changes.ProtoReflect.Descriptor instead.
 func (*ExportRequest_Changes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18, 0}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ExportRequest_Changes) GetFrom() uint64 {
@@ -2245,7 +2326,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10pause_start_tick\x18\b \x01(\x03R\x0epauseStartTick\x12(\n" +
 	"\x10pause_tick_count\x18\t \x01(\x03R\x0epauseTickCount\x12)\n" +
 	"\x10unix_nanoseconds\x18\n" +
-	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc9\x04\n" +
+	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x83\x05\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2255,10 +2336,14 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12#\n" +
 	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x12#\n" +
 	"\rrestore_count\x18\a \x01(\x04R\frestoreCount\x12G\n" +
-	"\x0funchecked_start\x18\b \x01(\v2\x1e.bulkmover.cluster.v1.LogStateR\x0euncheckedStart\x1an\n" +
+	"\x0funchecked_start\x18\b \x01(\v2\x1e.bulkmover.cluster.v1.LogStateR\x0euncheckedStart\x128\n" +
+	"\x05fence\x18\t \x01(\v2\".bulkmover.cluster.v1.ReplicaFenceR\x05fence\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xe0\x01\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"B\n" +
+	"\fReplicaFence\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
+	"\bdiverged\x18\x02 \x01(\bR\bdiverged\"\xe0\x01\n" +
 	"\x10WarmCacheRequest\x12B\n" +
 	"\x05reads\x18\x01 \x03(\v2,.bulkmover.cluster.v1.WarmCacheRequest.ReadsR\x05reads\x12(\n" +
 	"\x10total_read_count\x18\x02 \x01(\x04R\x0etotalReadCount\x1a^\n" +
@@ -2300,7 +2385,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"afterIndex\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12#\n" +
 	"\rchanges_after\x18\x05 \x01(\x04R\fchangesAfter\x124\n" +
-	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\"\x81\a\n" +
+	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\"\xc6\a\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2323,7 +2408,9 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fread_back_index\x18\x11 \x01(\x04R\rreadBackIndex\x12*\n" +
 	"\x11has_damaged_table\x18\x12 \x01(\bR\x0fhasDamagedTable\x12\x1f\n" +
 	"\vis_disputed\x18\x13 \x01(\bR\n" +
-	"isDisputed\"\x81\x01\n" +
+	"isDisputed\x12!\n" +
+	"\fcatalog_term\x18\x14 \x01(\x04R\vcatalogTerm\x12 \n" +
+	"\vincarnation\x18\x15 \x01(\x04R\vincarnation\"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
@@ -2402,101 +2489,103 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                     // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                 // 1: bulkmover.cluster.v1.RaftBatch
 	(*ReplicaStatus)(nil),             // 2: bulkmover.cluster.v1.ReplicaStatus
 	(*PacingReport)(nil),              // 3: bulkmover.cluster.v1.PacingReport
 	(*ReplicaMetadata)(nil),           // 4: bulkmover.cluster.v1.ReplicaMetadata
-	(*WarmCacheRequest)(nil),          // 5: bulkmover.cluster.v1.WarmCacheRequest
-	(*JoinRequest)(nil),               // 6: bulkmover.cluster.v1.JoinRequest
-	(*ProposeResponse)(nil),           // 7: bulkmover.cluster.v1.ProposeResponse
-	(*GetGroupStatusRequest)(nil),     // 8: bulkmover.cluster.v1.GetGroupStatusRequest
-	(*DescribePartitionsRequest)(nil), // 9: bulkmover.cluster.v1.DescribePartitionsRequest
-	(*GetOutgoingMoveRequest)(nil),    // 10: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*GetOutgoingMoveResponse)(nil),   // 11: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*VerifyStoreRequest)(nil),        // 12: bulkmover.cluster.v1.VerifyStoreRequest
-	(*VerifyStoreResponse)(nil),       // 13: bulkmover.cluster.v1.VerifyStoreResponse
-	(*WatchStoreRequest)(nil),         // 14: bulkmover.cluster.v1.WatchStoreRequest
-	(*StoreReport)(nil),               // 15: bulkmover.cluster.v1.StoreReport
-	(*ChangeBacklog)(nil),             // 16: bulkmover.cluster.v1.ChangeBacklog
-	(*SplitRangeRequest)(nil),         // 17: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),        // 18: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),             // 19: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),            // 20: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),      // 21: bulkmover.cluster.v1.ReleaseExportRequest
-	(*EncodedPeerAddress)(nil),        // 22: bulkmover.cluster.v1.EncodedPeerAddress
-	(*StageFileRequest)(nil),          // 23: bulkmover.cluster.v1.StageFileRequest
-	(*LimitStagingRateRequest)(nil),   // 24: bulkmover.cluster.v1.LimitStagingRateRequest
-	(*CallProgress)(nil),              // 25: bulkmover.cluster.v1.CallProgress
-	(*ApplyRepairRequest)(nil),        // 26: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                               // 27: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	nil,                               // 28: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	(*WarmCacheRequest_Reads)(nil),    // 29: bulkmover.cluster.v1.WarmCacheRequest.Reads
-	(*ExportRequest_Changes)(nil),     // 30: bulkmover.cluster.v1.ExportRequest.Changes
-	(*Member)(nil),                    // 31: bulkmover.cluster.v1.Member
-	(*messagepb.NodeStatus)(nil),      // 32: bulkmover.v1.NodeStatus
-	(*LeadershipReport)(nil),          // 33: bulkmover.cluster.v1.LeadershipReport
-	(*LogState)(nil),                  // 34: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),              // 35: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),              // 36: bulkmover.cluster.v1.OutgoingMove
-	(*messagepb.MoveProgress)(nil),    // 37: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                   // 38: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),           // 39: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),               // 40: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                // 41: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                  // 42: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                  // 43: bulkmover.cluster.v1.Transfer
-	(*File)(nil),                      // 44: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 45: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 46: bulkmover.cluster.v1.SnapshotBound
+	(*ReplicaFence)(nil),              // 5: bulkmover.cluster.v1.ReplicaFence
+	(*WarmCacheRequest)(nil),          // 6: bulkmover.cluster.v1.WarmCacheRequest
+	(*JoinRequest)(nil),               // 7: bulkmover.cluster.v1.JoinRequest
+	(*ProposeResponse)(nil),           // 8: bulkmover.cluster.v1.ProposeResponse
+	(*GetGroupStatusRequest)(nil),     // 9: bulkmover.cluster.v1.GetGroupStatusRequest
+	(*DescribePartitionsRequest)(nil), // 10: bulkmover.cluster.v1.DescribePartitionsRequest
+	(*GetOutgoingMoveRequest)(nil),    // 11: bulkmover.cluster.v1.GetOutgoingMoveRequest
+	(*GetOutgoingMoveResponse)(nil),   // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*VerifyStoreRequest)(nil),        // 13: bulkmover.cluster.v1.VerifyStoreRequest
+	(*VerifyStoreResponse)(nil),       // 14: bulkmover.cluster.v1.VerifyStoreResponse
+	(*WatchStoreRequest)(nil),         // 15: bulkmover.cluster.v1.WatchStoreRequest
+	(*StoreReport)(nil),               // 16: bulkmover.cluster.v1.StoreReport
+	(*ChangeBacklog)(nil),             // 17: bulkmover.cluster.v1.ChangeBacklog
+	(*SplitRangeRequest)(nil),         // 18: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),        // 19: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),             // 20: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),            // 21: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),      // 22: bulkmover.cluster.v1.ReleaseExportRequest
+	(*EncodedPeerAddress)(nil),        // 23: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),          // 24: bulkmover.cluster.v1.StageFileRequest
+	(*LimitStagingRateRequest)(nil),   // 25: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*CallProgress)(nil),              // 26: bulkmover.cluster.v1.CallProgress
+	(*ApplyRepairRequest)(nil),        // 27: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                               // 28: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	nil,                               // 29: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	(*WarmCacheRequest_Reads)(nil),    // 30: bulkmover.cluster.v1.WarmCacheRequest.Reads
+	(*ExportRequest_Changes)(nil),     // 31: bulkmover.cluster.v1.ExportRequest.Changes
+	(*Member)(nil),                    // 32: bulkmover.cluster.v1.Member
+	(*messagepb.NodeStatus)(nil),      // 33: bulkmover.v1.NodeStatus
+	(*LeadershipReport)(nil),          // 34: bulkmover.cluster.v1.LeadershipReport
+	(*LogState)(nil),                  // 35: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),              // 36: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),              // 37: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),    // 38: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                   // 39: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),           // 40: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 41: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                // 42: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                  // 43: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 44: bulkmover.cluster.v1.Transfer
+	(*File)(nil),                      // 45: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 46: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 47: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	31, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
-	31, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	27, // 2: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	32, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	32, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
+	32, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	28, // 2: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	33, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
 	3,  // 4: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	33, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
-	31, // 6: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
-	28, // 7: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	31, // 8: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	34, // 9: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
-	29, // 10: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
-	35, // 11: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	36, // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	37, // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	38, // 14: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	38, // 15: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	31, // 16: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	39, // 17: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	40, // 18: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	41, // 19: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	16, // 20: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	42, // 21: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	42, // 22: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	42, // 23: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	30, // 24: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 25: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	43, // 26: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	41, // 27: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	44, // 28: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	44, // 29: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	22, // 30: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 31: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	22, // 32: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	20, // 33: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	43, // 34: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	41, // 35: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	45, // 36: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	45, // 37: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	46, // 38: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	34, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
+	32, // 6: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	29, // 7: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	32, // 8: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	35, // 9: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	5,  // 10: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaFence
+	30, // 11: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
+	36, // 12: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	37, // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	38, // 14: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	39, // 15: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	39, // 16: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	32, // 17: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	40, // 18: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	41, // 19: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	42, // 20: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	17, // 21: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	43, // 22: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	43, // 23: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	43, // 24: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	31, // 25: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 26: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	44, // 27: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	42, // 28: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	45, // 29: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	45, // 30: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	23, // 31: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 32: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	23, // 33: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	21, // 34: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	44, // 35: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	42, // 36: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	46, // 37: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	46, // 38: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	47, // 39: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -2508,11 +2597,11 @@ func file_clusterpb_peer_proto_init() {
 	file_clusterpb_leadership_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_group_progress_proto_init()
-	file_clusterpb_peer_proto_msgTypes[18].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[19].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
 	}
-	file_clusterpb_peer_proto_msgTypes[25].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[26].OneofWrappers = []any{
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
@@ -2523,7 +2612,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,7 +7,7 @@ import (
 )
 
 // protocolVersion changes when nodes of two releases can no longer interoperate.
-const protocolVersion = 3
+const protocolVersion = 4
 
 // Target is the node that a peer call is meant for. An address does not identify a node: another one, of any
 // group or cluster, can take it over while callers still have it. See journal/call-targets.md.

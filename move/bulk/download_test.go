@@ -80,7 +80,7 @@ func TestSenderRefusesAnotherProtocolVersion(t *testing.T) {
 	_, err := holder.openRequestedFile(t.Context(), &clusterpb.ReadFileRequest{
 		ProtocolVersion: 2, ClusterId: []byte(testClusterID), Group: 1, NodeId: 1, StoreId: testStoreID, File: file.File,
 	})
-	if err == nil || !strings.Contains(err.Error(), "protocol version 2; this node has 3") {
+	if err == nil || !strings.Contains(err.Error(), "protocol version 2; this node has 4") {
 		t.Errorf("error = %v; expected a refusal that names both versions", err)
 	}
 }

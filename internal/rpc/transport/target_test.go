@@ -73,7 +73,7 @@ func TestPeerCallNeedsEveryPartOfItsTarget(t *testing.T) {
 		headers[key] = value
 	}
 	headers["bulkmover-protocol"] = "2"
-	expectWrongNode(t, checkHeaders(headers), "protocol version 2; this node has 3")
+	expectWrongNode(t, checkHeaders(headers), "protocol version 2; this node has 4")
 }
 
 func TestPublicCallIsRefusedOnlyIfItNamesAnotherCluster(t *testing.T) {

@@ -51,6 +51,9 @@ func (r *Replica) checkLostState() error {
 	}
 	// The metadata is read first: the log can only have advanced since it was recorded.
 	metadata := r.peers.getMetadata()
+	if metadata.Fence != nil {
+		return storedFenceError{metadata.Fence}
+	}
 	state, err := r.getLogState()
 	if err != nil {
 		return err

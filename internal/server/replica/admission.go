@@ -11,7 +11,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
@@ -207,57 +206,4 @@ func (r *Replica) requestJoin(ctx context.Context) error {
 	leader := clustergrpc.NewPeerClient(r.config.Pool.NewGroupCaller(r.moves.GetPeers().ListAddresses()))
 	_, err := leader.Join(ctx, &clusterpb.JoinRequest{NodeId: r.config.NodeID, ReplicaId: r.peers.getReplicaID()})
 	return err
-}
-
-// runFenced follows the end of the Raft loop, and returns the result of Run. If cause shows that the log cannot be
-// trusted, the replica neither votes nor answers until it has rejoined, or an operator has accepted a restore.
-func (r *Replica) runFenced(ctx context.Context, cause error) error {
-	switch {
-	case errors.Is(cause, errLostState):
-		// A node that was removed is no member at all. Its disk is intact, and rejoin ends it.
-		if catalog.FindMember(r.peers.getMembers(), r.config.NodeID) != nil {
-			r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", cause)
-		}
-		r.control.fenceReason.Store(new(cause.Error()))
-		cause = r.rejoin(ctx)
-	case errors.Is(cause, errDiverged):
-		r.logger.Error("this replica may not vote or answer; see docs/lost-quorum.md", "cause", cause)
-		r.control.fenceReason.Store(new(cause.Error()))
-		cause = notify.RunPeriodically(ctx, exchangeInterval, r.peers.checkRestoreCount)
-	}
-	if errors.Is(cause, errRestoreAccepted) {
-		return r.adoptRestore()
-	}
-	return cause
-}
-
-// rejoin asks for a new replica ID, and discards the log only once the group has granted it, which
-// proves that a quorum exists without this log. The stores stay: each is exact at its applied
-// index, so their repair is incremental.
-func (r *Replica) rejoin(ctx context.Context) error {
-	oldReplicaID := r.peers.getReplicaID()
-	r.peers.updateMetadata(
-		func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = newReplicaID(r.config.NodeID) },
-	)
-	for {
-		if r.canTrustLeader() {
-			err := r.requestJoin(ctx)
-			if err == nil {
-				break
-			}
-			if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
-				return ErrRemoved
-			}
-		}
-		if err := r.peers.checkRestoreCount(); err != nil {
-			r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = oldReplicaID })
-			return err
-		}
-		if err := notify.Sleep(ctx, joinInterval); err != nil {
-			return err
-		}
-	}
-	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.UncheckedStart = nil })
-	r.isLogObsolete = true
-	return ErrReopen
 }

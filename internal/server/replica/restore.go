@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 
-	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -27,14 +26,14 @@ func (p *peerSet) checkRestoreCount() error {
 	return nil
 }
 
-// adoptRestore stores the highest restore count without the acknowledged states that it voids, and returns ErrReopen.
+// adoptRestore stores the highest restore count without the evidence that it voids, and returns ErrReopen.
 // The exchanges of status go on meanwhile, so the stored metadata is a copy.
 func (r *Replica) adoptRestore() error {
 	metadata := r.peers.getMetadata()
 	r.peers.mutex.RLock()
 	metadata.RestoreCount = r.peers.highestRestoreCount
 	r.peers.mutex.RUnlock()
-	metadata.AcknowledgedStates = map[uint64]*clusterpb.AcknowledgedState{}
+	metadata.AcknowledgedStates, metadata.Fence = nil, nil
 	r.logger.Warn("restarting the replica", "cause", errRestoreAccepted, "restore_count", metadata.RestoreCount)
 	if err := writeMetadata(r.log, metadata); err != nil {
 		return err

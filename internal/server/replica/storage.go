@@ -20,23 +20,25 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return point.snapshot, err
 }
 
-// logReadFailure is the panic with which Entries ends the Raft loop. raft itself panics on such an error.
-type logReadFailure struct{ cause error }
+// logReadError is the panic with which Entries ends the Raft loop. raft itself panics on such an error.
+type logReadError struct{ error }
+
+func (e logReadError) Unwrap() error { return e.error }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.Storage.Entries(low, high, maxBytes)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
-		panic(logReadFailure{err})
+		panic(logReadError{err})
 	}
 	return entries, err
 }
 
-// recoverLogReadFailure, when deferred, turns a logReadFailure into errLostState.
+// recoverLogReadFailure, when deferred, turns a logReadError into errLostState.
 func recoverLogReadFailure(err *error) {
 	switch value := recover().(type) {
 	case nil:
-	case logReadFailure:
-		*err = fmt.Errorf("%w: %w", errLostState, value.cause)
+	case logReadError:
+		*err = fmt.Errorf("%w: %w", errLostState, value)
 	default:
 		panic(value)
 	}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// storedFenceError is the errDiverged or errLostState that fenced the replica before it was opened.
+type storedFenceError struct{ fence *clusterpb.ReplicaFence }
+
+func (e storedFenceError) Error() string { return e.fence.Reason }
+
+func (e storedFenceError) Unwrap() error {
+	if e.fence.Diverged {
+		return errDiverged
+	}
+	return errLostState
+}
+
+// saveFence makes the fence durable before it reports it, because its evidence can be gone after a restart.
+func (r *Replica) saveFence(cause error) error {
+	// Open reads the whole log, and so finds any lasting read failure again.
+	if !errors.As(cause, &logReadError{}) {
+		r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
+			metadata.Fence = &clusterpb.ReplicaFence{Reason: cause.Error(), Diverged: errors.Is(cause, errDiverged)}
+		})
+		if err := r.saveMetadata(); err != nil {
+			return fmt.Errorf("store the fence %q: %w", cause.Error(), err)
+		}
+	}
+	r.control.fenceReason.Store(new(cause.Error()))
+	return nil
+}
+
+// runFenced follows the end of the Raft loop, and returns the result of Run. If cause shows that the log cannot be
+// trusted, the replica neither votes nor answers until it has rejoined, or an operator has accepted a restore.
+func (r *Replica) runFenced(ctx context.Context, cause error) error {
+	switch {
+	case errors.Is(cause, errLostState):
+		// A node that was removed is no member at all. Its disk is intact, and rejoin ends it.
+		if catalog.FindMember(r.peers.getMembers(), r.config.NodeID) != nil {
+			r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", cause)
+		}
+		if err := r.saveFence(cause); err != nil {
+			return err
+		}
+		cause = r.rejoin(ctx)
+	case errors.Is(cause, errDiverged):
+		r.logger.Error("this replica may not vote or answer; see docs/lost-quorum.md", "cause", cause)
+		if err := r.saveFence(cause); err != nil {
+			return err
+		}
+		cause = notify.RunPeriodically(ctx, exchangeInterval, r.peers.checkRestoreCount)
+	}
+	if errors.Is(cause, errRestoreAccepted) {
+		return r.adoptRestore()
+	}
+	return cause
+}
+
+// rejoin asks for a new replica ID, and discards the log only once the group has granted it, which
+// proves that a quorum exists without this log. The stores stay: each is exact at its applied
+// index, so their repair is incremental.
+func (r *Replica) rejoin(ctx context.Context) error {
+	oldReplicaID := r.peers.getReplicaID()
+	r.peers.updateMetadata(
+		func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = newReplicaID(r.config.NodeID) },
+	)
+	for {
+		if r.canTrustLeader() {
+			err := r.requestJoin(ctx)
+			if err == nil {
+				break
+			}
+			if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+				return ErrRemoved
+			}
+		}
+		if err := r.peers.checkRestoreCount(); err != nil {
+			r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = oldReplicaID })
+			return err
+		}
+		if err := notify.Sleep(ctx, joinInterval); err != nil {
+			return err
+		}
+	}
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
+		metadata.UncheckedStart, metadata.Fence = nil, nil
+	})
+	r.isLogObsolete = true
+	return ErrReopen
+}
