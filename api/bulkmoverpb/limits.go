@@ -15,6 +15,8 @@ const (
 	MaxMultiplexedCalls = 1 << 10
 	// MaxMessageBytes bounds a gRPC message: the largest batch with its encoding overhead.
 	MaxMessageBytes = MaxBatchBytes + 4<<20
+	// MaxControlRequestBytes bounds an encoded request to any service other than KV.
+	MaxControlRequestBytes = 8 << 10
 )
 
 // ValidatePartitionName returns a final refusal unless name is 1 to 255 bytes of UTF-8.

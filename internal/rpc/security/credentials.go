@@ -30,6 +30,8 @@ type Credentials struct {
 	directory string
 	// current always has the cluster ID and the role that Load found.
 	current atomic.Pointer[bundle]
+	// serverHost is set by CheckNode. From then on, current is always valid for a server at that host.
+	serverHost string
 	// connections is the set of open gRPC connections, as *connection keys.
 	connections sync.Map
 }
@@ -54,8 +56,10 @@ func Load(directory string) (*Credentials, error) {
 	return c, nil
 }
 
-// CheckNode returns an error unless peers accept the certificate from the node of clusterID at host.
+// CheckNode returns an error unless peers accept the certificate from the node of clusterID at host. Each
+// later version of the files gets the same check. Call it before c is used concurrently.
 func (c *Credentials) CheckNode(clusterID, host string) error {
+	c.serverHost = host
 	current := c.current.Load()
 	if identity := current.identity; identity.ClusterID != clusterID {
 		return fmt.Errorf("certificate %q belongs to cluster %q, not %q", identity.Name, identity.ClusterID, clusterID)
@@ -82,6 +86,9 @@ func (c *Credentials) reload() error {
 		(next.identity.ClusterID != previous.identity.ClusterID || next.identity.Role != previous.identity.Role) {
 		err = fmt.Errorf("the new certificate has role %s in cluster %q; expected role %s in cluster %q",
 			next.identity.Role, next.identity.ClusterID, previous.identity.Role, previous.identity.ClusterID)
+	}
+	if err == nil && c.serverHost != "" {
+		_, _, err = next.verifyChain(next.chain, c.serverHost)
 	}
 	if err != nil {
 		return fmt.Errorf("load certificates from %s: %w", c.directory, err)

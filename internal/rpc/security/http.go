@@ -22,6 +22,8 @@ func (c *Credentials) SecureHTTP(listener net.Listener, handler http.Handler) (n
 		}})
 	return listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := c.authorizeRequest(request); err != nil {
+			// A connection keeps its certificate, so only a new one can present a renewed certificate.
+			writer.Header().Set("Connection", "close")
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}

@@ -1,25 +1,26 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"runtime"
 	"slices"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 )
 
 const (
-	// requestOverheadBytes is charged to each request for its goroutine.
-	requestOverheadBytes = 8 << 10
+	// requestOverheadBytes is charged to each request for its goroutine and its metadata.
+	requestOverheadBytes = 8<<10 + maxHeaderBytes
 	// smallResponseBytes is reserved for the response of each call before it runs.
 	smallResponseBytes = 8 << 10
 	// responseOverheadBytes is what gRPC holds for an unsent response beyond its buffer.
@@ -31,30 +32,28 @@ const (
 // refused with REASON_OVERLOADED and has no effect. See journal/request-memory.md.
 type CallLimiter struct {
 	*grpc.Server
-	// The budgets are separate, so stalled writes cannot block reads, and unreceived responses cannot block writes.
-	requests, responses byteBudget
-	// streamCount counts the calls in which the client can send more than one message.
-	streamCount    atomic.Int64
-	maxStreamCount int64
-	streamRefusal  error
+	// callLimits applies to each caller whose role is not in limitsByRole.
+	*callLimits
+	limitsByRole    map[security.Role]*callLimits
+	maxRequestBytes int
 }
 
-// NewCallLimiter applies the RequestBytes, ResponseBytes and StreamCount of budget. server must come from NewServer.
+// NewCallLimiter applies the limits on calls of budget. server must come from NewServer.
 func NewCallLimiter(server *grpc.Server, budget *resources.Budget) *CallLimiter {
-	newRefusal := func(limit int64, subject string) error {
-		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-			"the node is near its limit of %d %s (%v)", limit, subject, budget)
-	}
-	const shareText = ", of which one connection may hold half"
 	return &CallLimiter{
-		Server: server,
-		requests: byteBudget{limitBytes: budget.RequestBytes,
-			refusal: newRefusal(budget.RequestBytes, "bytes of requests in progress"+shareText)},
-		responses: byteBudget{limitBytes: budget.ResponseBytes,
-			refusal: newRefusal(budget.ResponseBytes, "bytes of responses that clients have not received"+shareText)},
-		maxStreamCount: int64(budget.StreamCount),
-		streamRefusal:  newRefusal(int64(budget.StreamCount), "streams; use unary calls"),
+		Server: server, callLimits: newCallLimits(budget, 1), maxRequestBytes: bulkmoverpb.MaxMessageBytes,
 	}
+}
+
+// NewControlLimiter is NewCallLimiter for services whose requests hold no records. It refuses a request over
+// bulkmoverpb.MaxControlRequestBytes, and gives each role its own share, so that none can lock out another.
+func NewControlLimiter(server *grpc.Server, budget *resources.Budget) *CallLimiter {
+	l := NewCallLimiter(server, budget)
+	l.maxRequestBytes, l.limitsByRole = bulkmoverpb.MaxControlRequestBytes, map[security.Role]*callLimits{}
+	for _, role := range security.Roles {
+		l.limitsByRole[role] = newCallLimits(budget, int64(len(security.Roles)))
+	}
+	return l
 }
 
 // GetUsedBytes returns the bytes that count against each limit.
@@ -76,10 +75,18 @@ func (l *CallLimiter) RegisterService(description *grpc.ServiceDesc, service any
 }
 
 // callReservations is the memory of one call.
-type callReservations struct{ request, response reservation }
+type callReservations struct {
+	limits *callLimits
+	// forwarded replaces request once the call waits for another node.
+	request, forwarded, response reservation
+}
 
 func (l *CallLimiter) newReservations(ctx context.Context) *callReservations {
-	reserved := &callReservations{reservation{budget: &l.requests}, reservation{budget: &l.responses}}
+	limits := cmp.Or(l.limitsByRole[security.GetCaller(ctx).Role], l.callLimits)
+	reserved := &callReservations{
+		limits: limits, request: reservation{budget: &limits.requests},
+		forwarded: reservation{budget: &limits.forwarded}, response: reservation{budget: &limits.responses},
+	}
 	if connection := getConnection(ctx); connection != nil {
 		reserved.request.connection, reserved.request.connectionBytes = connection, &connection.requestBytes
 		reserved.response.connection, reserved.response.connectionBytes = connection, &connection.responseBytes
@@ -87,7 +94,7 @@ func (l *CallLimiter) newReservations(ctx context.Context) *callReservations {
 	return reserved
 }
 
-type responseReservationKey struct{}
+type callReservationsKey struct{}
 
 func (l *CallLimiter) wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(
@@ -95,13 +102,14 @@ func (l *CallLimiter) wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHa
 	) (any, error) {
 		reserved := l.newReservations(ctx)
 		defer reserved.request.release()
+		defer reserved.forwarded.release()
 		receive := func(request any) error {
-			if err := receiveOnlyRequest(ctx, request, &reserved.request); err != nil {
+			if err := receiveOnlyRequest(ctx, request, &reserved.request, l.maxRequestBytes); err != nil {
 				return err
 			}
 			return reserved.response.tryGrow(smallResponseBytes)
 		}
-		response, err := handler(service, context.WithValue(ctx, responseReservationKey{}, &reserved.response),
+		response, err := handler(service, context.WithValue(ctx, callReservationsKey{}, reserved),
 			receive, interceptor)
 		if err != nil {
 			reserved.response.release()
@@ -113,32 +121,36 @@ func (l *CallLimiter) wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHa
 
 func (l *CallLimiter) wrapStreamHandler(description grpc.StreamDesc) grpc.StreamHandler {
 	return func(service any, stream grpc.ServerStream) error {
-		reserved := &l.newReservations(stream.Context()).request
-		defer reserved.release()
+		reserved := l.newReservations(stream.Context())
+		streams := &reserved.limits.serverStreams
 		if description.ClientStreams {
-			defer l.streamCount.Add(-1)
-			if l.streamCount.Add(1) > l.maxStreamCount {
-				return l.streamRefusal
-			}
+			streams = &reserved.limits.clientStreams
 		}
-		return description.Handler(service, &limitedStream{stream, reserved, description.ClientStreams})
+		defer streams.count.Add(-1)
+		if streams.count.Add(1) > streams.maxCount {
+			return streams.refusal
+		}
+		return description.Handler(service,
+			&limitedStream{stream, &reserved.request, l.maxRequestBytes, description.ClientStreams})
 	}
 }
 
-// limitedStream reserves the memory of each message before it receives it.
+// limitedStream reserves the memory of each message while it receives it.
 type limitedStream struct {
 	grpc.ServerStream
-	reserved *reservation
-	// isCounted is true if the stream counts against maxStreamCount, which covers one message of clientWindowBytes.
-	isCounted bool
+	reserved        *reservation
+	maxRequestBytes int
+	// isClientStream is true if the stream counts in clientStreams, which covers one message of clientWindowBytes.
+	isClientStream bool
 }
 
 func (s *limitedStream) RecvMsg(message any) error {
-	if !s.isCounted {
-		return receiveOnlyRequest(s.Context(), message, s.reserved)
+	defer s.reserved.release()
+	if !s.isClientStream {
+		return receiveOnlyRequest(s.Context(), message, s.reserved, s.maxRequestBytes)
 	}
 	reader := getMessageReader(s.Context())
-	length, err := receiveLength(reader)
+	length, err := receiveLength(reader, s.maxRequestBytes)
 	if err != nil {
 		return err
 	}
@@ -146,7 +158,6 @@ func (s *limitedStream) RecvMsg(message any) error {
 		if err := s.reserved.tryGrow(int64(length)); err != nil {
 			return err
 		}
-		defer s.reserved.release()
 		s.reserved.connection.beginTransit()
 		defer s.reserved.connection.endTransit()
 	}
@@ -165,12 +176,24 @@ func ReserveResponse(ctx context.Context, totalBytes int) error {
 	if totalBytes <= smallResponseBytes {
 		return nil
 	}
-	reserved, isLimited := ctx.Value(responseReservationKey{}).(*reservation)
-	if !isLimited || int64(totalBytes) <= reserved.sizeBytes.Load() {
+	reserved, isLimited := ctx.Value(callReservationsKey{}).(*callReservations)
+	if !isLimited || int64(totalBytes) <= reserved.response.sizeBytes.Load() {
 		return nil
 	}
 	// The excess saves a scan from updating the shared counter for each record.
-	return reserved.tryGrow(int64(totalBytes + smallResponseBytes))
+	return reserved.response.tryGrow(int64(totalBytes + smallResponseBytes))
+}
+
+// ReserveForwarding moves the request of the call that has ctx to the budget of forwarded calls, or returns a refusal.
+// partition is empty for a call to the control group. It does nothing outside a CallLimiter's unary call.
+func ReserveForwarding(ctx context.Context, partition string) error {
+	reserved, isLimited := ctx.Value(callReservationsKey{}).(*callReservations)
+	if !isLimited {
+		return nil
+	}
+	defer reserved.request.release()
+	reserved.forwarded.connectionBytes = reserved.limits.getForwardedCounter(partition)
+	return reserved.forwarded.tryGrow(reserved.request.sizeBytes.Load())
 }
 
 // messageReader is the part of gRPC's server stream that its own decoder uses. No public interface
@@ -185,14 +208,14 @@ func getMessageReader(ctx context.Context) messageReader {
 }
 
 // receiveOnlyRequest receives the request of a call that has exactly one.
-func receiveOnlyRequest(ctx context.Context, request any, reserved *reservation) error {
+func receiveOnlyRequest(ctx context.Context, request any, reserved *reservation, maxBytes int) error {
 	if err := reserved.tryGrow(requestOverheadBytes); err != nil {
 		return err
 	}
 	reserved.connection.beginTransit()
 	defer reserved.connection.endTransit()
 	reader := getMessageReader(ctx)
-	length, err := receiveLength(reader)
+	length, err := receiveLength(reader, maxBytes)
 	if errors.Is(err, io.EOF) {
 		return bulkmoverpb.NewUnavailable("receive the request: %v", err)
 	} else if err != nil {
@@ -217,7 +240,7 @@ func receiveOnlyRequest(ctx context.Context, request any, reserved *reservation)
 	if err := decodeRequest(body, request); err != nil {
 		return err
 	}
-	if _, err = receiveLength(reader); err == nil {
+	if _, err = receiveLength(reader, maxBytes); err == nil {
 		return bulkmoverpb.NewInvalid("the unary call has more than one request")
 	} else if !errors.Is(err, io.EOF) {
 		return err
@@ -226,7 +249,7 @@ func receiveOnlyRequest(ctx context.Context, request any, reserved *reservation)
 }
 
 // receiveLength reads the prefix of a message. It returns io.EOF if the client has sent its last message.
-func receiveLength(reader messageReader) (int, error) {
+func receiveLength(reader messageReader, maxBytes int) (int, error) {
 	var header [5]byte // a compression flag and a length
 	err := reader.ReadMessageHeader(header[:])
 	switch length := binary.BigEndian.Uint32(header[1:]); {
@@ -236,9 +259,8 @@ func receiveLength(reader messageReader) (int, error) {
 		return 0, bulkmoverpb.NewUnavailable("receive the request: %v", err)
 	case header[0] != 0:
 		return 0, bulkmoverpb.NewInvalid("the request is compressed, which is not supported")
-	case length > maxMessageBytes:
-		return 0, bulkmoverpb.NewInvalid("the request is %d bytes; the limit is %d",
-			length, bulkmoverpb.MaxMessageBytes)
+	case length > uint32(maxBytes):
+		return 0, bulkmoverpb.NewInvalid("the request is %d bytes; the limit is %d", length, maxBytes)
 	default:
 		return int(length), nil
 	}
@@ -254,8 +276,9 @@ func receiveBody(reader messageReader, length int) (mem.Buffer, error) {
 	return data.MaterializeToBuffer(buffers), nil
 }
 
+// decodeRequest discards unknown fields: validation does not see them, and they would be copied into the log.
 func decodeRequest(body mem.Buffer, message any) error {
-	if err := (codec{}).Unmarshal(mem.BufferSlice{body}, message); err != nil {
+	if err := (codec{discardsUnknown: true}).Unmarshal(mem.BufferSlice{body}, message); err != nil {
 		return bulkmoverpb.NewInvalid("decode the request: %v", err)
 	}
 	return nil

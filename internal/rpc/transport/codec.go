@@ -14,7 +14,7 @@ import (
 
 // codec is gRPC's protobuf codec with two changes that do not affect the wire format: its buffers
 // come from bufferPool, and it passes on a response that CallLimiter has already encoded.
-type codec struct{}
+type codec struct{ discardsUnknown bool }
 
 func (codec) Name() string { return "proto" }
 
@@ -46,7 +46,7 @@ func encodeMessage(message proto.Message, pool mem.BufferPool) (mem.BufferSlice,
 	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
 }
 
-func (codec) Unmarshal(data mem.BufferSlice, value any) error {
+func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
 	receivedMessageBytes.Add(uint64(data.Len()))
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
@@ -54,7 +54,8 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	buffer := data.MaterializeToBuffer(buffers)
 	defer buffer.Free()
-	return proto.Unmarshal(bulkmoverpb.TruncateExcessElements(buffer.ReadOnlyData(), message), message)
+	return proto.UnmarshalOptions{DiscardUnknown: c.discardsUnknown}.Unmarshal(
+		bulkmoverpb.TruncateExcessElements(buffer.ReadOnlyData(), message), message)
 }
 
 // Pooled capacities are the powers of two from 2^minPoolExponent to 2^maxPoolExponent. gRPC never

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"log/slog"
@@ -31,7 +32,7 @@ const (
 //
 // A connection is pending until its first permitted call admits it. Peers are always admitted, and clients up to
 // Budget.ClientConnectionCount. When the pending connections have used up the remaining descriptors, each new
-// one closes the oldest. See journal/resource-budget.md.
+// one closes an old one. See journal/resource-budget.md.
 type ConnectionLimiter struct {
 	budget  *resources.Budget
 	logger  *slog.Logger
@@ -102,16 +103,29 @@ func (l *ConnectionLimiter) addConnection(connection *limitedConnection) *limite
 	if l.pending.Len()+l.clients.Len() <= l.budget.PendingConnectionCount+l.budget.ClientConnectionCount {
 		return nil
 	}
-	// A peer's handshake can take several round trips, so a client's pending connection is closed first.
-	oldest := l.pending.Front().Value.(*limitedConnection)
-	for element := l.pending.Front(); element != connection.element; element = element.Next() {
-		if other := element.Value.(*limitedConnection); !other.hasPeerMarker.Load() {
-			oldest = other
-			break
+	evicted := l.selectEvictedLocked()
+	evicted.moveToLocked(nil)
+	return evicted
+}
+
+// selectEvictedLocked returns the oldest pending connection of the more numerous kind: with or without the peer
+// marker. Any caller can send that marker, so neither kind has priority, and many connections of one kind leave the
+// other half of the descriptors for its handshakes.
+func (l *ConnectionLimiter) selectEvictedLocked() *limitedConnection {
+	var marked, unmarked struct {
+		oldest *limitedConnection
+		count  int
+	}
+	for element := l.pending.Front(); ; element = element.Next() {
+		connection, kind := element.Value.(*limitedConnection), &unmarked
+		if connection.hasPeerMarker.Load() {
+			kind = &marked
+		}
+		kind.oldest = cmp.Or(kind.oldest, connection)
+		if kind.count++; 2*kind.count >= l.pending.Len() {
+			return kind.oldest
 		}
 	}
-	oldest.moveToLocked(nil)
-	return oldest
 }
 
 // closeStalledConnections frees the memory of clients that do not finish sending a request or receiving a

@@ -21,6 +21,7 @@ type byteBudget struct {
 type reservation struct {
 	budget *byteBudget
 	// connection is nil without a ConnectionLimiter. Otherwise connectionBytes is its counter for this budget.
+	// A forwarded request has no connection, and its partition's counter as connectionBytes.
 	connection      *limitedConnection
 	connectionBytes *atomic.Int64
 	sizeBytes       atomic.Int64
@@ -34,7 +35,7 @@ func (r *reservation) tryGrow(sizeBytes int64) error {
 	if sizeBytes > smallReservationBytes {
 		limitBytes -= limitBytes / 4
 	}
-	if r.connection != nil {
+	if r.connectionBytes != nil {
 		otherBytes = r.connectionBytes.Load() - previousBytes
 	}
 	for {
@@ -62,7 +63,7 @@ func (r *reservation) setSize(sizeBytes int64) {
 }
 
 func (r *reservation) chargeConnection(addedBytes int64) {
-	if r.connection != nil {
+	if r.connectionBytes != nil {
 		r.connectionBytes.Add(addedBytes)
 	}
 }

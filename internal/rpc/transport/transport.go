@@ -29,6 +29,8 @@ const (
 
 	// maxMessageBytes admits the largest client message inside a log entry inside a RaftBatch.
 	maxMessageBytes = bulkmoverpb.MaxMessageBytes + 4<<20
+	// maxHeaderBytes bounds the metadata of a call, as the default of gRPC's other implementations does.
+	maxHeaderBytes = 8 << 10
 
 	// Windows are fixed: gRPC's dynamic sizing starts at 64 KiB and adds a ping per burst of data.
 	streamWindowBytes     = 16 << 20
@@ -70,6 +72,7 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		// Peers may send more than clients; the data API validates its own limits.
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.MaxSendMsgSize(maxMessageBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.WriteBufferSize(writeBufferBytes),

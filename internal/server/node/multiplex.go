@@ -97,7 +97,7 @@ func serveEncodedRequest[Request, Response proto.Message](
 	if bulkmoverpb.CountElements(encoded, request) > multiplex.MaxCallKeys {
 		return nil, multiplex.ErrRequiresUnary
 	}
-	if err := proto.Unmarshal(encoded, request); err != nil {
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, request); err != nil {
 		return nil, bulkmoverpb.NewInvalid("decode the request of %s: %v", method, err)
 	}
 	if err := n.router.checkRequest(request, true); err != nil {

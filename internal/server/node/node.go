@@ -66,9 +66,14 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
+	// The credentials outlive a reopening, at which their files may be invalid.
+	credentials, err := config.loadCredentials()
+	if err != nil {
+		return err
+	}
 	for {
 		err := runWithShutdownTimeout(ctx, func(beginShutdown context.CancelCauseFunc) error {
-			return runOnce(ctx, config, beginShutdown)
+			return runOnce(ctx, config, credentials, beginShutdown)
 		})
 		switch {
 		case errors.Is(err, replica.ErrRemoved):
@@ -82,11 +87,9 @@ func Run(ctx context.Context, config Config) error {
 
 // runOnce opens the node, serves, and closes it. The ports are bound first, so that a node that cannot
 // listen does not change its data directory.
-func runOnce(ctx context.Context, config Config, beginShutdown context.CancelCauseFunc) (err error) {
-	credentials, err := config.loadCredentials()
-	if err != nil {
-		return err
-	}
+func runOnce(
+	ctx context.Context, config Config, credentials *security.Credentials, beginShutdown context.CancelCauseFunc,
+) (err error) {
 	listener, err := config.openListener(ctx, config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

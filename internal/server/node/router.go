@@ -90,6 +90,10 @@ func (r *router) checkRequest(request any, isKV bool) error {
 }
 
 func (r *router) forward(ctx context.Context, method string, request any) (proto.Message, error) {
+	partition, _ := bulkmoverpb.ValidateRequest(request) // checkRequest has returned the error.
+	if err := transport.ReserveForwarding(ctx, partition); err != nil {
+		return nil, err
+	}
 	response, err := transport.NewResponse(method)
 	if err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
@@ -49,7 +48,7 @@ func (n *node) newClientServer(config transport.Config, healthServer *health.Ser
 		grpc.ChainUnaryInterceptor(n.router.intercept, n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
 	// Reads and writes have a limiter of their own, so that an overloaded node still answers its operator.
 	n.dataLimiter = transport.NewCallLimiter(server, n.resources)
-	controlLimiter := transport.NewCallLimiter(server, n.resources)
+	controlLimiter := transport.NewControlLimiter(server, n.resources)
 	bulkmoverpb.RegisterKVServer(n.dataLimiter, kvServer{node: n})
 	if n.control != nil {
 		bulkmoverpb.RegisterAdminServer(controlLimiter, n.control)
@@ -74,7 +73,7 @@ func (n *node) serve(
 	serverForClients, serverForPeers :=
 		n.newClientServer(transportConfig, healthServer), n.newPeerServer(transportConfig)
 	clientListener, peerListener, bulkListener := sharedport.SplitListener(n.connections.WrapListener(listener))
-	httpServer := &http.Server{Handler: n.newHTTPHandler(), ReadHeaderTimeout: 10 * time.Second}
+	httpServer := n.newHTTPServer()
 	running, stop := context.WithCancel(context.WithoutCancel(shutdown))
 	defer stop()
 	workers, ctx := errgroup.WithContext(running)

@@ -152,6 +152,11 @@ func (r *Replica) propose(
 	if err != nil {
 		return move.Result{}, bulkmoverpb.NewInvalid("encode the command: %v", err)
 	}
+	// An entry that does not fit a message to a peer would block every later one. Those messages may be 4 MiB larger.
+	if len(data) > bulkmoverpb.MaxMessageBytes {
+		return move.Result{}, bulkmoverpb.NewInvalid("the command is %d bytes; the limit is %d",
+			len(data), bulkmoverpb.MaxMessageBytes)
+	}
 	submitted := &proposal{
 		data: data, configurationChange: change, term: term, release: func(bool) {}, done: make(chan struct{}),
 	}

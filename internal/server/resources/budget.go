@@ -58,6 +58,8 @@ type Budget struct {
 	// RequestBytes bounds the unary requests in progress, and ResponseBytes the unary responses that
 	// clients have not received.
 	RequestBytes, ResponseBytes int64
+	// ForwardedBytes bounds the unary requests that wait for another node.
+	ForwardedBytes int64
 	// CallBytes bounds the multiplexed calls in progress, and ResultBytes their unsent results.
 	CallBytes, ResultBytes int64
 	// WriteCount bounds the writes that Raft is processing, and WaitingWriteBytes those that wait for it. Small
@@ -110,6 +112,7 @@ func (b *Budget) divideMemory() {
 	b.BulkBytes = scaleShare(128, 1024)
 	b.LogCacheBytes, b.ApplyQueueBytes = scaleShare(8, 32), scaleShare(32, 128)
 	b.RequestBytes, b.ResponseBytes = scaleShare(56, 192), scaleShare(56, 512)
+	b.ForwardedBytes = b.RequestBytes
 	b.CallBytes, b.ResultBytes = scaleShare(48, 128), scaleShare(16, 128)
 	b.WriteCount, b.WaitingWriteBytes = int(b.CallBytes/(16<<10)), int(b.CallBytes*3/8)
 	b.GarbageBytes = max(192<<20, b.MemoryBytes/32)

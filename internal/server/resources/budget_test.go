@@ -10,7 +10,7 @@ func TestMemorySharesFitTheLimit(t *testing.T) {
 	for limitBytes := int64(MinMemoryBytes); limitBytes < 2<<40; limitBytes += limitBytes / 7 {
 		b := NewBudget(Limits{MemoryBytes: limitBytes})
 		totalBytes := b.CacheBytes + b.MemtableBytes + b.BulkBytes + b.LogCacheBytes + b.ApplyQueueBytes +
-			b.RequestBytes + b.ResponseBytes + b.CallBytes + b.ResultBytes +
+			b.RequestBytes + b.ForwardedBytes + b.ResponseBytes + b.CallBytes + b.ResultBytes +
 			int64(b.CachedTableCount)*cachedTableBytes +
 			int64(b.ReadCount)*2*bulkmoverpb.MaxValueBytes + int64(b.StreamCount)<<21
 		if totalBytes > limitBytes*7/8 {

@@ -2,7 +2,10 @@ package deploymenttest
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -109,4 +112,35 @@ func TestExpiryClosesAnOpenConnection(t *testing.T) {
 	c := startCluster(t, localcluster.Config{TLS: true})
 	directory := issueCertificate(t, c.getAuthorityDirectory(), c.GetClusterID(), security.RoleClient, 10*time.Second)
 	c.waitUntilRefused(t, c.openWorkingConnection(t, c.newTLSConfig(t, directory)))
+}
+
+func TestCertificateOfAnotherHostIsNotLoaded(t *testing.T) {
+	c := startCluster(t, localcluster.Config{TLS: true})
+	requireSuccess(t, "certs", "issue", c.GetCertificateDirectory(security.RoleNode), "--ca", c.getAuthorityDirectory(),
+		"--hosts", "127.0.0.99")
+	c.waitForLogLine(t, "is valid for 127.0.0.99, not 127.0.0.1", 1)
+	requireSuccess(t, c.addClientFlags("put", "p", "key", "value")...)
+}
+
+func TestScraperReconnectsWithItsRenewedCertificate(t *testing.T) {
+	c := startCluster(t, localcluster.Config{TLS: true})
+	// The first connection presents an expired certificate, and the second a valid one.
+	configs := make(chan *tls.Config, 2)
+	configs <- c.listUntrustedConfigs(t)["expired"]
+	configs <- c.listRoleConfigs(t)["monitor"]
+	config := c.newTLSConfig(t, "")
+	config.GetClientCertificate = func(info *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return (<-configs).GetClientCertificate(info)
+	}
+	scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: config}, Timeout: stepTimeout}
+	defer scraper.CloseIdleConnections()
+	for _, expectedStatus := range []int{http.StatusForbidden, http.StatusOK} {
+		response, err := scraper.Get("https://" + c.GetNodes()[3].HTTPAddress + "/metrics")
+		requireNoError(t, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		if response.StatusCode != expectedStatus {
+			t.Fatalf("the status is %s; expected %d", response.Status, expectedStatus)
+		}
+	}
 }
