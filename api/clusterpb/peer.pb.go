@@ -152,6 +152,15 @@ type ReplicaStatus struct {
 	// As in ReplicaMetadata.
 	RestoreCount uint64            `protobuf:"varint,17,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	Leadership   *LeadershipReport `protobuf:"bytes,20,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	// The newest committed membership that the sender has heard of, and a committed entry that has it. Empty if the
+	// sender knows only its seeds, or its log has diverged.
+	NewestMembers         []*Member    `protobuf:"bytes,21,rep,name=newest_members,json=newestMembers,proto3" json:"newest_members,omitempty"`
+	NewestMembersPosition *LogPosition `protobuf:"bytes,22,opt,name=newest_members_position,json=newestMembersPosition,proto3" json:"newest_members_position,omitempty"`
+	// The Raft term in the sender's log.
+	Term uint64 `protobuf:"varint,23,opt,name=term,proto3" json:"term,omitempty"`
+	// Whether the sender's ReplicaMetadata has a fence, and an accepted_restore.
+	Fenced            bool `protobuf:"varint,24,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	RestoreInProgress bool `protobuf:"varint,25,opt,name=restore_in_progress,json=restoreInProgress,proto3" json:"restore_in_progress,omitempty"`
 	// Asks the receiver to flush its stores through this index. Only package member uses it.
 	FlushIndex    uint64 `protobuf:"varint,30,opt,name=flush_index,json=flushIndex,proto3" json:"flush_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -307,6 +316,41 @@ func (x *ReplicaStatus) GetLeadership() *LeadershipReport {
 	return nil
 }
 
+func (x *ReplicaStatus) GetNewestMembers() []*Member {
+	if x != nil {
+		return x.NewestMembers
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetNewestMembersPosition() *LogPosition {
+	if x != nil {
+		return x.NewestMembersPosition
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetRestoreInProgress() bool {
+	if x != nil {
+		return x.RestoreInProgress
+	}
+	return false
+}
+
 func (x *ReplicaStatus) GetFlushIndex() uint64 {
 	if x != nil {
 		return x.FlushIndex
@@ -429,9 +473,15 @@ type ReplicaMetadata struct {
 	// every start has. The log itself can have grown since then, which would hide that it was old.
 	UncheckedStart *LogState `protobuf:"bytes,8,opt,name=unchecked_start,json=uncheckedStart,proto3" json:"unchecked_start,omitempty"`
 	// Absent unless the replica may not vote or answer. Only a new log or an accepted restore removes it.
-	Fence         *ReplicaFence `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fence *ReplicaFence `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The term of the entry at members_index; 0 if unknown.
+	MembersTerm uint64 `protobuf:"varint,10,opt,name=members_term,json=membersTerm,proto3" json:"members_term,omitempty"`
+	// Rises whenever the log can no longer be compared with its sync marker by offset. See package syncmarker.
+	LogGeneration uint64 `protobuf:"varint,11,opt,name=log_generation,json=logGeneration,proto3" json:"log_generation,omitempty"`
+	// Present from an operator's acceptance of this disk until the log has caught up.
+	AcceptedRestore *AcceptedRestore `protobuf:"bytes,12,opt,name=accepted_restore,json=acceptedRestore,proto3" json:"accepted_restore,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -527,6 +577,125 @@ func (x *ReplicaMetadata) GetFence() *ReplicaFence {
 	return nil
 }
 
+func (x *ReplicaMetadata) GetMembersTerm() uint64 {
+	if x != nil {
+		return x.MembersTerm
+	}
+	return 0
+}
+
+func (x *ReplicaMetadata) GetLogGeneration() uint64 {
+	if x != nil {
+		return x.LogGeneration
+	}
+	return 0
+}
+
+func (x *ReplicaMetadata) GetAcceptedRestore() *AcceptedRestore {
+	if x != nil {
+		return x.AcceptedRestore
+	}
+	return nil
+}
+
+type AcceptedRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most up-to-date log among the voters that ran when the restore was accepted.
+	VoteFloor     *LogEnd `protobuf:"bytes,1,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptedRestore) Reset() {
+	*x = AcceptedRestore{}
+	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptedRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptedRestore) ProtoMessage() {}
+
+func (x *AcceptedRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptedRestore.ProtoReflect.Descriptor instead.
+func (*AcceptedRestore) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AcceptedRestore) GetVoteFloor() *LogEnd {
+	if x != nil {
+		return x.VoteFloor
+	}
+	return nil
+}
+
+// LogEnd is the last entry of a node's log.
+type LogEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Position      *LogPosition           `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LogEnd) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *LogEnd) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 type ReplicaFence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The text of the error that fenced the replica.
@@ -539,7 +708,7 @@ type ReplicaFence struct {
 
 func (x *ReplicaFence) Reset() {
 	*x = ReplicaFence{}
-	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +720,7 @@ func (x *ReplicaFence) String() string {
 func (*ReplicaFence) ProtoMessage() {}
 
 func (x *ReplicaFence) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[4]
+	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +733,7 @@ func (x *ReplicaFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFence.ProtoReflect.Descriptor instead.
 func (*ReplicaFence) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaFence) GetReason() string {
@@ -592,7 +761,7 @@ type WarmCacheRequest struct {
 
 func (x *WarmCacheRequest) Reset() {
 	*x = WarmCacheRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +773,7 @@ func (x *WarmCacheRequest) String() string {
 func (*WarmCacheRequest) ProtoMessage() {}
 
 func (x *WarmCacheRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[5]
+	mi := &file_clusterpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +786,7 @@ func (x *WarmCacheRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmCacheRequest.ProtoReflect.Descriptor instead.
 func (*WarmCacheRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WarmCacheRequest) GetReads() []*WarmCacheRequest_Reads {
@@ -644,7 +813,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +825,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[6]
+	mi := &file_clusterpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +838,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinRequest) GetNodeId() uint64 {
@@ -699,7 +868,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +880,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[7]
+	mi := &file_clusterpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +893,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProposeResponse) GetIndex() uint64 {
@@ -758,7 +927,7 @@ type GetGroupStatusRequest struct {
 
 func (x *GetGroupStatusRequest) Reset() {
 	*x = GetGroupStatusRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +939,7 @@ func (x *GetGroupStatusRequest) String() string {
 func (*GetGroupStatusRequest) ProtoMessage() {}
 
 func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[8]
+	mi := &file_clusterpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +952,7 @@ func (x *GetGroupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetGroupStatusRequest) GetControl() *GroupAddress {
@@ -803,7 +972,7 @@ type DescribePartitionsRequest struct {
 
 func (x *DescribePartitionsRequest) Reset() {
 	*x = DescribePartitionsRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +984,7 @@ func (x *DescribePartitionsRequest) String() string {
 func (*DescribePartitionsRequest) ProtoMessage() {}
 
 func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[9]
+	mi := &file_clusterpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +997,7 @@ func (x *DescribePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DescribePartitionsRequest) GetPartition() string {
@@ -849,7 +1018,7 @@ type GetOutgoingMoveRequest struct {
 
 func (x *GetOutgoingMoveRequest) Reset() {
 	*x = GetOutgoingMoveRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1030,7 @@ func (x *GetOutgoingMoveRequest) String() string {
 func (*GetOutgoingMoveRequest) ProtoMessage() {}
 
 func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[10]
+	mi := &file_clusterpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1043,7 @@ func (x *GetOutgoingMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveRequest.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOutgoingMoveRequest) GetMoveId() uint64 {
@@ -905,7 +1074,7 @@ type GetOutgoingMoveResponse struct {
 
 func (x *GetOutgoingMoveResponse) Reset() {
 	*x = GetOutgoingMoveResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1086,7 @@ func (x *GetOutgoingMoveResponse) String() string {
 func (*GetOutgoingMoveResponse) ProtoMessage() {}
 
 func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[11]
+	mi := &file_clusterpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1099,7 @@ func (x *GetOutgoingMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutgoingMoveResponse.ProtoReflect.Descriptor instead.
 func (*GetOutgoingMoveResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetOutgoingMoveResponse) GetMove() *OutgoingMove {
@@ -965,7 +1134,7 @@ type VerifyStoreRequest struct {
 
 func (x *VerifyStoreRequest) Reset() {
 	*x = VerifyStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1146,7 @@ func (x *VerifyStoreRequest) String() string {
 func (*VerifyStoreRequest) ProtoMessage() {}
 
 func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[12]
+	mi := &file_clusterpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1159,7 @@ func (x *VerifyStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreRequest.ProtoReflect.Descriptor instead.
 func (*VerifyStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VerifyStoreRequest) GetStoreId() uint64 {
@@ -1017,7 +1186,7 @@ type VerifyStoreResponse struct {
 
 func (x *VerifyStoreResponse) Reset() {
 	*x = VerifyStoreResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1198,7 @@ func (x *VerifyStoreResponse) String() string {
 func (*VerifyStoreResponse) ProtoMessage() {}
 
 func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[13]
+	mi := &file_clusterpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1211,7 @@ func (x *VerifyStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStoreResponse.ProtoReflect.Descriptor instead.
 func (*VerifyStoreResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VerifyStoreResponse) GetMaintained() *Summary {
@@ -1077,7 +1246,7 @@ type WatchStoreRequest struct {
 
 func (x *WatchStoreRequest) Reset() {
 	*x = WatchStoreRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1258,7 @@ func (x *WatchStoreRequest) String() string {
 func (*WatchStoreRequest) ProtoMessage() {}
 
 func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[14]
+	mi := &file_clusterpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1271,7 @@ func (x *WatchStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchStoreRequest.ProtoReflect.Descriptor instead.
 func (*WatchStoreRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchStoreRequest) GetPartition() string {
@@ -1191,7 +1360,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1372,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[15]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1385,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreReport) GetCatalogIndex() uint64 {
@@ -1381,7 +1550,7 @@ type ChangeBacklog struct {
 
 func (x *ChangeBacklog) Reset() {
 	*x = ChangeBacklog{}
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1562,7 @@ func (x *ChangeBacklog) String() string {
 func (*ChangeBacklog) ProtoMessage() {}
 
 func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[16]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1575,7 @@ func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBacklog.ProtoReflect.Descriptor instead.
 func (*ChangeBacklog) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeBacklog) GetIndexBytes() uint64 {
@@ -1440,7 +1609,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1621,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1634,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRangeRequest) GetStoreId() uint64 {
@@ -1492,7 +1661,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1673,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1686,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitRangeResponse) GetRanges() []*KeyRange {
@@ -1550,7 +1719,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1731,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1744,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportRequest) GetStoreId() uint64 {
@@ -1674,7 +1843,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1855,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1868,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportResponse) GetTransfer() *Transfer {
@@ -1725,7 +1894,7 @@ type ReleaseExportRequest struct {
 
 func (x *ReleaseExportRequest) Reset() {
 	*x = ReleaseExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1906,7 @@ func (x *ReleaseExportRequest) String() string {
 func (*ReleaseExportRequest) ProtoMessage() {}
 
 func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1919,7 @@ func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseExportRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReleaseExportRequest) GetFile() *File {
@@ -1772,7 +1941,7 @@ type EncodedPeerAddress struct {
 
 func (x *EncodedPeerAddress) Reset() {
 	*x = EncodedPeerAddress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1953,7 @@ func (x *EncodedPeerAddress) String() string {
 func (*EncodedPeerAddress) ProtoMessage() {}
 
 func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1966,7 @@ func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedPeerAddress.ProtoReflect.Descriptor instead.
 func (*EncodedPeerAddress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EncodedPeerAddress) GetGroup() uint64 {
@@ -1844,7 +2013,7 @@ type StageFileRequest struct {
 
 func (x *StageFileRequest) Reset() {
 	*x = StageFileRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2025,7 @@ func (x *StageFileRequest) String() string {
 func (*StageFileRequest) ProtoMessage() {}
 
 func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2038,7 @@ func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageFileRequest.ProtoReflect.Descriptor instead.
 func (*StageFileRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StageFileRequest) GetStoreId() uint64 {
@@ -1945,7 +2114,7 @@ type LimitStagingRateRequest struct {
 
 func (x *LimitStagingRateRequest) Reset() {
 	*x = LimitStagingRateRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2126,7 @@ func (x *LimitStagingRateRequest) String() string {
 func (*LimitStagingRateRequest) ProtoMessage() {}
 
 func (x *LimitStagingRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2139,7 @@ func (x *LimitStagingRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStagingRateRequest.ProtoReflect.Descriptor instead.
 func (*LimitStagingRateRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LimitStagingRateRequest) GetStoreId() uint64 {
@@ -2001,7 +2170,7 @@ type CallProgress struct {
 
 func (x *CallProgress) Reset() {
 	*x = CallProgress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2182,7 @@ func (x *CallProgress) String() string {
 func (*CallProgress) ProtoMessage() {}
 
 func (x *CallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2195,7 @@ func (x *CallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallProgress.ProtoReflect.Descriptor instead.
 func (*CallProgress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CallProgress) GetCompletedBytes() uint64 {
@@ -2065,7 +2234,7 @@ type ApplyRepairRequest struct {
 
 func (x *ApplyRepairRequest) Reset() {
 	*x = ApplyRepairRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[26]
+	mi := &file_clusterpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2246,7 @@ func (x *ApplyRepairRequest) String() string {
 func (*ApplyRepairRequest) ProtoMessage() {}
 
 func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[26]
+	mi := &file_clusterpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2259,7 @@ func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRepairRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRepairRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ApplyRepairRequest) GetKind() isApplyRepairRequest_Kind {
@@ -2164,7 +2333,7 @@ type WarmCacheRequest_Reads struct {
 
 func (x *WarmCacheRequest_Reads) Reset() {
 	*x = WarmCacheRequest_Reads{}
-	mi := &file_clusterpb_peer_proto_msgTypes[29]
+	mi := &file_clusterpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2345,7 @@ func (x *WarmCacheRequest_Reads) String() string {
 func (*WarmCacheRequest_Reads) ProtoMessage() {}
 
 func (x *WarmCacheRequest_Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[29]
+	mi := &file_clusterpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2358,7 @@ func (x *WarmCacheRequest_Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmCacheRequest_Reads.ProtoReflect.Descriptor instead.
 func (*WarmCacheRequest_Reads) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{5, 0}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *WarmCacheRequest_Reads) GetPartition() string {
@@ -2228,7 +2397,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[30]
+	mi := &file_clusterpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2409,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[30]
+	mi := &file_clusterpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2422,7 @@ func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest_Changes.ProtoReflect.Descriptor instead.
 func (*ExportRequest_Changes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19, 0}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *ExportRequest_Changes) GetFrom() uint64 {
@@ -2290,7 +2459,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xc1\a\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xbd\t\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2312,7 +2481,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rrestore_count\x18\x11 \x01(\x04R\frestoreCount\x12F\n" +
 	"\n" +
 	"leadership\x18\x14 \x01(\v2&.bulkmover.cluster.v1.LeadershipReportR\n" +
-	"leadership\x12\x1f\n" +
+	"leadership\x12C\n" +
+	"\x0enewest_members\x18\x15 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\rnewestMembers\x12Y\n" +
+	"\x17newest_members_position\x18\x16 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\x15newestMembersPosition\x12\x12\n" +
+	"\x04term\x18\x17 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06fenced\x18\x18 \x01(\bR\x06fenced\x12.\n" +
+	"\x13restore_in_progress\x18\x19 \x01(\bR\x11restoreInProgress\x12\x1f\n" +
 	"\vflush_index\x18\x1e \x01(\x04R\n" +
 	"flushIndex\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
@@ -2326,7 +2500,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10pause_start_tick\x18\b \x01(\x03R\x0epauseStartTick\x12(\n" +
 	"\x10pause_tick_count\x18\t \x01(\x03R\x0epauseTickCount\x12)\n" +
 	"\x10unix_nanoseconds\x18\n" +
-	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x83\x05\n" +
+	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9f\x06\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2337,10 +2511,20 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x12#\n" +
 	"\rrestore_count\x18\a \x01(\x04R\frestoreCount\x12G\n" +
 	"\x0funchecked_start\x18\b \x01(\v2\x1e.bulkmover.cluster.v1.LogStateR\x0euncheckedStart\x128\n" +
-	"\x05fence\x18\t \x01(\v2\".bulkmover.cluster.v1.ReplicaFenceR\x05fence\x1an\n" +
+	"\x05fence\x18\t \x01(\v2\".bulkmover.cluster.v1.ReplicaFenceR\x05fence\x12!\n" +
+	"\fmembers_term\x18\n" +
+	" \x01(\x04R\vmembersTerm\x12%\n" +
+	"\x0elog_generation\x18\v \x01(\x04R\rlogGeneration\x12P\n" +
+	"\x10accepted_restore\x18\f \x01(\v2%.bulkmover.cluster.v1.AcceptedRestoreR\x0facceptedRestore\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"B\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"N\n" +
+	"\x0fAcceptedRestore\x12;\n" +
+	"\n" +
+	"vote_floor\x18\x01 \x01(\v2\x1c.bulkmover.cluster.v1.LogEndR\tvoteFloor\"`\n" +
+	"\x06LogEnd\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
+	"\bposition\x18\x02 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\bposition\"B\n" +
 	"\fReplicaFence\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bdiverged\x18\x02 \x01(\bR\bdiverged\"\xe0\x01\n" +
@@ -2489,103 +2673,111 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                     // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                 // 1: bulkmover.cluster.v1.RaftBatch
 	(*ReplicaStatus)(nil),             // 2: bulkmover.cluster.v1.ReplicaStatus
 	(*PacingReport)(nil),              // 3: bulkmover.cluster.v1.PacingReport
 	(*ReplicaMetadata)(nil),           // 4: bulkmover.cluster.v1.ReplicaMetadata
-	(*ReplicaFence)(nil),              // 5: bulkmover.cluster.v1.ReplicaFence
-	(*WarmCacheRequest)(nil),          // 6: bulkmover.cluster.v1.WarmCacheRequest
-	(*JoinRequest)(nil),               // 7: bulkmover.cluster.v1.JoinRequest
-	(*ProposeResponse)(nil),           // 8: bulkmover.cluster.v1.ProposeResponse
-	(*GetGroupStatusRequest)(nil),     // 9: bulkmover.cluster.v1.GetGroupStatusRequest
-	(*DescribePartitionsRequest)(nil), // 10: bulkmover.cluster.v1.DescribePartitionsRequest
-	(*GetOutgoingMoveRequest)(nil),    // 11: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*GetOutgoingMoveResponse)(nil),   // 12: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*VerifyStoreRequest)(nil),        // 13: bulkmover.cluster.v1.VerifyStoreRequest
-	(*VerifyStoreResponse)(nil),       // 14: bulkmover.cluster.v1.VerifyStoreResponse
-	(*WatchStoreRequest)(nil),         // 15: bulkmover.cluster.v1.WatchStoreRequest
-	(*StoreReport)(nil),               // 16: bulkmover.cluster.v1.StoreReport
-	(*ChangeBacklog)(nil),             // 17: bulkmover.cluster.v1.ChangeBacklog
-	(*SplitRangeRequest)(nil),         // 18: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),        // 19: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),             // 20: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),            // 21: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),      // 22: bulkmover.cluster.v1.ReleaseExportRequest
-	(*EncodedPeerAddress)(nil),        // 23: bulkmover.cluster.v1.EncodedPeerAddress
-	(*StageFileRequest)(nil),          // 24: bulkmover.cluster.v1.StageFileRequest
-	(*LimitStagingRateRequest)(nil),   // 25: bulkmover.cluster.v1.LimitStagingRateRequest
-	(*CallProgress)(nil),              // 26: bulkmover.cluster.v1.CallProgress
-	(*ApplyRepairRequest)(nil),        // 27: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                               // 28: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	nil,                               // 29: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	(*WarmCacheRequest_Reads)(nil),    // 30: bulkmover.cluster.v1.WarmCacheRequest.Reads
-	(*ExportRequest_Changes)(nil),     // 31: bulkmover.cluster.v1.ExportRequest.Changes
-	(*Member)(nil),                    // 32: bulkmover.cluster.v1.Member
-	(*messagepb.NodeStatus)(nil),      // 33: bulkmover.v1.NodeStatus
-	(*LeadershipReport)(nil),          // 34: bulkmover.cluster.v1.LeadershipReport
-	(*LogState)(nil),                  // 35: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),              // 36: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),              // 37: bulkmover.cluster.v1.OutgoingMove
-	(*messagepb.MoveProgress)(nil),    // 38: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                   // 39: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),           // 40: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),               // 41: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                // 42: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                  // 43: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                  // 44: bulkmover.cluster.v1.Transfer
-	(*File)(nil),                      // 45: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 46: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 47: bulkmover.cluster.v1.SnapshotBound
+	(*AcceptedRestore)(nil),           // 5: bulkmover.cluster.v1.AcceptedRestore
+	(*LogEnd)(nil),                    // 6: bulkmover.cluster.v1.LogEnd
+	(*ReplicaFence)(nil),              // 7: bulkmover.cluster.v1.ReplicaFence
+	(*WarmCacheRequest)(nil),          // 8: bulkmover.cluster.v1.WarmCacheRequest
+	(*JoinRequest)(nil),               // 9: bulkmover.cluster.v1.JoinRequest
+	(*ProposeResponse)(nil),           // 10: bulkmover.cluster.v1.ProposeResponse
+	(*GetGroupStatusRequest)(nil),     // 11: bulkmover.cluster.v1.GetGroupStatusRequest
+	(*DescribePartitionsRequest)(nil), // 12: bulkmover.cluster.v1.DescribePartitionsRequest
+	(*GetOutgoingMoveRequest)(nil),    // 13: bulkmover.cluster.v1.GetOutgoingMoveRequest
+	(*GetOutgoingMoveResponse)(nil),   // 14: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*VerifyStoreRequest)(nil),        // 15: bulkmover.cluster.v1.VerifyStoreRequest
+	(*VerifyStoreResponse)(nil),       // 16: bulkmover.cluster.v1.VerifyStoreResponse
+	(*WatchStoreRequest)(nil),         // 17: bulkmover.cluster.v1.WatchStoreRequest
+	(*StoreReport)(nil),               // 18: bulkmover.cluster.v1.StoreReport
+	(*ChangeBacklog)(nil),             // 19: bulkmover.cluster.v1.ChangeBacklog
+	(*SplitRangeRequest)(nil),         // 20: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),        // 21: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),             // 22: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),            // 23: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),      // 24: bulkmover.cluster.v1.ReleaseExportRequest
+	(*EncodedPeerAddress)(nil),        // 25: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),          // 26: bulkmover.cluster.v1.StageFileRequest
+	(*LimitStagingRateRequest)(nil),   // 27: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*CallProgress)(nil),              // 28: bulkmover.cluster.v1.CallProgress
+	(*ApplyRepairRequest)(nil),        // 29: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                               // 30: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	nil,                               // 31: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	(*WarmCacheRequest_Reads)(nil),    // 32: bulkmover.cluster.v1.WarmCacheRequest.Reads
+	(*ExportRequest_Changes)(nil),     // 33: bulkmover.cluster.v1.ExportRequest.Changes
+	(*Member)(nil),                    // 34: bulkmover.cluster.v1.Member
+	(*messagepb.NodeStatus)(nil),      // 35: bulkmover.v1.NodeStatus
+	(*LeadershipReport)(nil),          // 36: bulkmover.cluster.v1.LeadershipReport
+	(*LogPosition)(nil),               // 37: bulkmover.cluster.v1.LogPosition
+	(*LogState)(nil),                  // 38: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),              // 39: bulkmover.cluster.v1.GroupAddress
+	(*OutgoingMove)(nil),              // 40: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),    // 41: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                   // 42: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),           // 43: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 44: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                // 45: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                  // 46: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 47: bulkmover.cluster.v1.Transfer
+	(*File)(nil),                      // 48: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 49: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 50: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	32, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
-	32, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	28, // 2: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	33, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	34, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
+	34, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	30, // 2: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	35, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
 	3,  // 4: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	34, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
-	32, // 6: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
-	29, // 7: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	32, // 8: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	35, // 9: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
-	5,  // 10: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaFence
-	30, // 11: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
-	36, // 12: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	37, // 13: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	38, // 14: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	39, // 15: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	39, // 16: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	32, // 17: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	40, // 18: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	41, // 19: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	42, // 20: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	17, // 21: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	43, // 22: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	43, // 23: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	43, // 24: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	31, // 25: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 26: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	44, // 27: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	42, // 28: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	45, // 29: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	45, // 30: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	23, // 31: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 32: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	23, // 33: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	21, // 34: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	44, // 35: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	42, // 36: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	46, // 37: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	46, // 38: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	47, // 39: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	36, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
+	34, // 6: bulkmover.cluster.v1.ReplicaStatus.newest_members:type_name -> bulkmover.cluster.v1.Member
+	37, // 7: bulkmover.cluster.v1.ReplicaStatus.newest_members_position:type_name -> bulkmover.cluster.v1.LogPosition
+	34, // 8: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	31, // 9: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	34, // 10: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	38, // 11: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	7,  // 12: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaFence
+	5,  // 13: bulkmover.cluster.v1.ReplicaMetadata.accepted_restore:type_name -> bulkmover.cluster.v1.AcceptedRestore
+	6,  // 14: bulkmover.cluster.v1.AcceptedRestore.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
+	37, // 15: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
+	32, // 16: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
+	39, // 17: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	40, // 18: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	41, // 19: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	42, // 20: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	42, // 21: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	34, // 22: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	43, // 23: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	44, // 24: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	45, // 25: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	19, // 26: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	46, // 27: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	46, // 28: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	46, // 29: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	33, // 30: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 31: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	47, // 32: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	45, // 33: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	48, // 34: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	48, // 35: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	25, // 36: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 37: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	25, // 38: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	23, // 39: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	47, // 40: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	45, // 41: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	49, // 42: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	49, // 43: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	50, // 44: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -2597,11 +2789,11 @@ func file_clusterpb_peer_proto_init() {
 	file_clusterpb_leadership_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_group_progress_proto_init()
-	file_clusterpb_peer_proto_msgTypes[19].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[21].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
 	}
-	file_clusterpb_peer_proto_msgTypes[26].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[28].OneofWrappers = []any{
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
@@ -2612,7 +2804,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
