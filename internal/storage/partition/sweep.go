@@ -70,7 +70,9 @@ func (w *sweepState) getTableEnd(startKey []byte) (policy pebble.SpanPolicy, end
 // spaceUsage compares a store's tables with its content. liveBytes ignores compression, so obsoleteBytes is a lower bound.
 type spaceUsage struct {
 	tableBytes, liveBytes, obsoleteBytes float64
-	levelZero                            pebble.LevelMetrics
+	// upperLevelBytes is the size of the tables above the bottom level, which is what a round can merge.
+	upperLevelBytes float64
+	levelZero       pebble.LevelMetrics
 }
 
 func (u spaceUsage) getObsoleteShare() float64 { return u.obsoleteBytes / max(u.liveBytes, 1) }
@@ -84,6 +86,9 @@ func (s *Store) measureSpace() spaceUsage {
 		levelZero:  metrics.Levels[0],
 	}
 	usage.obsoleteBytes = max(usage.tableBytes-usage.liveBytes, 0)
+	for _, level := range metrics.Levels[:bottomLevel] {
+		usage.upperLevelBytes += float64(level.TablesSize)
+	}
 	return usage
 }
 
@@ -146,6 +151,12 @@ func (s *Store) sweepIfNeeded() error {
 				return err
 			}
 		}
+		// Write results and the overhead of tables count as obsolete too, and no round removes them.
+		usage = s.measureSpace()
+		minBytes := endSweepObsoleteShare * max(usage.liveBytes, float64(s.engine.deferralPolicy.minSweepObsoleteBytes))
+		if usage.upperLevelBytes <= minBytes {
+			return nil
+		}
 		// A round has emptied the middle levels, and has consumed each table that spans a boundary. From now on, L0
 		// is compacted directly into the bottom level.
 		updateOptions(s.database, func(options *pebble.Options) { options.LBaseMaxBytes = unlimitedLevelBytes })
@@ -167,6 +178,10 @@ func (s *Store) selectSweepBoundaries(usage spaceUsage) (boundaries [][]byte, _ 
 
 // sweepRange compacts the stored keys from start to end, unless it returns false because the sweep must end.
 func (s *Store) sweepRange(start, end []byte) (isNeeded bool, _ error) {
+	// Compact ignores its context if the range has nothing to compact.
+	if err := s.sweep.ctx.Err(); err != nil {
+		return false, err
+	}
 	usage := s.measureSpace()
 	if usage.getObsoleteShare() < endSweepObsoleteShare {
 		return false, nil
