@@ -89,8 +89,8 @@ or when the interval holds a command of a move.
 An export now ends before its first damaged block instead of failing. Without that, three replicas with different
 damaged blocks in the same table could each export none of it.
 
-A table of an upper level can span gigabytes. Above 1 GiB the range is removed and left to the repair, which is
-resumable and needs no temporary space, but only while a peer reports no damage.
+A table of an upper level can span gigabytes. Above 1 GiB the range was first removed and left to the repair, which
+[lost data](bug-wide-restore-deletes-first.md). It is now replaced in pieces.
 
 ## What Pebble required
 

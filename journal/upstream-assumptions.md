@@ -56,7 +56,8 @@ leader therefore also hands over when an owned store leaves a command unapplied 
 | `Ingest` syncs the directory after it links its inputs, removes them on success, and waits for an overlapping flush without its error. | `DB.ingest` |
 | A table is synced before it is closed, so `outputFile` may buffer. `SyncTo` gives no durability. | `fileBufferedWritable.Finish`, `linuxFile.SyncTo` |
 | `Preallocate` keeps the file's size. | `linuxFile.Preallocate` |
-| A missing table is a corruption error. | `vfsOpenForReading` |
+| Each read of a local table is one block with its trailer, or the footer. | `block.Reader.doRead`, `readFooter`, `vfsReadHandle.ReadAt` |
+| An excise with `looseExciseBounds` reads no table. No other call cuts one while `IngestSplit` and `EnableDeleteOnlyCompactionExcises` are off and no ingest is a flushable. | The callers of `DB.exciseTable` |
 | A damaged manifest can open as an earlier state. The catalog's last index then causes a repair. | `versionSet.load` |
 | The compaction limiter may call Pebble with its own mutex held. | `GetAllowedWithoutPermission` reads only atomics. |
 | A store's urgency is from 0 to 6 before its first compaction, and during a manual one too. | `getCompactionConcurrency`, `GetAllowedWithoutPermission`, `Open` |

@@ -23,9 +23,9 @@ const (
 	restoreExportTimeout = time.Minute
 	// The delay after a failed restore doubles up to maxRestoreBackoff.
 	maxRestoreBackoff = 10 * time.Second
-	// maxRestoreBytes bounds the temporary files of a restore, and the rewriting that delays the store's queue. A
-	// table of an upper level can span more. Its range is then removed, and a repair fetches it.
-	maxRestoreBytes = 1 << 30
+	// maxRestoreChunkCount bounds the temporary files of a restore, and the rewriting that delays the store's queue. A
+	// table of an upper level can span the whole partition, so its range is replaced in pieces of this many chunks.
+	maxRestoreChunkCount = 16
 )
 
 // RunRestores replaces the damaged key ranges of each copy until ctx ends, whichever read has found them.
@@ -80,6 +80,7 @@ func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *par
 		}
 		s.restoredRangeCount.Add(1)
 		local.getLogger().Info("a damaged key range was replaced")
+		notify.Wake(s.wakeRestores) // The next piece follows at once.
 	}
 	_, err = store.ListDamage() // It forgets the tables that were replaced.
 	notify.Wake(s.wakeScrub)
@@ -102,36 +103,23 @@ func (c storeCopy) restoreMetadata(ctx context.Context, store *partition.Store) 
 	})
 }
 
+// restoreRange replaces the first piece of keyRange. ListDamage then returns the rest.
 func (s *Scrubber) restoreRange(
 	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
 ) error {
 	restore := store.NewRestore(keyRange)
 	defer restore.Close()
-	sizeBytes, err := restore.EstimateBytes()
-	if err != nil {
+	if err := s.fetchMissingRanges(ctx, local, restore); err != nil {
 		return err
 	}
-	// The peers are asked after this copy has begun to report its damage. Of several damaged replicas, the last
-	// therefore finds no intact peer, and keeps its records.
-	peers := local.listPeerExporters(ctx)
-	isLeftToRepair := sizeBytes > maxRestoreBytes &&
-		slices.ContainsFunc(peers, func(peer exporter) bool { return peer.isIntact })
-	if !isLeftToRepair {
-		if err := s.fetchMissingRanges(ctx, local, restore, peers); err != nil {
-			return err
-		}
-		// This returns early if the damage keeps the copy from applying a write. A replay then brings it to that index.
-		_ = local.Read(ctx, restore.GetMaxIndex(), func(move.Store) error { return nil })
-	}
+	// This returns early if the damage keeps the copy from applying a write. A replay then brings it to that index.
+	_ = local.Read(ctx, restore.GetMaxIndex(), func(move.Store) error { return nil })
 	return local.RunTask(ctx, store, func(stopServing func()) error {
-		if !isLeftToRepair && len(restore.ListMissingRanges()) > 0 {
-			return errors.New("the store has received a part of the range meanwhile")
-		}
 		if !restore.NeedsRepair() {
 			return restore.Apply()
 		}
 		stopServing()
-		if err := restore.Apply(); err != nil || isLeftToRepair {
+		if err := restore.Apply(); err != nil {
 			return err
 		}
 		if err := local.replayEntries(store, restore); err != nil {
@@ -155,22 +143,34 @@ type exporter struct {
 
 // fetchMissingRanges adds chunks until restore lacks nothing. A chunk ends before its exporter's first damaged block,
 // so the range is complete if each block is intact in some copy.
-func (s *Scrubber) fetchMissingRanges(
-	ctx context.Context, local storeCopy, restore *partition.Restore, peers []exporter,
-) error {
-	exporters := append(peers, exporter{address: s.config.Address, storeID: local.GetID()})
-	for missing := restore.ListMissingRanges(); len(missing) > 0; missing = restore.ListMissingRanges() {
-		err := local.fetchChunk(ctx, restore, missing[0], exporters)
-		if err == nil {
-			continue
+func (s *Scrubber) fetchMissingRanges(ctx context.Context, local storeCopy, restore *partition.Restore) error {
+	exporters := append(local.listPeerExporters(ctx), exporter{address: s.config.Address, storeID: local.GetID()})
+	for chunkCount := 1; len(restore.ListMissingRanges()) > 0; chunkCount++ {
+		if err := s.fetchNextChunk(ctx, local, restore, exporters); err != nil {
+			return err
 		}
-		sources := local.listSourceExporters(ctx, s.findPartition(local.GetID()))
-		if sourceErr := local.fetchChunk(ctx, restore, missing[0], sources); sourceErr != nil {
-			return fmt.Errorf("no replica has the records from key %q on: %w; the source of the last move: %w",
-				missing[0].Start, err, sourceErr)
+		if chunkCount >= maxRestoreChunkCount {
+			restore.TruncateRange()
 		}
-		local.getLogger().Warn("no replica has a key range intact; it was fetched from the source of the last move")
 	}
+	return nil
+}
+
+// fetchNextChunk adds the first missing chunk from one of exporters, or else from the source of the last move.
+func (s *Scrubber) fetchNextChunk(
+	ctx context.Context, local storeCopy, restore *partition.Restore, exporters []exporter,
+) error {
+	missing := restore.ListMissingRanges()[0]
+	err := local.fetchChunk(ctx, restore, missing, exporters)
+	if err == nil {
+		return nil
+	}
+	sources := local.listSourceExporters(ctx, s.findPartition(local.GetID()))
+	if sourceErr := local.fetchChunk(ctx, restore, missing, sources); sourceErr != nil {
+		return fmt.Errorf("no replica has the records from key %q on: %w; the source of the last move: %w",
+			missing.Start, err, sourceErr)
+	}
+	local.getLogger().Warn("no replica has a key range intact; it was fetched from the source of the last move")
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,8 @@ type Scrubber struct {
 	periodicLimit, readBackLimit *rate.Limiter
 	// A pass and the restore of the damage that it finds alternate, and each wakes the other.
 	wakeScrub, wakeRestores chan struct{}
+	// retryTimes postpones each store whose pass has failed, so that it delays no other. Only RunScrub uses it.
+	retryTimes map[uint64]time.Time
 
 	checkedBytes, restoredRangeCount atomic.Uint64
 	// readBackPendingBytes and oldestCheckUnixMs are updated each time that the next store is selected.
@@ -73,6 +76,7 @@ func New(copies *move.Replica, moveConfig move.Config, interval time.Duration) *
 		periodicLimit: rate.NewLimiter(periodicScrubBytesPerSecond, periodicScrubBytesPerSecond/16),
 		readBackLimit: rate.NewLimiter(readBackBytesPerSecond, periodicScrubBytesPerSecond/16),
 		wakeScrub:     make(chan struct{}, 1), wakeRestores: make(chan struct{}, 1),
+		retryTimes: map[uint64]time.Time{},
 	}
 }
 
@@ -133,7 +137,7 @@ func (s *Scrubber) RunScrub(ctx context.Context) error {
 			notify.Wake(s.wakeRestores)
 		} else if err != nil && ctx.Err() == nil && !errors.Is(err, partition.ErrClosed) {
 			job.local.getLogger().Error("the scrub failed, and will be retried", "error", err)
-			_ = notify.Sleep(ctx, scrubErrorBackoff)
+			s.retryTimes[job.local.GetID()] = time.Now().Add(scrubErrorBackoff)
 		}
 	}
 	return nil
@@ -143,6 +147,7 @@ func (s *Scrubber) RunScrub(ctx context.Context) error {
 func (s *Scrubber) selectJob() (selected *scrubJob) {
 	var pendingBytes uint64
 	var oldestCheckUnixMs int64
+	maps.DeleteFunc(s.retryTimes, func(_ uint64, retryAt time.Time) bool { return time.Now().After(retryAt) })
 	for _, local := range s.listCopies() {
 		store, record := partition.GetUsable(local.StoreReplica), s.findPartition(local.GetID())
 		if store == nil || record.GetState() == catalog.Incoming {
@@ -164,7 +169,8 @@ func (s *Scrubber) selectJob() (selected *scrubJob) {
 		}
 		isDue := job.isReadBack || progress.Running.StartIndex != 0 || time.Since(job.checkedAt) >= interval
 		// A pass continues past a damaged table only once that is replaced.
-		canRun := local.HasApplied(job.minIndex) && store.GetDamagedTableCount() == 0
+		canRun := local.HasApplied(job.minIndex) && store.GetDamagedTableCount() == 0 &&
+			s.retryTimes[local.GetID()].IsZero()
 		if isDue && canRun && (selected == nil || job.isMoreUrgent(selected)) {
 			selected = job
 		}

@@ -122,7 +122,7 @@ func (s *Store) ListDamage() (Damage, error) {
 		}
 		runBytes += table.Size
 		damage.Ranges = keyrange.Add(damage.Ranges,
-			&clusterpb.KeyRange{Start: runStart, End: getNextKey(decodeDataKey(table.Largest.UserKey))})
+			&clusterpb.KeyRange{Start: runStart, End: decodeDataKey(getTableUpperBound(table))})
 	}
 	s.damagedTables.mutex.Lock()
 	defer s.damagedTables.mutex.Unlock()

@@ -65,6 +65,15 @@ func (s *Store) classifyError(err error) error {
 	return err
 }
 
+// attributeIngestError keeps an unreadable input of an ingest from counting as damage to the store. The error of a
+// table that the store already has matches ErrRangeDamaged.
+func attributeIngestError(err error) error {
+	if !errors.Is(err, ErrRangeDamaged) && isDamagedFile(err) {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
 func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 	return &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.markFileDamaged(info.Path, info.Details) },

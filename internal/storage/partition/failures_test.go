@@ -283,10 +283,10 @@ func TestOnlyUnreadableTableIsDamage(t *testing.T) {
 		}
 		isFailing.Store(false)
 		waitUntil(t, "the flush succeeds", func() bool { return store.Flush() == nil })
-		if !errors.Is(err, test.err.Err) || errors.Is(err, ErrDamaged) != test.isDamaged ||
-			store.IsDamaged() != test.isDamaged {
-			t.Errorf("after %q the error is %v and IsDamaged is %t; expected %t",
-				test.err, err, store.IsDamaged(), test.isDamaged)
+		if !errors.Is(err, test.err.Err) || errors.Is(err, ErrRangeDamaged) != test.isDamaged ||
+			(store.GetDamagedTableCount() > 0) != test.isDamaged || store.IsDamaged() {
+			t.Errorf("after %q the error is %v, %d tables are damaged and IsDamaged is %t; expected damage: %t",
+				test.err, err, store.GetDamagedTableCount(), store.IsDamaged(), test.isDamaged)
 		}
 	}
 }

@@ -62,7 +62,9 @@ func (e *Engine) newBaseOptions() *pebble.Options {
 	}
 	// An ingest that is queued as a flushable is durable only through the write-ahead log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.Experimental.IngestSplit = func() bool { return true }
+	// Both would cut tables, which loses records after a failed read. See excise.go.
+	options.Experimental.IngestSplit = func() bool { return false }
+	options.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }
 	options.Experimental.EnableValueBlocks = func() bool { return false }
 	options.Experimental.L0CompactionConcurrency = backlogStepSublevels
 	options.Experimental.CompactionDebtConcurrency = backlogStepDebtBytes

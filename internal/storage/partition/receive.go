@@ -206,7 +206,7 @@ func (s *Store) ingestChunks(
 		return false, err
 	}
 	err = s.publishState(state, func() error {
-		return s.database.Ingest(context.Background(), append(inputs, statePath))
+		return attributeIngestError(s.database.Ingest(context.Background(), append(inputs, statePath)))
 	})
 	if err != nil {
 		return false, fmt.Errorf("ingest %d chunks into store %s: %w", len(inputs), s.directory, err)

@@ -52,7 +52,7 @@ type restorePart struct {
 
 // NewRestore returns a restore of keyRange, which must come from ListDamage. The caller must call Close.
 func (s *Store) NewRestore(keyRange *clusterpb.KeyRange) *Restore {
-	return &Restore{store: s, keyRange: keyRange}
+	return &Restore{store: s, keyRange: &clusterpb.KeyRange{Start: keyRange.Start, End: s.findExciseEnd(keyRange.End)}}
 }
 
 // Close removes the restore's temporary files.
@@ -74,14 +74,10 @@ func (r *Restore) createFile() (path string, file vfs.File, err error) {
 	return path, file, err
 }
 
-// EstimateBytes returns the size of the tables that overlap the range.
-func (r *Restore) EstimateBytes() (sizeBytes uint64, err error) {
-	bounds := newDataBounds(r.keyRange.Start, r.keyRange.End)
-	tables, err := r.store.listTables(pebble.WithKeyRangeFilter(bounds.LowerBound, bounds.UpperBound))
-	for _, table := range tables {
-		sizeBytes += table.Size
-	}
-	return sizeBytes, err
+// TruncateRange ends the range after the last added chunk, of which there must be one. The key at which that chunk
+// ends can remain in the range, and is then still missing.
+func (r *Restore) TruncateRange() {
+	r.keyRange.End = r.store.findExciseEnd(r.parts[len(r.parts)-1].keyRange.End)
 }
 
 // ListMissingRanges returns the parts of the range that the store covers and no added chunk holds.
@@ -143,22 +139,24 @@ func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, 
 	return nil
 }
 
-// NeedsRepair reports whether Apply would now put the store under repair: a chunk is newer than the store, or a part
-// of the range is missing.
-func (r *Restore) NeedsRepair() bool {
-	return r.GetMaxIndex() > r.store.GetState().AppliedIndex || len(r.ListMissingRanges()) > 0
-}
+// NeedsRepair reports whether Apply would now put the store under repair, because a chunk is newer than the store.
+func (r *Restore) NeedsRepair() bool { return r.GetMaxIndex() > r.store.GetState().AppliedIndex }
 
-// Apply replaces the range in one atomic and durable step. Only the store's mutator may call it.
+// Apply replaces the range in one atomic and durable step. It refuses while a part of the range is missing, so no
+// record is removed without its replacement. Only the store's mutator may call it.
 //
 // A chunk that is older than the store is first updated with the store's own values of the keys written since. The
-// store then has the same records as before the damage, and its state does not change. If NeedsRepair, the store
-// matches no log index afterwards. FinishReplay ends that, or a repair that fetches the missing ranges and the changes.
+// store then has the same records as before the damage, at the same index. If NeedsRepair, the store
+// matches no log index afterwards. FinishReplay ends that, or a repair that fetches the changes.
+// Either way it requests a rescan, which compares the records with the digest.
 func (r *Restore) Apply() error {
 	s := r.store
 	return s.runMutation(func(state *clusterpb.StoreState) error {
 		if state.Repair != nil {
 			return fmt.Errorf("restore a key range: %w", storemachine.ErrUnderRepair)
+		}
+		if missing := r.ListMissingRanges(); len(missing) > 0 {
+			return fmt.Errorf("the restore lacks the records from key %q on", missing[0].Start)
 		}
 		if err := r.collectChangedKeys(); err != nil {
 			return err
@@ -179,8 +177,9 @@ func (r *Restore) Apply() error {
 				ChangesThrough: state.AppliedIndex,
 				MaxExportIndex: max(state.AppliedIndex, r.GetMaxIndex()),
 			}
-			state.Coverage, state.IsSummaryUnknown = keyrange.Subtract(state.Coverage, r.ListMissingRanges()...), true
+			state.IsSummaryUnknown = true
 		}
+		state.PendingRescanCount++
 		bounds := newDataBounds(r.keyRange.Start, r.keyRange.End)
 		return s.replaceSpan(pebble.KeyRange{Start: bounds.LowerBound, End: bounds.UpperBound}, inputs, state)
 	})
@@ -273,7 +272,7 @@ func (e *Engine) scanTableFile(path string, visit func(key, value []byte, isDele
 }
 
 // replaceSpan removes every stored key of span, and ingests the tables at inputs together with state. It does not read
-// a table that lies within span.
+// a table that overlaps span.
 func (s *Store) replaceSpan(span pebble.KeyRange, inputs []string, state *clusterpb.StoreState) error {
 	statePath := s.getIngestPath(0)
 	if err := errors.Join(s.writeStateTable(statePath, state), s.flushDatabase()); err != nil {
@@ -283,8 +282,7 @@ func (s *Store) replaceSpan(span pebble.KeyRange, inputs []string, state *cluste
 	defer s.replacementMutex.Unlock()
 	s.replacementCount.Add(1)
 	err := s.publishState(state, func() error {
-		_, err := s.database.IngestAndExcise(context.Background(), append(inputs, statePath), nil, nil, span)
-		return err
+		return attributeIngestError(ingestAndExcise(s.database, append(inputs, statePath), span))
 	})
 	if err == nil {
 		s.markCurrentStateDurable()

@@ -117,7 +117,8 @@ func TestRestoreFromOlderCopyKeepsLaterWrites(t *testing.T) {
 					requireNoError(t, store.Flush())
 				}
 			}
-			state := store.GetState()
+			state := storemachine.CopyState(store.GetState())
+			state.PendingRescanCount++
 			requireNoError(t, restore.Apply())
 			requireEqualMessages(t, store.GetState(), state)
 			store.requireIntact(store.model)
@@ -142,31 +143,24 @@ func TestReplicasWithAdjacentDamagedBlocksRestoreEachOther(t *testing.T) {
 }
 
 func TestStoreStoppedByDamageIsRepairedFromNewerCopy(t *testing.T) {
-	for name, isFetched := range map[string]bool{"range fetched first": true, "range left to the repair": false} {
-		t.Run(name, func(t *testing.T) {
-			replicas := newReplicas(t, 2)
-			store, newer := replicas[0], replicas[1]
-			keyRange := store.damageRecord(damagedKeyIndex)
-			newer.write(newPut(formatKey(damagedKeyIndex), []byte("changed")), newDelete(formatKey(0)))
-			_, err := store.ApplyWrites([]IndexedWrite{{Index: store.getIndex() + 1, Write: &clusterpb.Write{
-				Mutations: []*bulkmoverpb.Mutation{newDelete(formatKey(damagedKeyIndex))},
-			}}})
-			requireError(t, err, ErrRangeDamaged)
-			restore := store.NewRestore(keyRange)
-			if isFetched {
-				restore = store.fetchRange(keyRange, newer)
-			}
-			requireNoError(t, restore.Apply())
-			newer.write(newDelete(formatKey(damagedKeyIndex + 1)))
-			restarted := store.cloneAfterPowerLoss()
-			if restarted.GetState().Repair == nil {
-				t.Fatalf("the state is %v; expected a repair", restarted.GetState())
-			}
-			restarted.catchUp(newer)
-			requireNoError(t, restarted.FinishRepair(newer.GetState()))
-			restarted.requireIntact(newer.model)
-		})
+	replicas := newReplicas(t, 2)
+	store, newer := replicas[0], replicas[1]
+	keyRange := store.damageRecord(damagedKeyIndex)
+	newer.write(newPut(formatKey(damagedKeyIndex), []byte("changed")), newDelete(formatKey(0)))
+	_, err := store.ApplyWrites([]IndexedWrite{{Index: store.getIndex() + 1, Write: &clusterpb.Write{
+		Mutations: []*bulkmoverpb.Mutation{newDelete(formatKey(damagedKeyIndex))},
+	}}})
+	requireError(t, err, ErrRangeDamaged)
+	restore := store.fetchRange(keyRange, newer)
+	requireNoError(t, restore.Apply())
+	newer.write(newDelete(formatKey(damagedKeyIndex + 1)))
+	restarted := store.cloneAfterPowerLoss()
+	if restarted.GetState().Repair == nil {
+		t.Fatalf("the state is %v; expected a repair", restarted.GetState())
 	}
+	restarted.catchUp(newer)
+	requireNoError(t, restarted.FinishRepair(newer.GetState()))
+	restarted.requireIntact(newer.model)
 }
 
 // Each chunk comes from a later index, and the writes in between include conditions on keys in and outside the range.

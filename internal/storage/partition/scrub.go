@@ -148,7 +148,7 @@ func (s *Store) listUnreadTables(progress *ScrubProgress) error {
 		return cmp.Or(bytes.Compare(a.Largest.UserKey, b.Largest.UserKey), cmp.Compare(a.FileNum, b.FileNum))
 	})
 	s.scrub.tables, progress.RemainingBytes = []pebble.SSTableInfo{}, 0
-	// An ingest can split a file into several tables. Reading the first of them reads the whole file.
+	// A restore can split a file into several tables. Reading the first of them reads the whole file.
 	isListed := map[uint64]bool{}
 	for _, table := range tables {
 		if bytes.Compare(table.Largest.UserKey, progress.Cursor) >= 0 &&

@@ -9,9 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
-	"os"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -67,14 +65,18 @@ func (r *directReader) fillWindow(offset int64) error {
 	// A read that reaches the end of the file returns an error together with the last bytes.
 	byteCount, err := r.file.ReadAt(r.window[:scrubReadBytes], offset)
 	r.window, r.windowOffset = r.window[:byteCount], offset
-	switch {
-	case byteCount >= expectedBytes:
+	if byteCount >= expectedBytes {
 		return nil
-	case errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO):
-		return err
-	default:
+	}
+	return markResourceError(err)
+}
+
+// markResourceError makes a resource error match errCheckInterrupted.
+func markResourceError(err error) error {
+	if isResourceError(err) {
 		return fmt.Errorf("%w: %w", errCheckInterrupted, err)
 	}
+	return err
 }
 
 // checkTableFile reads a table from the disk and verifies the checksum of each block. It decompresses no data block,
@@ -82,15 +84,13 @@ func (r *directReader) fillWindow(offset int64) error {
 // errCheckInterrupted means that the file is damaged or missing.
 func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte, pacer pacing.Pacer) error {
 	file, err := e.fs.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return err
-	} else if err != nil {
-		return fmt.Errorf("%w: %w", errCheckInterrupted, err)
+	if err != nil {
+		return markResourceError(err)
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return fmt.Errorf("%w: %w", errCheckInterrupted, err)
+		return markResourceError(err)
 	}
 	_ = filesystem.SetDirectIO(file, true) // It fails on a file system in memory, which has no disk to read.
 	input := tableInput{
@@ -108,9 +108,8 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 		if err := input.ReadAt(ctx, content, int64(handle.Offset)); err != nil {
 			return err
 		}
-		if !hasValidChecksum(content) {
-			return fmt.Errorf("the block of %d bytes at offset %d does not match its checksum",
-				handle.Length, handle.Offset)
+		if err := checkBlock(content, int64(handle.Offset)); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -121,6 +120,9 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 func hasValidChecksum(content []byte) bool {
 	const maskRotation, maskDelta = 17, 0xa282ead8
 	checksumOffset := len(content) - crc32.Size
+	if checksumOffset < 0 {
+		return false
+	}
 	checksum := crc32.Checksum(content[:checksumOffset], crc32.MakeTable(crc32.Castagnoli))
 	return bits.RotateLeft32(checksum, maskRotation)+maskDelta == binary.LittleEndian.Uint32(content[checksumOffset:])
 }

@@ -85,8 +85,8 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 
 // classifyOpenError is classifyError for a store that cannot be opened, in which no range can be restored.
 func (s *Store) classifyOpenError(err error) error {
-	if isDamagedFile(err) {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	if isDamagedFile(err) || errors.Is(err, ErrRangeDamaged) {
+		err = fmt.Errorf("%w: %s", ErrDamaged, err.Error())
 	}
 	return s.classifyError(err)
 }
@@ -99,7 +99,7 @@ func (s *Store) openDatabase() error {
 		return err
 	}
 	scheduler := s.engine.compactions.newScheduler(&s.deferral, &s.sweep)
-	tables := &pooledFS{FS: s.engine.fs, pool: s.engine.descriptors}
+	tables := checkedFS{FS: &pooledFS{FS: s.engine.fs, pool: s.engine.descriptors}, store: s}
 	fileSystem := &retryFS{FS: outputFS{FS: tables, scheduler: scheduler}}
 	options := s.engine.baseOptions.Clone()
 	options.FS = fileSystem

@@ -1,0 +1,89 @@
+package partition
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var errChecksumMismatch = errors.New("the content does not match its checksum")
+
+// isResourceError reports whether a file operation failed for lack of a resource, which says nothing about the file.
+// Every other failure to read a table is damage: the error numbers of failing disks and file systems have no fixed list.
+func isResourceError(err error) bool {
+	number, _ := errors.AsType[syscall.Errno](err)
+	switch number {
+	case syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, syscall.EAGAIN, syscall.EINTR:
+		return true
+	}
+	return false
+}
+
+// checkedFS records damage at the read that meets it, before Pebble sees the error. Pebble drops some errors, and
+// returns others without the name of their file.
+type checkedFS struct {
+	vfs.FS
+	store *Store
+}
+
+func (fs checkedFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	if !strings.HasSuffix(path, tableSuffix) {
+		return file, err
+	}
+	table := &checkedTable{File: file, store: fs.store, path: path}
+	if err != nil {
+		return nil, table.recordFailure(err)
+	}
+	return table, nil
+}
+
+// checkedTable is a table file that Pebble reads.
+type checkedTable struct {
+	vfs.File
+	store *Store
+	path  string
+}
+
+// recordFailure makes err match ErrRangeDamaged, unless it is nil or a resource error.
+func (t *checkedTable) recordFailure(err error) error {
+	if err == nil || isResourceError(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %s: %w", t.store.markFileDamaged(t.path, err), t.path, err)
+}
+
+// ReadAt verifies what it reads, which is always one block or the footer. After a mismatch of its own, Pebble computes
+// up to 327,680 checksums of the block to name the flipped bit. For a value of 16 MiB that takes minutes.
+func (t *checkedTable) ReadAt(output []byte, offset int64) (int, error) {
+	byteCount, err := t.File.ReadAt(output, offset)
+	if err == nil && !isTableFooter(output) {
+		err = checkBlock(output, offset)
+	}
+	return byteCount, t.recordFailure(err)
+}
+
+func (t *checkedTable) Stat() (vfs.FileInfo, error) {
+	info, err := t.File.Stat()
+	return info, t.recordFailure(err)
+}
+
+// isTableFooter reports whether content ends with the magic number of a table. Pebble verifies the rest of a footer.
+func isTableFooter(content []byte) bool {
+	magic, _ := pebbleFormat.MaxTableFormat().AsTuple()
+	return bytes.HasSuffix(content, []byte(magic))
+}
+
+// checkBlock verifies the checksum of content, which is the block at offset with its trailer.
+func checkBlock(content []byte, offset int64) error {
+	if hasValidChecksum(content) {
+		return nil
+	}
+	return fmt.Errorf("block of %d bytes at offset %d: %w", len(content), offset, errChecksumMismatch)
+}
