@@ -4,6 +4,11 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
@@ -12,9 +17,55 @@ const movePollInterval = 100 * time.Millisecond
 
 // Admin returns the administration API, routed to the control group's leader. Calls are repeated
 // after an unknown outcome, except CreatePartition and DropPartition. A request whose request_id
-// is empty gets a random one, which makes that safe.
+// is empty gets a random one, which makes that safe. One whose sequence_number is 0 gets a new one, so that a delayed
+// attempt cannot undo a later call.
 func (c *Client) Admin() bulkmoverpb.AdminClient {
 	return bulkmoverpb.NewAdminClient(c)
+}
+
+type sequencedRequest interface {
+	proto.Message
+	GetSequenceNumber() uint64
+}
+
+func needsSequenceNumber(request sequencedRequest) bool {
+	switch request := request.(type) {
+	case *bulkmoverpb.StartMoveRequest:
+		if request.GetDryRun() {
+			return false
+		}
+	case *bulkmoverpb.AcceptRestoreRequest:
+		if request.GetGroup() == 0 {
+			return false // The control group has no leader that could issue one.
+		}
+	}
+	return request.GetSequenceNumber() == 0
+}
+
+// runInSequence runs a copy of template, a call that has not started, with request and a new sequence number. It
+// starts again if a concurrent call has superseded that number before the request could apply.
+func runInSequence(ctx context.Context, template call, request sequencedRequest) error {
+	for {
+		issued, fetch := &bulkmoverpb.GetSequenceNumberResponse{}, template
+		fetch.method, fetch.kind = bulkmoverpb.Admin_GetSequenceNumber_FullMethodName, kindRead
+		fetch.request, fetch.response = &bulkmoverpb.Empty{}, issued
+		// The nodes of earlier releases have no sequence numbers.
+		if err := fetch.run(ctx); err != nil && status.Code(err) != codes.Unimplemented {
+			return err
+		}
+		numbered, routed := request.ProtoReflect().New(), template
+		proto.Merge(numbered.Interface(), request)
+		numbered.Set(numbered.Descriptor().Fields().ByName("sequence_number"),
+			protoreflect.ValueOfUint64(issued.SequenceNumber))
+		routed.request = numbered.Interface()
+		err := routed.run(ctx)
+		if !bulkmoverpb.GetRefusal(err).GetSuperseded() {
+			return err
+		}
+		if routed.mayHaveApplied {
+			return newUnknownOutcomeError(err, nil)
+		}
+	}
 }
 
 // WaitForMove polls the move until it has ended, and returns it. An aborted move is not an error:

@@ -31,24 +31,25 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Directory_Lookup_FullMethodName:          kindRead,
 	bulkmoverpb.Directory_GetControlRoute_FullMethodName: kindRead,
 
-	bulkmoverpb.Admin_GetStatus_FullMethodName:        kindRead,
-	bulkmoverpb.Admin_GetPartition_FullMethodName:     kindRead,
-	bulkmoverpb.Admin_ListPartitions_FullMethodName:   kindRead,
-	bulkmoverpb.Admin_VerifyPartition_FullMethodName:  kindRead,
-	bulkmoverpb.Admin_GetMove_FullMethodName:          kindRead,
-	bulkmoverpb.Admin_ListMoves_FullMethodName:        kindRead,
-	bulkmoverpb.Admin_CreatePartition_FullMethodName:  kindWrite,
-	bulkmoverpb.Admin_DropPartition_FullMethodName:    kindWrite,
-	bulkmoverpb.Admin_StartMove_FullMethodName:        kindIdempotentWrite,
-	bulkmoverpb.Admin_UpdateMove_FullMethodName:       kindIdempotentWrite,
-	bulkmoverpb.Admin_CancelMove_FullMethodName:       kindIdempotentWrite,
-	bulkmoverpb.Admin_AddGroup_FullMethodName:         kindIdempotentWrite,
-	bulkmoverpb.Admin_SetGroupDraining_FullMethodName: kindIdempotentWrite,
-	bulkmoverpb.Admin_RemoveGroup_FullMethodName:      kindIdempotentWrite,
-	bulkmoverpb.Admin_AcceptRestore_FullMethodName:    kindWrite,
-	bulkmoverpb.Admin_ReplaceNode_FullMethodName:      kindIdempotentWrite,
-	bulkmoverpb.Admin_RemoveNode_FullMethodName:       kindIdempotentWrite,
-	bulkmoverpb.Admin_TransferLeader_FullMethodName:   kindIdempotentWrite,
+	bulkmoverpb.Admin_GetStatus_FullMethodName:         kindRead,
+	bulkmoverpb.Admin_GetSequenceNumber_FullMethodName: kindRead,
+	bulkmoverpb.Admin_GetPartition_FullMethodName:      kindRead,
+	bulkmoverpb.Admin_ListPartitions_FullMethodName:    kindRead,
+	bulkmoverpb.Admin_VerifyPartition_FullMethodName:   kindRead,
+	bulkmoverpb.Admin_GetMove_FullMethodName:           kindRead,
+	bulkmoverpb.Admin_ListMoves_FullMethodName:         kindRead,
+	bulkmoverpb.Admin_CreatePartition_FullMethodName:   kindWrite,
+	bulkmoverpb.Admin_DropPartition_FullMethodName:     kindWrite,
+	bulkmoverpb.Admin_StartMove_FullMethodName:         kindIdempotentWrite,
+	bulkmoverpb.Admin_UpdateMove_FullMethodName:        kindIdempotentWrite,
+	bulkmoverpb.Admin_CancelMove_FullMethodName:        kindIdempotentWrite,
+	bulkmoverpb.Admin_AddGroup_FullMethodName:          kindIdempotentWrite,
+	bulkmoverpb.Admin_SetGroupDraining_FullMethodName:  kindIdempotentWrite,
+	bulkmoverpb.Admin_RemoveGroup_FullMethodName:       kindIdempotentWrite,
+	bulkmoverpb.Admin_AcceptRestore_FullMethodName:     kindWrite,
+	bulkmoverpb.Admin_ReplaceNode_FullMethodName:       kindIdempotentWrite,
+	bulkmoverpb.Admin_RemoveNode_FullMethodName:        kindIdempotentWrite,
+	bulkmoverpb.Admin_TransferLeader_FullMethodName:    kindIdempotentWrite,
 }
 
 // Invoke routes a call of the KV, Directory or Admin service to the node that serves it. The gRPC
@@ -74,6 +75,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	}
 	routed := c.newCall(method, kind, partition, request, response)
 	routed.options = options
+	if ordered, ok := request.(sequencedRequest); ok && kind != kindRead && needsSequenceNumber(ordered) {
+		return runInSequence(ctx, routed, ordered)
+	}
 	return routed.run(ctx)
 }
 

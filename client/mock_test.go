@@ -104,6 +104,9 @@ func (n *mockNode) callHandler(ctx context.Context, method string, request any) 
 	if method == "GetWritePosition" {
 		return &bulkmoverpb.GetWritePositionResponse{WritePosition: n.writePosition.Load()}, n.writePositionError
 	}
+	if method == "GetSequenceNumber" {
+		return &bulkmoverpb.GetSequenceNumberResponse{SequenceNumber: uint64(n.getCounter(method).Load())}, nil
+	}
 	response, err := (*n.handler.Load())(ctx, request)
 	if response == nil {
 		response = &bulkmoverpb.Empty{}

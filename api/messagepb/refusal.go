@@ -47,6 +47,14 @@ func NewStaleFenceRefusal(partition string, currentFence []byte) error {
 	}
 }
 
+// NewSupersededRefusal returns the refusal of an admin request whose sequenceNumber is too old.
+func NewSupersededRefusal(sequenceNumber uint64) error {
+	return &RefusalError{
+		Refusal: &Refusal{Reason: Refusal_REASON_INVALID, Superseded: true},
+		Message: fmt.Sprintf("the request with sequence_number %d was superseded by a later one", sequenceNumber),
+	}
+}
+
 // GetRefusal returns the Refusal of the *RefusalError in err's chain, or nil if there is none.
 func GetRefusal(err error) *Refusal {
 	if refused, isRefused := errors.AsType[*RefusalError](err); isRefused {

@@ -39,7 +39,27 @@ func HasMajority(members []*clusterpb.Member, isCounted func(*clusterpb.Member) 
 	return count > voterCount/2
 }
 
+// applyInSequence calls apply, unless a later request of the operator has superseded the one with sequenceNumber.
+func (c *Catalog) applyInSequence(sequenceNumber uint64, apply func() error) error {
+	if sequenceNumber != 0 && sequenceNumber < c.state.MembershipSequenceNumber {
+		return messagepb.NewSupersededRefusal(sequenceNumber)
+	}
+	if err := apply(); err != nil {
+		return err
+	}
+	c.state.MembershipSequenceNumber = max(c.state.MembershipSequenceNumber, sequenceNumber)
+	return nil
+}
+
 func (c *Catalog) expectMember(command *clusterpb.ExpectMember) error {
+	return c.applyInSequence(command.GetSequenceNumber(), func() error { return c.addMember(command) })
+}
+
+func (c *Catalog) changeMember(command *clusterpb.ChangeMember) error {
+	return c.applyInSequence(command.GetSequenceNumber(), func() error { return c.editMember(command) })
+}
+
+func (c *Catalog) addMember(command *clusterpb.ExpectMember) error {
 	node, replacedID := command.GetNode(), command.GetReplacesNodeId()
 	if node.GetId() == 0 || node.GetAddress() == "" {
 		return messagepb.NewInvalid("a new node needs an ID above 0 and an address")
@@ -62,7 +82,7 @@ func (c *Catalog) expectMember(command *clusterpb.ExpectMember) error {
 	return nil
 }
 
-func (c *Catalog) changeMember(command *clusterpb.ChangeMember) error {
+func (c *Catalog) editMember(command *clusterpb.ChangeMember) error {
 	member := FindMember(c.state.Members, command.GetNodeId())
 	if member == nil {
 		return messagepb.NewRefusal(messagepb.Refusal_REASON_NOT_FOUND, nil, "node %d is not a member", command.GetNodeId())

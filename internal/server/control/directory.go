@@ -75,19 +75,22 @@ func (s *session) findEntry(name string) (*clusterpb.DirectoryEntry, error) {
 func (s *Service) CreatePartition(
 	ctx context.Context, request *bulkmoverpb.CreatePartitionRequest,
 ) (*bulkmoverpb.Partition, error) {
-	current, err := s.beginAction(ctx, "CreatePartition", request)
-	if err != nil {
-		return nil, err
-	}
 	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
 		return nil, err
 	}
+	return runOrderedAction(ctx, s, "CreatePartition", formatEntryKey(request.Name), request,
+		(*orderedAction).createPartition)
+}
+
+func (a *orderedAction) createPartition(
+	ctx context.Context, request *bulkmoverpb.CreatePartitionRequest,
+) (*bulkmoverpb.Partition, error) {
 	var intent *partitionIntent
-	err = current.runTransaction(func(changes *changeSet) error {
-		if err := current.checkDataGroup(request.Group); err != nil {
+	err := a.commitChanges(func(changes *changeSet) (err error) {
+		if err := a.checkDataGroup(request.Group); err != nil {
 			return err
 		}
-		switch entry := current.entries[request.Name]; {
+		switch entry := a.entries[request.Name]; {
 		case entry == nil:
 		case entry.State == clusterpb.DirectoryEntry_STATE_DROPPING:
 			return bulkmoverpb.NewInvalid("partition %q still exists: group %d has not confirmed its drop",
@@ -96,13 +99,13 @@ func (s *Service) CreatePartition(
 			return bulkmoverpb.NewInvalid("partition %q already exists in group %d", entry.Name, entry.Group)
 		}
 		entry := changes.editEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: request.Group, Epoch: 1})
-		intent, err = current.beginIntent(changes, entry, clusterpb.DirectoryEntry_STATE_CREATING)
+		intent, err = a.beginIntent(changes, entry, clusterpb.DirectoryEntry_STATE_CREATING)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := current.waitForIntent(ctx, intent, "creation", request.Name); err != nil {
+	if err := a.waitForIntent(ctx, intent, "creation", request.Name); err != nil {
 		return nil, err
 	}
 	emptyDigest := (&clusterpb.Summary{}).FormatDigest()
@@ -114,37 +117,40 @@ func (s *Service) CreatePartition(
 func (s *Service) DropPartition(
 	ctx context.Context, request *bulkmoverpb.PartitionRequest,
 ) (*bulkmoverpb.Empty, error) {
-	current, err := s.beginAction(ctx, "DropPartition", request)
-	if err != nil {
-		return nil, err
-	}
 	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
 		return nil, err
 	}
+	return runOrderedAction(ctx, s, "DropPartition", formatEntryKey(request.Name), request,
+		(*orderedAction).dropPartition)
+}
+
+func (a *orderedAction) dropPartition(
+	ctx context.Context, request *bulkmoverpb.PartitionRequest,
+) (*bulkmoverpb.Empty, error) {
 	var intent *partitionIntent
-	err = current.runTransaction(func(changes *changeSet) error {
-		entry := current.entries[request.Name]
+	err := a.commitChanges(func(changes *changeSet) (err error) {
+		entry := a.entries[request.Name]
 		if entry == nil {
 			return newNotFound("partition %q does not exist", request.Name)
 		}
-		if id, isMoving := current.openMoveIDByPartition[entry.Name]; isMoving {
+		if id, isMoving := a.openMoveIDByPartition[entry.Name]; isMoving {
 			return bulkmoverpb.NewInvalid(
 				"partition %q cannot be dropped during move %d; cancel the move or wait for it", entry.Name, id)
 		}
-		if err := current.checkNoPendingAbort(entry); err != nil {
+		if err := a.checkNoPendingAbort(entry); err != nil {
 			return err
 		}
 		if entry.State == clusterpb.DirectoryEntry_STATE_DROPPING {
-			intent = current.intents[entry.OperationId]
+			intent = a.intents[entry.OperationId]
 			return nil
 		}
-		intent, err = current.beginIntent(changes, changes.editEntry(entry), clusterpb.DirectoryEntry_STATE_DROPPING)
+		intent, err = a.beginIntent(changes, changes.editEntry(entry), clusterpb.DirectoryEntry_STATE_DROPPING)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := current.waitForIntent(ctx, intent, "drop", request.Name); err != nil {
+	if err := a.waitForIntent(ctx, intent, "drop", request.Name); err != nil {
 		return nil, err
 	}
 	return &bulkmoverpb.Empty{}, nil
@@ -197,35 +203,25 @@ func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, inten
 	}
 }
 
-// runIntent proposes the entry's creation or drop until owner applies or rejects it, and persists the
-// result. owner orders the commands by ID, so a repeated or delayed one has no effect.
+// runIntent proposes the entry's creation or drop until its outcome is final, and persists that. owner orders the
+// commands by ID, so a repeated or delayed one has no effect.
 func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, intent *partitionIntent) {
-	isCreation := entry.State == clusterpb.DirectoryEntry_STATE_CREATING
-	command := &clusterpb.Command{Kind: &clusterpb.Command_DropPartition{
-		DropPartition: &clusterpb.DropPartition{Partition: entry.Name, Id: entry.OperationId},
-	}}
+	isCreation, propose := entry.State == clusterpb.DirectoryEntry_STATE_CREATING, s.proposeDrop
 	if isCreation {
-		command.Kind = &clusterpb.Command_CreatePartition{
-			CreatePartition: &clusterpb.CreatePartition{Partition: entry.Name, Id: entry.OperationId},
-		}
+		propose = s.proposeCreation
 	}
-	rejection := owner.proposeCommand(s.ctx, command)
-	for rejection != nil && !isRejected(rejection) {
-		if notify.Sleep(s.ctx, retryInterval) != nil {
-			return
-		}
-		rejection = owner.proposeCommand(s.ctx, command)
+	rejection := propose(entry, owner)
+	if s.ctx.Err() != nil {
+		return
 	}
 	if rejection != nil {
-		s.Logger.Warn("a group rejected a partition command", "owner_group", owner.id,
-			"command", command, "error", rejection)
 		intent.err = convertReadError(owner.id, rejection)
 	}
 	err := s.runTransaction(func(changes *changeSet) error {
 		switch {
 		case s.entries[entry.Name].GetOperationId() != entry.OperationId:
 			// A drop superseded the creation.
-		case isCreation == (rejection == nil): // A creation has succeeded, or a drop was rejected.
+		case isCreation && rejection == nil:
 			changes.editEntry(entry).State = clusterpb.DirectoryEntry_STATE_ACTIVE
 		default:
 			changes.entries[entry.Name] = nil
@@ -235,6 +231,58 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 	})
 	if err == nil {
 		close(intent.finished)
+	}
+}
+
+// proposeCreation returns a rejection only once owner can never apply the creation. The first rejection does not show
+// that: its cause can pass while another attempt is still in flight.
+func (s *session) proposeCreation(entry *clusterpb.DirectoryEntry, owner *group) error {
+	creation := &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
+		CreatePartition: &clusterpb.CreatePartition{Partition: entry.Name, Id: entry.OperationId},
+	}}
+	rejection := s.proposeUntilAnswered(owner, creation)
+	if rejection == nil {
+		return nil
+	}
+	// DiscardIncoming is never rejected. It fences the ID, after which the creation succeeds only as a repetition.
+	fence := &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{
+		DiscardIncoming: &clusterpb.DiscardIncoming{Partition: entry.Name, MoveId: entry.OperationId},
+	}}
+	if s.proposeUntilAnswered(owner, fence) == nil && s.proposeUntilAnswered(owner, creation) == nil {
+		return nil
+	}
+	return rejection
+}
+
+// proposeDrop returns once owner has applied the drop. It repeats a rejected one, which could still apply later.
+func (s *session) proposeDrop(entry *clusterpb.DirectoryEntry, owner *group) error {
+	drop := &clusterpb.Command{Kind: &clusterpb.Command_DropPartition{
+		DropPartition: &clusterpb.DropPartition{Partition: entry.Name, Id: entry.OperationId},
+	}}
+	for {
+		if err := s.proposeUntilAnswered(owner, drop); !isRejected(err) {
+			return err
+		}
+		if err := notify.Sleep(s.ctx, groupPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// proposeUntilAnswered returns once owner has applied or rejected command, or the session has ended.
+func (s *session) proposeUntilAnswered(owner *group, command *clusterpb.Command) error {
+	for {
+		switch err := owner.proposeCommand(s.ctx, command); {
+		case err == nil:
+			return nil
+		case isRejected(err):
+			s.Logger.Warn("a group rejected a partition command", "owner_group", owner.id,
+				"command", command, "error", err)
+			return err
+		}
+		if err := notify.Sleep(s.ctx, retryInterval); err != nil {
+			return err
+		}
 	}
 }
 

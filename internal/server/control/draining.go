@@ -11,21 +11,24 @@ import (
 func (s *Service) SetGroupDraining(
 	ctx context.Context, request *bulkmoverpb.SetGroupDrainingRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	current, err := s.beginAction(ctx, "SetGroupDraining", request)
-	if err != nil {
-		return nil, err
-	}
+	return runOrderedAction(ctx, s, "SetGroupDraining", formatGroupKey(request.Group), request,
+		(*orderedAction).setGroupDraining)
+}
+
+func (a *orderedAction) setGroupDraining(
+	ctx context.Context, request *bulkmoverpb.SetGroupDrainingRequest,
+) (*bulkmoverpb.GroupStatus, error) {
 	var target *group
-	err = current.runTransaction(func(changes *changeSet) error {
-		if err := current.checkDataGroup(request.Group); err != nil {
+	err := a.commitChanges(func(changes *changeSet) error {
+		if err := a.checkDataGroup(request.Group); err != nil {
 			return err
 		}
-		target = current.groups[request.Group]
+		target = a.groups[request.Group]
 		changes.editGroup(target.record).Draining = request.Draining
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return current.getFreshStatus(ctx, target), nil
+	return a.getFreshStatus(ctx, target), nil
 }

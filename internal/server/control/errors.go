@@ -20,10 +20,14 @@ func newOutcomeUnknown(format string, arguments ...any) error {
 	return status.Errorf(codes.Unavailable, format, arguments...)
 }
 
-// newDeferredByOutage is newOutcomeUnknown for a recorded request that waits for an unavailable group. Its code
-// keeps a client from repeating the request, which cannot complete before the group returns.
-func newDeferredByOutage(format string, arguments ...any) error {
+// newUnrepeatable is newOutcomeUnknown with a code that keeps a client from repeating the request.
+func newUnrepeatable(format string, arguments ...any) error {
 	return status.Errorf(codes.FailedPrecondition, format, arguments...)
+}
+
+// newDeferredByOutage is the error of a recorded request that cannot complete before an unavailable group returns.
+func newDeferredByOutage(format string, arguments ...any) error {
+	return newUnrepeatable(format, arguments...)
 }
 
 func getReason(err error) bulkmoverpb.Refusal_Reason {
@@ -51,6 +55,9 @@ func convertReadError(groupID uint64, err error) error {
 
 // convertWriteError is convertReadError for a call of which an earlier attempt may have taken effect.
 func convertWriteError(groupID uint64, err error) error {
+	if bulkmoverpb.GetRefusal(err).GetSuperseded() {
+		return err
+	}
 	if isRejected(err) {
 		return convertReadError(groupID, err)
 	}

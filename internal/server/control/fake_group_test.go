@@ -47,6 +47,7 @@ type fakeGroup struct {
 	catalog      *catalog.Catalog
 	index        uint64
 	leaderNodeID uint64
+	incarnation  uint64
 	// availableBytes is the disk space of each node; that of a node absent from it is 1 TB.
 	availableBytes  map[uint64]uint64
 	fileSystemIDs   map[uint64]string
@@ -168,6 +169,7 @@ func (n *fakeNode) GetGroupStatus(
 	n.statusPollCount++
 	groupStatus := &bulkmoverpb.GroupStatus{
 		Id: n.id, LeaderNodeId: n.nodeID, LeaderCoreCount: fakeCoreCount, Load: &bulkmoverpb.Load{},
+		Incarnation: n.incarnation,
 	}
 	for _, name := range n.catalog.ListPartitions(catalog.Serving, catalog.Frozen) {
 		hot := &bulkmoverpb.Partition{Name: name, Load: &bulkmoverpb.Load{UsedCores: fakePartitionCores}}

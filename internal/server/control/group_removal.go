@@ -15,41 +15,45 @@ import (
 func (s *Service) RemoveGroup(
 	ctx context.Context, request *bulkmoverpb.RemoveGroupRequest,
 ) (*bulkmoverpb.Empty, error) {
-	current, err := s.beginAction(ctx, "RemoveGroup", request)
-	if err != nil {
-		return nil, err
-	}
+	return runOrderedAction(ctx, s, "RemoveGroup", formatGroupKey(request.Id), request,
+		(*orderedAction).removeGroup)
+}
+
+func (a *orderedAction) removeGroup(
+	ctx context.Context, request *bulkmoverpb.RemoveGroupRequest,
+) (*bulkmoverpb.Empty, error) {
 	id := request.Id
 	// The source of a move that has just completed releases its copy without any request.
-	current.waitUntil(ctx, callTimeout, func() bool {
-		moves := current.listMovesOfGroup(id)
+	a.waitUntil(ctx, callTimeout, func() bool {
+		moves := a.listMovesOfGroup(id)
 		return len(moves) == 0 || !isSourceRetained(moves[0]) || moves[0].Move.Options.KeepSourceMs > 0 ||
-			current.outages.includes(id)
+			a.outages.includes(id)
 	})
-	if err := current.checkAbortsDelivered(ctx, id); err != nil {
+	if err := a.checkAbortsDelivered(ctx, id); err != nil {
 		return nil, err
 	}
 	var abandonedIDs []uint64
 	if request.Force {
-		if abandonedIDs, err = current.abandonRetainedCopies(ctx, id); err != nil {
+		var err error
+		if abandonedIDs, err = a.abandonRetainedCopies(ctx, id); err != nil {
 			return nil, err
 		}
 	}
-	return &bulkmoverpb.Empty{}, current.runTransaction(func(changes *changeSet) error {
-		if current.removedGroupIDs[id] {
+	return &bulkmoverpb.Empty{}, a.commitChanges(func(changes *changeSet) error {
+		if a.removedGroupIDs[id] {
 			return nil
 		}
-		if err := current.checkOwnsNothing(id); err != nil {
+		if err := a.checkOwnsNothing(id); err != nil {
 			return err
 		}
-		for _, record := range current.listMovesOfGroup(id) {
+		for _, record := range a.listMovesOfGroup(id) {
 			if !slices.Contains(abandonedIDs, record.Move.Id) {
-				return current.newGroupInUseError(id, record)
+				return a.newGroupInUseError(id, record)
 			}
 			edited := changes.editMove(record)
 			edited.Move.Progress.SourceRetained, edited.IsAbortPending = false, false
 		}
-		changes.editGroup(current.groups[id].record).Removed = true
+		changes.editGroup(a.groups[id].record).Removed = true
 		return nil
 	})
 }

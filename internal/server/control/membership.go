@@ -43,10 +43,13 @@ func (s *session) checkNewNode(groupID uint64, node *bulkmoverpb.NodeAddress) er
 func (s *Service) ReplaceNode(
 	ctx context.Context, request *bulkmoverpb.ReplaceNodeRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	current, err := s.beginAction(ctx, "ReplaceNode", request)
-	if err != nil {
-		return nil, err
-	}
+	return runOrderedAction(ctx, s, "ReplaceNode", formatNodeKey(request.NewNode.GetId()), request,
+		(*orderedAction).replaceNode)
+}
+
+func (a *orderedAction) replaceNode(
+	ctx context.Context, request *bulkmoverpb.ReplaceNodeRequest,
+) (*bulkmoverpb.GroupStatus, error) {
 	node := request.NewNode
 	if err := validateNodes([]*bulkmoverpb.NodeAddress{node}); err != nil {
 		return nil, err
@@ -55,21 +58,26 @@ func (s *Service) ReplaceNode(
 		return nil, bulkmoverpb.NewInvalid(
 			"node %d cannot replace itself; to replace only its disk, restart it with an empty data directory", node.Id)
 	}
-	target, _, err := current.resolveGroupChange(request.RequestId, node.Id, func() (*group, uint64, error) {
-		target, err := current.findGroupToJoin(ctx, request)
+	target, _, err := a.resolveGroupChange(request.RequestId, node.Id, func() (*group, uint64, error) {
+		target, err := a.findGroupToJoin(ctx, request)
 		return target, node.Id, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	// The claim lasts until the poll in changeGroup has recorded the node as a member.
-	if err := current.claimNode(target.id, node); err != nil {
+	if err := a.claimNode(target.id, node); err != nil {
 		return nil, err
 	}
-	defer current.releaseNode(node)
-	return current.changeGroup(ctx, target, func(ctx context.Context) error {
+	defer a.releaseNode(node)
+	if err := a.commitSequenceNumber(); err != nil {
+		return nil, err
+	}
+	return a.changeGroup(ctx, target, func(ctx context.Context) error {
 		return target.proposeCommand(ctx, &clusterpb.Command{Kind: &clusterpb.Command_ExpectMember{
-			ExpectMember: &clusterpb.ExpectMember{Node: node, ReplacesNodeId: request.OldNodeId},
+			ExpectMember: &clusterpb.ExpectMember{
+				Node: node, ReplacesNodeId: request.OldNodeId, SequenceNumber: a.sequenceNumber,
+			},
 		}})
 	})
 }
@@ -114,19 +122,26 @@ func (s *session) releaseNode(node *bulkmoverpb.NodeAddress) {
 func (s *Service) RemoveNode(
 	ctx context.Context, request *bulkmoverpb.RemoveNodeRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	current, err := s.beginAction(ctx, "RemoveNode", request)
-	if err != nil {
-		return nil, err
-	}
-	target, _, err := current.resolveGroupChange(request.RequestId, request.NodeId, func() (*group, uint64, error) {
-		target, err := current.findGroupOfNode(request.NodeId)
+	return runOrderedAction(ctx, s, "RemoveNode", formatNodeKey(request.NodeId), request,
+		(*orderedAction).removeNode)
+}
+
+func (a *orderedAction) removeNode(
+	ctx context.Context, request *bulkmoverpb.RemoveNodeRequest,
+) (*bulkmoverpb.GroupStatus, error) {
+	target, _, err := a.resolveGroupChange(request.RequestId, request.NodeId, func() (*group, uint64, error) {
+		target, err := a.findGroupOfNode(request.NodeId)
 		return target, request.NodeId, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return current.changeGroup(ctx, target, func(ctx context.Context) error {
-		_, err := target.leader.RemoveMember(ctx, request)
+	if err := a.commitSequenceNumber(); err != nil {
+		return nil, err
+	}
+	removal := &bulkmoverpb.RemoveNodeRequest{NodeId: request.NodeId, SequenceNumber: a.sequenceNumber}
+	return a.changeGroup(ctx, target, func(ctx context.Context) error {
+		_, err := target.leader.RemoveMember(ctx, removal)
 		if getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
 			return nil // A concurrent attempt has removed the node.
 		}
@@ -138,33 +153,39 @@ func (s *Service) RemoveNode(
 func (s *Service) TransferLeader(
 	ctx context.Context, request *bulkmoverpb.TransferLeaderRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	current, err := s.beginAction(ctx, "TransferLeader", request)
+	return runOrderedAction(ctx, s, "TransferLeader", formatLeaderKey(request.Group), request,
+		(*orderedAction).transferLeader)
+}
+
+func (a *orderedAction) transferLeader(
+	ctx context.Context, request *bulkmoverpb.TransferLeaderRequest,
+) (*bulkmoverpb.GroupStatus, error) {
+	target, err := a.getGroup(request.Group)
 	if err != nil {
 		return nil, err
 	}
-	target, err := current.getGroup(request.Group)
-	if err != nil {
-		return nil, err
-	}
-	if request.NodeId != 0 && !containsNode(current.getNodes(target), request.NodeId) {
+	if request.NodeId != 0 && !containsNode(a.getNodes(target), request.NodeId) {
 		return nil, newNotFound("group %d has no node %d", request.Group, request.NodeId)
 	}
 	// A transfer to a named node is idempotent. One to any other node would be undone by its repetition.
 	nodeID := request.NodeId
 	if nodeID == 0 {
-		target, nodeID, err = current.resolveGroupChange(request.RequestId, 0, func() (*group, uint64, error) {
-			successorID, err := current.selectSuccessor(ctx, target)
+		target, nodeID, err = a.resolveGroupChange(request.RequestId, 0, func() (*group, uint64, error) {
+			successorID, err := a.selectSuccessor(ctx, target)
 			return target, successorID, err
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
+	if err := a.commitSequenceNumber(); err != nil {
+		return nil, err
+	}
 	transfer := &bulkmoverpb.TransferLeaderRequest{Group: target.id, NodeId: nodeID}
 	warmingContext, cancel := context.WithTimeout(ctx, getWarmingTimeout(ctx))
 	defer cancel()
 	_, _ = target.leader.PrepareHandover(warmingContext, transfer) // A cold cache is no reason to refuse the transfer.
-	return current.changeGroup(ctx, target, func(ctx context.Context) error {
+	return a.changeGroup(ctx, target, func(ctx context.Context) error {
 		_, err := target.leader.TransferLeader(ctx, transfer)
 		return err
 	})

@@ -17,62 +17,76 @@ const maxRequestIDBytes = 512
 // StartMove returns once the move is durable in the control group: running if the limits admit it,
 // and otherwise queued.
 func (s *Service) StartMove(ctx context.Context, request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.Move, error) {
-	current, err := s.beginAction(ctx, "StartMove", request)
-	if err != nil {
-		return nil, err
-	}
 	if err := validateRequestID(request.RequestId); err != nil {
 		return nil, err
 	}
-	current.mutex.RLock()
-	move, err := current.planMove(request)
-	current.mutex.RUnlock()
+	object := formatMoveKey(request.ReversesMoveId)
+	if request.ReversesMoveId == 0 {
+		if err := bulkmoverpb.ValidatePartitionName(request.Partition); err != nil {
+			return nil, err
+		}
+		object = formatEntryKey(request.Partition)
+	}
+	return runOrderedAction(ctx, s, "StartMove", object, request,
+		(*orderedAction).startMove)
+}
+
+func (a *orderedAction) startMove(
+	ctx context.Context, request *bulkmoverpb.StartMoveRequest,
+) (*bulkmoverpb.Move, error) {
+	a.mutex.RLock()
+	move, err := a.planMove(request)
+	a.mutex.RUnlock()
 	if err != nil {
 		return nil, err
 	}
 	if move.Id == 0 {
-		if move, err = current.createMove(ctx, request, move); err != nil {
+		if move, err = a.createMove(ctx, request, move); err != nil {
 			return nil, err
 		}
 	}
 	if move.Id == 0 {
 		return move, nil
 	}
-	return current.getMove(ctx, move.Id)
+	return a.getMove(ctx, move.Id)
 }
 
 // createMove measures the planned move, repeats its checks and, unless it is a dry run, persists it.
-func (s *session) createMove(
+func (a *orderedAction) createMove(
 	ctx context.Context, request *bulkmoverpb.StartMoveRequest, plan *bulkmoverpb.Move,
 ) (*bulkmoverpb.Move, error) {
-	partition, err := s.describePartition(ctx, plan.Partition)
+	partition, err := a.describePartition(ctx, plan.Partition)
 	if err != nil {
 		return nil, err
 	}
-	destination, err := s.getGroup(plan.DestinationGroup)
+	destination, err := a.getGroup(plan.DestinationGroup)
 	if err != nil {
 		return nil, err
 	}
-	poll := s.refreshGroup(ctx, destination, time.Now().Add(-maxPollAge))
+	poll := a.refreshGroup(ctx, destination, time.Now().Add(-maxPollAge))
 	var changed *clusterpb.ChangeBacklog
 	if request.DryRun && plan.ReversesMoveId != 0 {
-		if changed, err = s.measureReverseChanges(ctx, plan); err != nil {
+		if changed, err = a.measureReverseChanges(ctx, plan); err != nil {
 			return nil, err
 		}
 	}
 	var move *bulkmoverpb.Move
-	err = s.runTransaction(func(changes *changeSet) error {
-		if move, err = s.planMove(request); err != nil || move.Id != 0 {
+	runTransaction := a.commitChanges
+	if request.DryRun {
+		runTransaction = a.runTransaction
+	}
+	err = runTransaction(func(changes *changeSet) error {
+		if move, err = a.planMove(request); err != nil || move.Id != 0 {
 			return err
 		}
 		move.Progress.TotalBytes = partition.LogicalBytes
 		logicalBytes, keyCount := partition.LogicalBytes, partition.KeyCount
-		if reversed := s.moves[move.ReversesMoveId]; isSourceRetained(reversed) {
+		if reversed := a.moves[move.ReversesMoveId]; isSourceRetained(reversed) {
 			// The destination still holds its copy, so only the growth since the cutover needs space.
 			logicalBytes, keyCount = logicalBytes-min(logicalBytes, reversed.Move.Progress.TotalBytes), 0
 		}
 		move.RequiredDiskBytes = bulkmoverpb.GetRequiredDiskBytes(partition.StoredBytes, logicalBytes, keyCount)
-		if err := s.checkDiskSpace(move, poll); err != nil {
+		if err := a.checkDiskSpace(move, poll); err != nil {
 			return err
 		}
 		if request.DryRun {
@@ -81,8 +95,8 @@ func (s *session) createMove(
 				move.EstimatedTransferBytes, move.EstimatedChangeCount = changed.WrittenBytes, changed.WrittenKeyCount
 			}
 			move.WrittenBytesPerSecond = partition.Load.GetWriteBytesPerSecond()
-			s.fillConflicts(move)
-			s.fillProjectedCores(move, partition, poll.status)
+			a.fillConflicts(move)
+			a.fillProjectedCores(move, partition, poll.status)
 			return nil
 		}
 		move.Id, move.CreatedUnixMs = changes.allocateID(), time.Now().UnixMilli()
@@ -117,9 +131,6 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 			return nil, err
 		}
 		move.Partition, move.DestinationGroup = reversed.Partition, reversed.SourceGroup
-	}
-	if err := bulkmoverpb.ValidatePartitionName(move.Partition); err != nil {
-		return nil, err
 	}
 	entry, err := s.findEntry(move.Partition)
 	if err != nil {

@@ -123,16 +123,19 @@ func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 
 // UpdateMove returns once the source has the new options, or at once for a queued move.
 func (s *Service) UpdateMove(ctx context.Context, request *bulkmoverpb.UpdateMoveRequest) (*bulkmoverpb.Move, error) {
-	current, err := s.beginAction(ctx, "UpdateMove", request)
-	if err != nil {
-		return nil, err
-	}
+	return runOrderedAction(ctx, s, "UpdateMove", formatMoveKey(request.Id), request,
+		(*orderedAction).updateMove)
+}
+
+func (a *orderedAction) updateMove(
+	ctx context.Context, request *bulkmoverpb.UpdateMoveRequest,
+) (*bulkmoverpb.Move, error) {
 	if request.RequireReady {
-		current.waitUntilReady(ctx, request.Id)
+		a.waitUntilReady(ctx, request.Id)
 	}
 	var revision uint64
-	err = current.runTransaction(func(changes *changeSet) error {
-		record, err := current.findMove(request.Id)
+	err := a.commitChanges(func(changes *changeSet) error {
+		record, err := a.findMove(request.Id)
 		if err != nil {
 			return err
 		}
@@ -140,7 +143,7 @@ func (s *Service) UpdateMove(ctx context.Context, request *bulkmoverpb.UpdateMov
 			return err
 		}
 		if request.RequireReady {
-			if err := current.checkReady(record); err != nil {
+			if err := a.checkReady(record); err != nil {
 				return err
 			}
 		}
@@ -156,7 +159,7 @@ func (s *Service) UpdateMove(ctx context.Context, request *bulkmoverpb.UpdateMov
 	if err != nil {
 		return nil, err
 	}
-	return current.waitForUpdate(ctx, request, revision)
+	return a.waitForUpdate(ctx, request, revision)
 }
 
 func checkUpdate(record *clusterpb.MoveRecord, request *bulkmoverpb.UpdateMoveRequest) error {

@@ -50,6 +50,33 @@ func listMembers(status *bulkmoverpb.GroupStatus) []*bulkmoverpb.NodeAddress {
 	return sortNodes(nodes)
 }
 
+// listLearnerIDs returns, in order, the IDs of the nodes of status that do not vote.
+func listLearnerIDs(status *bulkmoverpb.GroupStatus) (ids []uint64) {
+	for _, node := range status.Nodes {
+		if !node.Voter {
+			ids = append(ids, node.Id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func listVoters(record *clusterpb.GroupRecord) []*bulkmoverpb.NodeAddress {
+	return slices.DeleteFunc(slices.Clone(record.Nodes),
+		func(node *bulkmoverpb.NodeAddress) bool { return slices.Contains(record.LearnerIds, node.Id) })
+}
+
+// listCallAddresses returns the addresses of a group's nodes, those of its voters first.
+func listCallAddresses(record *clusterpb.GroupRecord) []clusterpb.PeerAddress {
+	nodes := listVoters(record)
+	for _, node := range record.Nodes {
+		if !containsNode(nodes, node.Id) {
+			nodes = append(nodes, node)
+		}
+	}
+	return listPeerAddresses(record.Id, nodes)
+}
+
 func listPeerAddresses(groupID uint64, nodes []*bulkmoverpb.NodeAddress) []clusterpb.PeerAddress {
 	return (&clusterpb.GroupAddress{Id: groupID, Nodes: nodes}).ListAddresses()
 }

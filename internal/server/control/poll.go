@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,10 +65,10 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 	}
 	if known := s.groups[record.Id]; known != nil {
 		known.record = record
-		known.caller.SetAddresses(listPeerAddresses(record.Id, record.Nodes))
+		known.caller.SetAddresses(listCallAddresses(record))
 		return
 	}
-	caller := s.Pool.NewGroupCaller(listPeerAddresses(record.Id, record.Nodes))
+	caller := s.Pool.NewGroupCaller(listCallAddresses(record))
 	added := &group{
 		id:       record.Id,
 		caller:   caller,
@@ -143,16 +144,41 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	if nodes := listMembers(status); target.id != controlGroupID && !hasSameNodes(nodes, s.getNodes(target)) {
-		if err := s.saveMembership(target, nodes); err != nil {
-			return nil, err
-		}
-	}
+	// A control group that was restored from old disks has issued numbers in terms that it has yet to reach again.
+	s.sequence.raiseLast(status.Inventory.GetHighestSequenceNumber())
 	if target.id == controlGroupID {
 		return status, nil
 	}
+	record := s.getGroupRecord(target)
+	if err := checkIncarnation(status, record, s.recorder.getProgress(target.id)); err != nil {
+		// The caller would keep asking the node that has answered.
+		target.caller.SetAddresses(nil)
+		target.caller.SetAddresses(listCallAddresses(record))
+		return nil, err
+	}
+	nodes, learnerIDs := listMembers(status), listLearnerIDs(status)
+	if !hasSameNodes(nodes, record.Nodes) || !slices.Equal(learnerIDs, record.LearnerIds) {
+		if err := s.saveMembership(target, nodes, learnerIDs...); err != nil {
+			return nil, err
+		}
+	}
 	s.recorder.recordStatus(status)
 	return status, s.fenceStaleEpochs(target, status)
+}
+
+// checkIncarnation returns an error unless status is from the recorded group, or from its rebuild. Only exactly the
+// recorded voters can rebuild a group: each of them has then given up its log, so the earlier group cannot continue.
+func checkIncarnation(
+	status *bulkmoverpb.GroupStatus, record *clusterpb.GroupRecord, progress *clusterpb.GroupProgress,
+) error {
+	nodes, voters := listMembers(status), listVoters(record)
+	if progress.Incarnation == 0 || status.Incarnation == 0 || status.Incarnation == progress.Incarnation ||
+		hasSameNodes(nodes, voters) {
+		return nil
+	}
+	return fmt.Errorf("nodes %s have formed a second group %d, whose recorded voters are %s; "+
+		"empty their data directories, and list the recorded voters in their peers",
+		formatNodes(nodes), record.Id, formatNodes(voters))
 }
 
 func (g *group) fetchStatus(ctx context.Context, control *clusterpb.GroupAddress) (*bulkmoverpb.GroupStatus, error) {
@@ -181,13 +207,17 @@ func (g *group) proposeCommand(ctx context.Context, command *clusterpb.Command) 
 
 // saveMembership persists nodes and raises the revision of each move into the group, whose source
 // needs the new addresses.
-func (s *session) saveMembership(target *group, nodes []*bulkmoverpb.NodeAddress) error {
+func (s *session) saveMembership(target *group, nodes []*bulkmoverpb.NodeAddress, learnerIDs ...uint64) error {
 	s.Logger.Info("group membership changed", "polled_group", target.id, "nodes", formatNodes(nodes))
 	return s.runTransaction(func(changes *changeSet) error {
 		if s.removedGroupIDs[target.id] {
 			return nil
 		}
-		changes.editGroup(target.record).Nodes = nodes
+		edited := changes.editGroup(target.record)
+		edited.Nodes, edited.LearnerIds = nodes, learnerIDs
+		if hasSameNodes(nodes, target.record.Nodes) {
+			return nil
+		}
 		for id := range s.trackers {
 			if move := s.moves[id]; move.Move.DestinationGroup == target.id {
 				changes.editMove(move).Revision++
@@ -198,9 +228,13 @@ func (s *session) saveMembership(target *group, nodes []*bulkmoverpb.NodeAddress
 }
 
 func (s *session) getNodes(target *group) []*bulkmoverpb.NodeAddress {
+	return s.getGroupRecord(target).Nodes
+}
+
+func (s *session) getGroupRecord(target *group) *clusterpb.GroupRecord {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return target.record.Nodes
+	return target.record
 }
 
 func (g *group) getLatestPoll() groupPoll {

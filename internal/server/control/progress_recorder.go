@@ -91,7 +91,8 @@ func hasCheckedLeader(status *bulkmoverpb.GroupStatus) bool {
 func (w *progressRecorder) recordStatus(status *bulkmoverpb.GroupStatus) {
 	w.editProgress(status.Id, func(progress *clusterpb.GroupProgress) {
 		switch {
-		case !hasCheckedLeader(status) || slices.Contains(progress.SupersededIncarnations, status.Incarnation):
+		case !hasCheckedLeader(status) || status.Incarnation == 0 ||
+			slices.Contains(progress.SupersededIncarnations, status.Incarnation):
 			return
 		case status.Incarnation != progress.Incarnation || status.RestoreCount > progress.RestoreCount:
 			resetProgress(progress, status.Incarnation, status.RestoreCount)
@@ -225,7 +226,11 @@ func (w RecorderServer) GetGroupProgress(
 		return nil, err
 	}
 	current.recorder.recordFenceReport(request)
-	return current.recorder.getProgress(request.Group), nil
+	progress := proto.CloneOf(current.recorder.getProgress(request.Group))
+	if target, err := current.getGroup(request.Group); err == nil {
+		progress.Voters = listVoters(current.getGroupRecord(target))
+	}
+	return progress, nil
 }
 
 // GetControlRoute gives a data node the node IDs that its calls to the control group must name.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,9 +15,10 @@ import (
 const (
 	formatVersion = 1
 
-	lastIDKey       = "last-id"
-	loadedTermKey   = "loaded-term"
-	groupChangesKey = "group-changes"
+	lastIDKey         = "last-id"
+	loadedTermKey     = "loaded-term"
+	groupChangesKey   = "group-changes"
+	sequenceKeyPrefix = "sequence/"
 )
 
 func formatGroupKey(id uint64) string   { return fmt.Sprintf("group/%020d", id) }
@@ -32,6 +34,8 @@ type changeSet struct {
 	moves   map[uint64]*clusterpb.MoveRecord
 	// groupChanges replaces the stored list unless it is nil.
 	groupChanges []*clusterpb.GroupChange
+	// minSequenceNumbers changes session.minSequenceNumbers; 0 is a deletion.
+	minSequenceNumbers map[string]uint64
 	// loadedProgress is filled only by decodeRecord. The recorder stores its records outside transactions.
 	loadedProgress map[uint64]*clusterpb.GroupProgress
 	// intent is the handle of the creation or drop that the change begins; nil if none.
@@ -45,7 +49,8 @@ func newChangeSet(lastID uint64) *changeSet {
 		entries: map[string]*clusterpb.DirectoryEntry{},
 		moves:   map[uint64]*clusterpb.MoveRecord{},
 
-		loadedProgress: map[uint64]*clusterpb.GroupProgress{},
+		minSequenceNumbers: map[string]uint64{},
+		loadedProgress:     map[uint64]*clusterpb.GroupProgress{},
 	}
 }
 
@@ -55,7 +60,7 @@ func (c *changeSet) allocateID() uint64 {
 }
 
 func (c *changeSet) isEmpty() bool {
-	return len(c.groups)+len(c.entries)+len(c.moves)+len(c.groupChanges) == 0
+	return len(c.groups)+len(c.entries)+len(c.moves)+len(c.groupChanges)+len(c.minSequenceNumbers) == 0
 }
 
 // editGroup adds a copy of record to the change set and returns the copy.
@@ -83,6 +88,13 @@ func (c *changeSet) encodeMutations() ([]*bulkmoverpb.Mutation, error) {
 	if c.groupChanges != nil {
 		records[groupChangesKey] = &clusterpb.ControlRecord{
 			Kind: &clusterpb.ControlRecord_GroupChanges{GroupChanges: &clusterpb.GroupChanges{Changes: c.groupChanges}},
+		}
+	}
+	for object, number := range c.minSequenceNumbers {
+		records[sequenceKeyPrefix+object] = nil
+		if number != 0 {
+			kind := &clusterpb.ControlRecord_MinSequenceNumber{MinSequenceNumber: number}
+			records[sequenceKeyPrefix+object] = &clusterpb.ControlRecord{Kind: kind}
 		}
 	}
 	for id, group := range c.groups {
@@ -139,6 +151,9 @@ func (c *changeSet) decodeRecord(key, value []byte) error {
 		expectedKey, c.lastID = lastIDKey, kind.LastId
 	case *clusterpb.ControlRecord_GroupChanges:
 		expectedKey, c.groupChanges = groupChangesKey, kind.GroupChanges.Changes
+	case *clusterpb.ControlRecord_MinSequenceNumber:
+		object := strings.TrimPrefix(string(key), sequenceKeyPrefix)
+		expectedKey, c.minSequenceNumbers[object] = sequenceKeyPrefix+object, kind.MinSequenceNumber
 	case *clusterpb.ControlRecord_Group:
 		expectedKey, c.groups[kind.Group.Id] = formatGroupKey(kind.Group.Id), kind.Group
 	case *clusterpb.ControlRecord_GroupProgress:

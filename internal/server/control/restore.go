@@ -21,35 +21,44 @@ const restoreTimeout = 20 * time.Second
 func (s *Service) AcceptRestore(
 	ctx context.Context, request *bulkmoverpb.AcceptRestoreRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	current, err := s.beginAction(ctx, "AcceptRestore", request)
-	if err != nil {
-		return nil, err
-	}
+	return runOrderedAction(ctx, s, "AcceptRestore", formatProgressKey(request.Group), request,
+		(*orderedAction).acceptRestore)
+}
+
+func (a *orderedAction) acceptRestore(
+	ctx context.Context, request *bulkmoverpb.AcceptRestoreRequest,
+) (*bulkmoverpb.GroupStatus, error) {
 	if request.Group == controlGroupID {
 		return nil, bulkmoverpb.NewInvalid("group 0 is the control group; only a data group's restore can be accepted")
 	}
-	target, err := current.getGroup(request.Group)
+	target, err := a.getGroup(request.Group)
 	if err != nil {
 		return nil, err
 	}
-	if !isRestoreInProgress(current.recorder.getProgress(target.id)) {
-		if err := current.checkRestorable(ctx, target); err != nil {
-			return nil, err
-		}
-		if err := current.beginRestore(target.id); err != nil {
+	isNew := !isRestoreInProgress(a.recorder.getProgress(target.id))
+	if isNew {
+		if err := a.checkRestorable(ctx, target); err != nil {
 			return nil, err
 		}
 	}
-	ctx, cancel := current.newCallContext(ctx, restoreTimeout)
+	if err := a.commitSequenceNumber(); err != nil {
+		return nil, err
+	}
+	if isNew {
+		if err := a.beginRestore(target.id); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := a.newCallContext(ctx, restoreTimeout)
 	defer cancel()
-	for isRestoreInProgress(current.recorder.getProgress(target.id)) {
+	for isRestoreInProgress(a.recorder.getProgress(target.id)) {
 		notify.Wake(target.wakeup)
 		if notify.Sleep(ctx, retryInterval) != nil {
 			return nil, newOutcomeUnknown(
 				"the restore of group %d is accepted; it completes once a majority of the group is up", target.id)
 		}
 	}
-	return current.getFreshStatus(ctx, target), nil
+	return a.getFreshStatus(ctx, target), nil
 }
 
 // isRestoreInProgress reports whether a restore is accepted, and the group has not reported its completion.

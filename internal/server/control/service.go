@@ -85,7 +85,8 @@ type Service struct {
 
 	config Config
 	// session is the latest session, which may have ended; nil before the first.
-	session atomic.Pointer[session]
+	session  atomic.Pointer[session]
+	sequence sequenceCounter
 }
 
 // New returns a Service that refuses every call until Run has loaded the records.
@@ -112,6 +113,8 @@ func (s *Service) Run(ctx context.Context) {
 
 func (s *Service) runSession(ctx context.Context, term uint64) {
 	current := newSession(ctx, s.config, term)
+	current.sequence = &s.sequence
+	s.sequence.raiseLast(term << sequenceTermShift)
 	defer current.close()
 	current.workers.Go(current.watchLeadership)
 	if err := current.loadRecords(); err != nil {

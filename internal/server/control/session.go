@@ -22,9 +22,10 @@ type session struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	// loadTime and recorder are set before the session serves a call.
+	// loadTime, recorder and sequence are set before the session serves a call.
 	loadTime time.Time
 	recorder *progressRecorder
+	sequence *sequenceCounter
 
 	// writeMutex serializes transactions and is held across Store.Write. Lock it before mutex.
 	writeMutex sync.Mutex
@@ -47,6 +48,8 @@ type session struct {
 	moveIDByRequestID     map[string]uint64
 	// groupChanges has at most maxGroupChanges elements, oldest first.
 	groupChanges []*clusterpb.GroupChange
+	// minSequenceNumbers has, by object, the lowest sequence number of a request that may change it.
+	minSequenceNumbers map[string]uint64
 	// trackers has an element for each move for which needsTracker holds.
 	trackers map[uint64]*moveTracker
 	// intents has an element for each unfinished creation or drop, by operation ID.
@@ -69,6 +72,7 @@ func newSession(ctx context.Context, config Config, term uint64) *session {
 		moves:                 map[uint64]*clusterpb.MoveRecord{},
 		openMoveIDByPartition: map[string]uint64{},
 		moveIDByRequestID:     map[string]uint64{},
+		minSequenceNumbers:    map[string]uint64{},
 		trackers:              map[uint64]*moveTracker{},
 		intents:               map[uint64]*partitionIntent{},
 		joiningNodes:          map[*bulkmoverpb.NodeAddress]uint64{},
@@ -173,6 +177,7 @@ func (s *session) applyChanges(changes *changeSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastID = changes.lastID
+	s.applySequenceNumbers(changes.minSequenceNumbers)
 	if changes.groupChanges != nil {
 		s.groupChanges = changes.groupChanges
 	}

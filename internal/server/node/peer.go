@@ -6,6 +6,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
 
@@ -33,7 +34,7 @@ func (s peerServer) RemoveMember(
 	if request.NodeId == s.config.ID && s.replica.GetLeadership().IsLeader {
 		s.warmSuccessor(ctx, 0, shutdownWarmingTimeout)
 	}
-	return &bulkmoverpb.Empty{}, s.replica.RemoveMember(ctx, request.NodeId)
+	return &bulkmoverpb.Empty{}, s.replica.RemoveMember(ctx, request.NodeId, request.SequenceNumber)
 }
 
 func (s peerServer) GetGroupStatus(
@@ -49,6 +50,7 @@ func (s peerServer) GetGroupStatus(
 	total, loads := s.load.getLoads()
 	status := s.replica.DescribeGroup()
 	status.LeaderNodeId, status.Load, status.LeaderCoreCount = s.config.ID, total, uint32(s.load.coreCount)
+	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { status.Inventory = current.GetInventory() })
 	partitions := s.listOwnedPartitions()
 	status.PartitionCount, status.LogicalBytes = uint64(len(partitions)), s.sumLogicalBytes(partitions)
 	for _, name := range sortByRequestRate(loads) {

@@ -22,9 +22,9 @@ func (r *Replica) runLeaderTasks(ctx context.Context) error {
 		for _, member := range r.GetMembers() {
 			switch {
 			case !member.Voter && member.ReplicaId != 0 && r.isCaughtUp(member):
-				_ = r.changeMember(ctx, clusterpb.ChangeMember_ACTION_PROMOTE, member)
+				_ = r.changeMember(ctx, clusterpb.ChangeMember_ACTION_PROMOTE, member, 0)
 			case member.Voter && member.ReplacesNodeId != 0:
-				_ = r.RemoveMember(ctx, member.ReplacesNodeId)
+				_ = r.RemoveMember(ctx, member.ReplacesNodeId, 0)
 			}
 		}
 		return nil

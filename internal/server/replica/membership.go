@@ -40,16 +40,16 @@ func (r *Replica) Join(ctx context.Context, nodeID, replicaID uint64) error {
 		return bulkmoverpb.NewUnavailable("the node at %s has not reported replica ID %x", member.Address, replicaID)
 	}
 	if member.ReplicaId != 0 {
-		if err := r.changeMember(ctx, clusterpb.ChangeMember_ACTION_RETIRE_REPLICA, member); err != nil {
+		if err := r.changeMember(ctx, clusterpb.ChangeMember_ACTION_RETIRE_REPLICA, member, 0); err != nil {
 			return err
 		}
 	}
-	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_ADD_LEARNER, joining)
+	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_ADD_LEARNER, joining, 0)
 }
 
 // RemoveMember removes a node from the group. A leader that is to be removed hands over first, and
-// refuses so that the caller asks the new leader.
-func (r *Replica) RemoveMember(ctx context.Context, nodeID uint64) error {
+// refuses so that the caller asks the new leader. sequenceNumber is that of the operator's request, or 0.
+func (r *Replica) RemoveMember(ctx context.Context, nodeID, sequenceNumber uint64) error {
 	member, err := r.findMemberAsLeader(ctx, nodeID)
 	if err != nil || member == nil {
 		return err
@@ -60,13 +60,13 @@ func (r *Replica) RemoveMember(ctx context.Context, nodeID uint64) error {
 		}
 		return r.NewNotLeaderError()
 	}
-	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, member)
+	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, member, sequenceNumber)
 }
 
 // changeMember makes one configuration change. If it changes the voters, a majority of the new ones
 // must be current, so that the change costs neither availability nor the last copies of a store.
 func (r *Replica) changeMember(
-	ctx context.Context, action clusterpb.ChangeMember_Action, member *clusterpb.Member,
+	ctx context.Context, action clusterpb.ChangeMember_Action, member *clusterpb.Member, sequenceNumber uint64,
 ) error {
 	r.membershipMutex.Lock()
 	defer r.membershipMutex.Unlock()
@@ -75,7 +75,9 @@ func (r *Replica) changeMember(
 		return r.NewNotLeaderError()
 	}
 	command := &clusterpb.Command{Kind: &clusterpb.Command_ChangeMember{
-		ChangeMember: &clusterpb.ChangeMember{Action: action, NodeId: member.NodeId, ReplicaId: member.ReplicaId},
+		ChangeMember: &clusterpb.ChangeMember{
+			Action: action, NodeId: member.NodeId, ReplicaId: member.ReplicaId, SequenceNumber: sequenceNumber,
+		},
 	}}
 	preview := catalog.New(r.GetMembers())
 	if _, err := preview.Apply(0, proto.CloneOf(command)); err != nil {

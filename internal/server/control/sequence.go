@@ -1,0 +1,168 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+)
+
+// This file makes admin requests safe to delay and to repeat. A caller fetches a sequence number before its first
+// attempt. The requests that change one object apply in the order of their numbers, and a request that has received a
+// final refusal never applies. See journal/bug-delayed-admin-commands.md.
+
+const (
+	// maxSequencedObjects bounds session.minSequenceNumbers.
+	maxSequencedObjects = 1024
+	// evictedObjects is the key of session.minSequenceNumbers that stands for every object without one.
+	evictedObjects = ""
+	// sequenceStep leaves an unused number after each issued one, which records the refusal of its request.
+	sequenceStep = 2
+	// sequenceTermShift makes the numbers of a leader's term higher than those of every earlier term.
+	sequenceTermShift = 32
+)
+
+func formatNodeKey(id uint64) string        { return fmt.Sprintf("node/%d", id) }
+func formatLeaderKey(groupID uint64) string { return fmt.Sprintf("leader/%d", groupID) }
+
+// sequenceCounter issues sequence numbers without a write. It outlives a session, since a term can have several.
+type sequenceCounter struct {
+	mutex sync.Mutex
+	last  uint64
+}
+
+// raiseLast makes every later number higher than number, and returns the highest so far.
+func (c *sequenceCounter) raiseLast(number uint64) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.last = max(c.last, number)
+	return c.last
+}
+
+func (c *sequenceCounter) issueNumber() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.last += sequenceStep
+	return c.last
+}
+
+// GetSequenceNumber returns a number that is higher than every one that any leader returned before the call.
+func (s *Service) GetSequenceNumber(
+	ctx context.Context, _ *bulkmoverpb.Empty,
+) (*bulkmoverpb.GetSequenceNumberResponse, error) {
+	current, err := s.getConfirmedSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &bulkmoverpb.GetSequenceNumberResponse{SequenceNumber: current.sequence.issueNumber()}, nil
+}
+
+type sequencedRequest interface {
+	proto.Message
+	GetSequenceNumber() uint64
+}
+
+// orderedAction is one attempt of a request that changes object.
+type orderedAction struct {
+	*session
+	object string
+	// sequenceNumber is the request's. If that is 0, commitChanges issues one.
+	sequenceNumber uint64
+	isCommitted    bool
+}
+
+// runOrderedAction calls execute, which must call commitChanges before the request has any effect.
+func runOrderedAction[Request sequencedRequest, Response any](
+	ctx context.Context, s *Service, name, object string, request Request,
+	execute func(*orderedAction, context.Context, Request) (*Response, error),
+) (*Response, error) {
+	current, err := s.beginAction(ctx, name, request)
+	if err != nil {
+		return nil, err
+	}
+	number := request.GetSequenceNumber()
+	if number > current.sequence.raiseLast(0) {
+		return nil, bulkmoverpb.NewInvalid("sequence_number %d was not returned by GetSequenceNumber", number)
+	}
+	action := &orderedAction{session: current, object: object, sequenceNumber: number}
+	response, err := execute(action, ctx, request)
+	if isRejected(err) && number != 0 && !action.isCommitted {
+		return nil, action.recordRefusal(err)
+	}
+	return response, err
+}
+
+// getMinSequenceNumber requires mutex.
+func (a *orderedAction) getMinSequenceNumber() uint64 {
+	return max(a.minSequenceNumbers[a.object], a.minSequenceNumbers[evictedObjects])
+}
+
+// commitChanges is runTransaction, unless a later request has superseded this one.
+func (a *orderedAction) commitChanges(build func(changes *changeSet) error) error {
+	err := a.runTransaction(func(changes *changeSet) error {
+		if a.sequenceNumber == 0 {
+			a.sequenceNumber = a.sequence.issueNumber()
+		}
+		if a.sequenceNumber < a.getMinSequenceNumber() {
+			return bulkmoverpb.ConvertToStatus(messagepb.NewSupersededRefusal(a.sequenceNumber))
+		}
+		a.setMinSequenceNumber(changes, a.sequenceNumber)
+		return build(changes)
+	})
+	a.isCommitted = err == nil
+	return err
+}
+
+// commitSequenceNumber is commitChanges for a request whose effect is not in the records.
+func (a *orderedAction) commitSequenceNumber() error {
+	return a.commitChanges(func(*changeSet) error { return nil })
+}
+
+// recordRefusal returns refusal once no other attempt of the request can apply, and otherwise another error.
+func (a *orderedAction) recordRefusal(refusal error) error {
+	err := a.runTransaction(func(changes *changeSet) error {
+		switch minNumber := a.getMinSequenceNumber(); {
+		case minNumber == a.sequenceNumber:
+			return newUnrepeatable("an earlier attempt of the request was accepted, and this one was refused: %s",
+				getMessage(refusal))
+		case minNumber < a.sequenceNumber:
+			a.setMinSequenceNumber(changes, a.sequenceNumber+1)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return refusal
+}
+
+// setMinSequenceNumber evicts the object with the lowest number if there are too many. It requires mutex.
+func (a *orderedAction) setMinSequenceNumber(changes *changeSet, number uint64) {
+	changes.minSequenceNumbers[a.object] = number
+	if a.minSequenceNumbers[a.object] != 0 || len(a.minSequenceNumbers) < maxSequencedObjects {
+		return
+	}
+	oldestObject, lowestNumber := "", uint64(math.MaxUint64)
+	for object, other := range a.minSequenceNumbers {
+		if object != evictedObjects && other < lowestNumber {
+			oldestObject, lowestNumber = object, other
+		}
+	}
+	changes.minSequenceNumbers[oldestObject] = 0
+	changes.minSequenceNumbers[evictedObjects] = max(lowestNumber, a.minSequenceNumbers[evictedObjects])
+}
+
+// applySequenceNumbers requires mutex.
+func (s *session) applySequenceNumbers(numbers map[string]uint64) {
+	for object, number := range numbers {
+		s.sequence.raiseLast(number)
+		if s.minSequenceNumbers[object] = number; number == 0 {
+			delete(s.minSequenceNumbers, object)
+		}
+	}
+}
