@@ -196,7 +196,7 @@ type Catalog struct {
 	RestoreCount uint64 `protobuf:"varint,6,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// The highest sequence_number of an ExpectMember or a ChangeMember.
 	MembershipSequenceNumber uint64 `protobuf:"varint,20,opt,name=membership_sequence_number,json=membershipSequenceNumber,proto3" json:"membership_sequence_number,omitempty"`
-	// The highest DropPartition.ended_through_id. It stands for the highest_id of every name without a record.
+	// The highest ForgetNames.ended_through_id. It stands for the highest_id of every name without a record.
 	EndedThroughId uint64 `protobuf:"varint,21,opt,name=ended_through_id,json=endedThroughId,proto3" json:"ended_through_id,omitempty"`
 	// The first recorded entry of each recent term, in ascending order. Absent before format version 3.
 	TermStarts    []*LogPosition `protobuf:"bytes,10,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
@@ -833,8 +833,10 @@ type OutgoingMove struct {
 	LeftBehindNodeIds []uint64 `protobuf:"varint,14,rep,packed,name=left_behind_node_ids,json=leftBehindNodeIds,proto3" json:"left_behind_node_ids,omitempty"`
 	// Whether a reverse move has begun on the kept store, whose checkpoint is then that move's.
 	HasReverseCheckpoint bool `protobuf:"varint,15,opt,name=has_reverse_checkpoint,json=hasReverseCheckpoint,proto3" json:"has_reverse_checkpoint,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Whether every destination replica has read the partition back. It is recorded only with has_reverse_checkpoint.
+	IsReadBack    bool `protobuf:"varint,20,opt,name=is_read_back,json=isReadBack,proto3" json:"is_read_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutgoingMove) Reset() {
@@ -972,6 +974,13 @@ func (x *OutgoingMove) GetHasReverseCheckpoint() bool {
 	return false
 }
 
+func (x *OutgoingMove) GetIsReadBack() bool {
+	if x != nil {
+		return x.IsReadBack
+	}
+	return false
+}
+
 // Command is the content of a log entry.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -998,6 +1007,7 @@ type Command struct {
 	//	*Command_ExpectMember
 	//	*Command_ChangeMember
 	//	*Command_FenceStaleEpochs
+	//	*Command_ForgetNames
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1229,6 +1239,15 @@ func (x *Command) GetFenceStaleEpochs() *FenceStaleEpochs {
 	return nil
 }
 
+func (x *Command) GetForgetNames() *ForgetNames {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ForgetNames); ok {
+			return x.ForgetNames
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1320,6 +1339,10 @@ type Command_FenceStaleEpochs struct {
 	FenceStaleEpochs *FenceStaleEpochs `protobuf:"bytes,40,opt,name=fence_stale_epochs,json=fenceStaleEpochs,proto3,oneof"`
 }
 
+type Command_ForgetNames struct {
+	ForgetNames *ForgetNames `protobuf:"bytes,41,opt,name=forget_names,json=forgetNames,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_CreatePartition) isCommand_Kind() {}
@@ -1361,6 +1384,8 @@ func (*Command_ExpectMember) isCommand_Kind() {}
 func (*Command_ChangeMember) isCommand_Kind() {}
 
 func (*Command_FenceStaleEpochs) isCommand_Kind() {}
+
+func (*Command_ForgetNames) isCommand_Kind() {}
 
 // CreatePartition is idempotent. id becomes the store's identity; the epoch starts at 1.
 type CreatePartition struct {
@@ -1435,13 +1460,11 @@ func (x *CreatePartition) GetWritePosition() uint64 {
 
 // DropPartition is idempotent. id is newer than every earlier creation and move of the partition.
 type DropPartition struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Id        uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Every operation up to this ID has ended in every group. The catalog forgets the names that only those have used.
-	EndedThroughId uint64 `protobuf:"varint,3,opt,name=ended_through_id,json=endedThroughId,proto3" json:"ended_through_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DropPartition) Reset() {
@@ -1484,13 +1507,6 @@ func (x *DropPartition) GetPartition() string {
 func (x *DropPartition) GetId() uint64 {
 	if x != nil {
 		return x.Id
-	}
-	return 0
-}
-
-func (x *DropPartition) GetEndedThroughId() uint64 {
-	if x != nil {
-		return x.EndedThroughId
 	}
 	return 0
 }
@@ -1868,9 +1884,11 @@ func (x *AbortMove) GetIsRevoked() bool {
 }
 
 type MarkDelivered struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MoveId        uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
-	CutoverMs     float64                `protobuf:"fixed64,2,opt,name=cutover_ms,json=cutoverMs,proto3" json:"cutover_ms,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	MoveId    uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	CutoverMs float64                `protobuf:"fixed64,2,opt,name=cutover_ms,json=cutoverMs,proto3" json:"cutover_ms,omitempty"`
+	// Sets OutgoingMove.is_read_back.
+	IsReadBack    bool `protobuf:"varint,3,opt,name=is_read_back,json=isReadBack,proto3" json:"is_read_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,9 +1937,18 @@ func (x *MarkDelivered) GetCutoverMs() float64 {
 	return 0
 }
 
+func (x *MarkDelivered) GetIsReadBack() bool {
+	if x != nil {
+		return x.IsReadBack
+	}
+	return false
+}
+
 type ReleaseSource struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MoveId        uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	MoveId uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	// Unless it is 0, the command is rejected if the move has a later revision, which may keep the copy for longer.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1963,6 +1990,13 @@ func (x *ReleaseSource) GetMoveId() uint64 {
 	return 0
 }
 
+func (x *ReleaseSource) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // BeginIncoming is idempotent while the move is incoming.
 type BeginIncoming struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1984,8 +2018,10 @@ type BeginIncoming struct {
 	PreservesPreviousMove bool `protobuf:"varint,10,opt,name=preserves_previous_move,json=preservesPreviousMove,proto3" json:"preserves_previous_move,omitempty"`
 	// As in CreatePartition. It applies only if the move needs an additional store.
 	MaxStoreCount uint64 `protobuf:"varint,20,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a restart: a kept copy stays beside the new store. False in the log entries of protocol version 3 and earlier.
+	PreservesKeptCopy bool `protobuf:"varint,21,opt,name=preserves_kept_copy,json=preservesKeptCopy,proto3" json:"preserves_kept_copy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BeginIncoming) Reset() {
@@ -2093,6 +2129,13 @@ func (x *BeginIncoming) GetMaxStoreCount() uint64 {
 		return x.MaxStoreCount
 	}
 	return 0
+}
+
+func (x *BeginIncoming) GetPreservesKeptCopy() bool {
+	if x != nil {
+		return x.PreservesKeptCopy
+	}
+	return false
 }
 
 type Ingest struct {
@@ -2628,6 +2671,69 @@ func (x *FenceStaleEpochs) GetRemovedGroupIds() []uint64 {
 	return nil
 }
 
+// ForgetNames deletes the oldest records of partitions that the group does not hold.
+type ForgetNames struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every creation, drop and move up to this ID has ended, except on the partitions in open_names.
+	EndedThroughId uint64   `protobuf:"varint,1,opt,name=ended_through_id,json=endedThroughId,proto3" json:"ended_through_id,omitempty"`
+	OpenNames      []string `protobuf:"bytes,2,rep,name=open_names,json=openNames,proto3" json:"open_names,omitempty"`
+	// The number of the newest such records to keep, for their redirects.
+	KeptCount     uint64 `protobuf:"varint,3,opt,name=kept_count,json=keptCount,proto3" json:"kept_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetNames) Reset() {
+	*x = ForgetNames{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetNames) ProtoMessage() {}
+
+func (x *ForgetNames) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetNames.ProtoReflect.Descriptor instead.
+func (*ForgetNames) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ForgetNames) GetEndedThroughId() uint64 {
+	if x != nil {
+		return x.EndedThroughId
+	}
+	return 0
+}
+
+func (x *ForgetNames) GetOpenNames() []string {
+	if x != nil {
+		return x.OpenNames
+	}
+	return nil
+}
+
+func (x *ForgetNames) GetKeptCount() uint64 {
+	if x != nil {
+		return x.KeptCount
+	}
+	return 0
+}
+
 var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
@@ -2706,7 +2812,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vdestination\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\vdestination\x123\n" +
 	"\aoptions\x18\x04 \x01(\v2\x19.bulkmover.v1.MoveOptionsR\aoptions\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12(\n" +
-	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\xd6\x05\n" +
+	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\xf8\x05\n" +
 	"\fOutgoingMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2725,11 +2831,13 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"cutover_ms\x18\v \x01(\x01R\tcutoverMs\x12\x1a\n" +
 	"\bfinished\x18\f \x01(\bR\bfinished\x12/\n" +
 	"\x14left_behind_node_ids\x18\x0e \x03(\x04R\x11leftBehindNodeIds\x124\n" +
-	"\x16has_reverse_checkpoint\x18\x0f \x01(\bR\x14hasReverseCheckpoint\"K\n" +
+	"\x16has_reverse_checkpoint\x18\x0f \x01(\bR\x14hasReverseCheckpoint\x12 \n" +
+	"\fis_read_back\x18\x14 \x01(\bR\n" +
+	"isReadBack\"K\n" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\x82\f\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xca\f\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -2754,17 +2862,17 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0frevoke_incoming\x18\x1d \x01(\v2$.bulkmover.cluster.v1.RevokeIncomingH\x00R\x0erevokeIncoming\x12I\n" +
 	"\rexpect_member\x18\x1e \x01(\v2\".bulkmover.cluster.v1.ExpectMemberH\x00R\fexpectMember\x12I\n" +
 	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12V\n" +
-	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochsB\x06\n" +
+	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochs\x12F\n" +
+	"\fforget_names\x18) \x01(\v2!.bulkmover.cluster.v1.ForgetNamesH\x00R\vforgetNamesB\x06\n" +
 	"\x04kind\"\x8e\x01\n" +
 	"\x0fCreatePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12&\n" +
 	"\x0fmax_store_count\x18\x03 \x01(\x04R\rmaxStoreCount\x12%\n" +
-	"\x0ewrite_position\x18\x04 \x01(\x04R\rwritePosition\"g\n" +
+	"\x0ewrite_position\x18\x04 \x01(\x04R\rwritePosition\"=\n" +
 	"\rDropPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\x12(\n" +
-	"\x10ended_through_id\x18\x03 \x01(\x04R\x0eendedThroughId\"/\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"/\n" +
 	"\x0fVerifyPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\",\n" +
 	"\fAdvanceFence\x12\x1c\n" +
@@ -2787,13 +2895,16 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"G\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"i\n" +
 	"\rMarkDelivered\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1d\n" +
 	"\n" +
-	"cutover_ms\x18\x02 \x01(\x01R\tcutoverMs\"(\n" +
+	"cutover_ms\x18\x02 \x01(\x01R\tcutoverMs\x12 \n" +
+	"\fis_read_back\x18\x03 \x01(\bR\n" +
+	"isReadBack\"D\n" +
 	"\rReleaseSource\x12\x17\n" +
-	"\amove_id\x18\x01 \x01(\x04R\x06moveId\"\xbd\x03\n" +
+	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xed\x03\n" +
 	"\rBeginIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -2807,7 +2918,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0eunfrozen_index\x18\t \x01(\x04R\runfrozenIndex\x126\n" +
 	"\x17preserves_previous_move\x18\n" +
 	" \x01(\bR\x15preservesPreviousMove\x12&\n" +
-	"\x0fmax_store_count\x18\x14 \x01(\x04R\rmaxStoreCount\"\xf0\x01\n" +
+	"\x0fmax_store_count\x18\x14 \x01(\x04R\rmaxStoreCount\x12.\n" +
+	"\x13preserves_kept_copy\x18\x15 \x01(\bR\x11preservesKeptCopy\"\xf0\x01\n" +
 	"\x06Ingest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -2859,7 +2971,13 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
 	"\x10CreationIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"u\n" +
+	"\vForgetNames\x12(\n" +
+	"\x10ended_through_id\x18\x01 \x01(\x04R\x0eendedThroughId\x12\x1d\n" +
+	"\n" +
+	"open_names\x18\x02 \x03(\tR\topenNames\x12\x1d\n" +
+	"\n" +
+	"kept_count\x18\x03 \x01(\x04R\tkeptCountB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_catalog_proto_rawDescOnce sync.Once
@@ -2874,7 +2992,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),    // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),    // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -2907,37 +3025,38 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*ExpectMember)(nil),          // 28: bulkmover.cluster.v1.ExpectMember
 	(*ChangeMember)(nil),          // 29: bulkmover.cluster.v1.ChangeMember
 	(*FenceStaleEpochs)(nil),      // 30: bulkmover.cluster.v1.FenceStaleEpochs
-	nil,                           // 31: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                           // 32: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                           // 33: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                           // 34: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	nil,                           // 35: bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
-	(*LogPosition)(nil),           // 36: bulkmover.cluster.v1.LogPosition
-	(*messagepb.NodeAddress)(nil), // 37: bulkmover.v1.NodeAddress
-	(*Summary)(nil),               // 38: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil), // 39: bulkmover.v1.MoveOptions
-	(*Write)(nil),                 // 40: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),              // 41: bulkmover.cluster.v1.Transfer
+	(*ForgetNames)(nil),           // 31: bulkmover.cluster.v1.ForgetNames
+	nil,                           // 32: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                           // 33: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                           // 34: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                           // 35: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	nil,                           // 36: bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	(*LogPosition)(nil),           // 37: bulkmover.cluster.v1.LogPosition
+	(*messagepb.NodeAddress)(nil), // 38: bulkmover.v1.NodeAddress
+	(*Summary)(nil),               // 39: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil), // 40: bulkmover.v1.MoveOptions
+	(*Write)(nil),                 // 41: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),              // 42: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	31, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	32, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	33, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	36, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
-	37, // 5: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	32, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	33, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	34, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	37, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
+	38, // 5: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 6: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 7: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 8: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	5,  // 9: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	38, // 10: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	39, // 10: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
 	5,  // 11: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	39, // 12: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	40, // 12: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
 	9,  // 13: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 14: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	38, // 15: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	38, // 16: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	40, // 17: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	39, // 15: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	39, // 16: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	41, // 17: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
 	12, // 18: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
 	13, // 19: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
 	14, // 20: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
@@ -2958,24 +3077,25 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	28, // 35: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
 	29, // 36: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
 	30, // 37: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
-	38, // 38: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	38, // 39: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 40: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 41: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	41, // 42: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	38, // 43: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	37, // 44: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 45: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	34, // 46: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	35, // 47: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
-	6,  // 48: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 49: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 50: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	31, // 38: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	39, // 39: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	39, // 40: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 41: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 42: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	42, // 43: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	39, // 44: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	38, // 45: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 46: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	35, // 47: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	36, // 48: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	6,  // 49: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 50: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 51: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -3006,6 +3126,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_ExpectMember)(nil),
 		(*Command_ChangeMember)(nil),
 		(*Command_FenceStaleEpochs)(nil),
+		(*Command_ForgetNames)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3013,7 +3134,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -577,6 +577,8 @@ type GroupInventory struct {
 	StoreCount uint64 `protobuf:"varint,3,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
 	// The move ID of each incoming copy, by partition name.
 	IncomingMoveIds map[string]uint64 `protobuf:"bytes,4,rep,name=incoming_move_ids,json=incomingMoveIds,proto3" json:"incoming_move_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The number of names that the catalog remembers without holding the partition.
+	AbsentNameCount uint64 `protobuf:"varint,5,opt,name=absent_name_count,json=absentNameCount,proto3" json:"absent_name_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -637,6 +639,13 @@ func (x *GroupInventory) GetIncomingMoveIds() map[string]uint64 {
 		return x.IncomingMoveIds
 	}
 	return nil
+}
+
+func (x *GroupInventory) GetAbsentNameCount() uint64 {
+	if x != nil {
+		return x.AbsentNameCount
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -1642,8 +1651,10 @@ type MoveProgress struct {
 	SendsOnlyChanges bool `protobuf:"varint,20,opt,name=sends_only_changes,json=sendsOnlyChanges,proto3" json:"sends_only_changes,omitempty"`
 	// The change of total_bytes per second over the last few seconds.
 	TotalGrowthRate float64 `protobuf:"fixed64,21,opt,name=total_growth_rate,json=totalGrowthRate,proto3" json:"total_growth_rate,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set while no destination replica has reported the move's checkpoint, so that copied_bytes is only a lower bound.
+	CopiedBytesUnknown bool `protobuf:"varint,22,opt,name=copied_bytes_unknown,json=copiedBytesUnknown,proto3" json:"copied_bytes_unknown,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MoveProgress) Reset() {
@@ -1786,6 +1797,13 @@ func (x *MoveProgress) GetTotalGrowthRate() float64 {
 		return x.TotalGrowthRate
 	}
 	return 0
+}
+
+func (x *MoveProgress) GetCopiedBytesUnknown() bool {
+	if x != nil {
+		return x.CopiedBytesUnknown
+	}
+	return false
 }
 
 type Move struct {
@@ -3023,13 +3041,14 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x0f \x01(\bR\bdraining\x12*\n" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
-	"\tconflicts\x18\x15 \x03(\tR\tconflicts\"\xbe\x02\n" +
+	"\tconflicts\x18\x15 \x03(\tR\tconflicts\"\xea\x02\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
 	"\vstore_count\x18\x03 \x01(\x04R\n" +
 	"storeCount\x12]\n" +
-	"\x11incoming_move_ids\x18\x04 \x03(\v21.bulkmover.v1.GroupInventory.IncomingMoveIdsEntryR\x0fincomingMoveIds\x1aB\n" +
+	"\x11incoming_move_ids\x18\x04 \x03(\v21.bulkmover.v1.GroupInventory.IncomingMoveIdsEntryR\x0fincomingMoveIds\x12*\n" +
+	"\x11absent_name_count\x18\x05 \x01(\x04R\x0fabsentNameCount\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\b\n" +
@@ -3133,7 +3152,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x19\n" +
 	"\bmax_rate\x18\x02 \x01(\x04R\amaxRate\x12!\n" +
 	"\fhold_cutover\x18\x03 \x01(\bR\vholdCutover\x12$\n" +
-	"\x0ekeep_source_ms\x18\x04 \x01(\x04R\fkeepSourceMs\"\x80\x06\n" +
+	"\x0ekeep_source_ms\x18\x04 \x01(\x04R\fkeepSourceMs\"\xb2\x06\n" +
 	"\fMoveProgress\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.bulkmover.v1.MoveStateR\x05state\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x1f\n" +
@@ -3155,7 +3174,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fsource_retained\x18\r \x01(\bR\x0esourceRetained\x12/\n" +
 	"\x14left_behind_node_ids\x18\x0e \x03(\x04R\x11leftBehindNodeIds\x12,\n" +
 	"\x12sends_only_changes\x18\x14 \x01(\bR\x10sendsOnlyChanges\x12*\n" +
-	"\x11total_growth_rate\x18\x15 \x01(\x01R\x0ftotalGrowthRate\x1as\n" +
+	"\x11total_growth_rate\x18\x15 \x01(\x01R\x0ftotalGrowthRate\x120\n" +
+	"\x14copied_bytes_unknown\x18\x16 \x01(\bR\x12copiedBytesUnknown\x1as\n" +
 	"\aReplica\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
