@@ -145,7 +145,7 @@ func NewEngine(config EngineConfig) *Engine {
 }
 
 // Open opens the store in directory, or creates one with applied index 0 and no coverage. The error
-// matches ErrDamaged if the store's files are corrupt or missing.
+// matches ErrDamaged if the store's manifest or state is corrupt or missing. Other damage is left to ListDamage.
 func (e *Engine) Open(directory string) (*Store, error) {
 	e.mutex.Lock()
 	if e.isClosed {

@@ -20,18 +20,11 @@ import (
 // retryDelay separates the attempts of a failing flush, compaction or manifest write.
 const retryDelay = 100 * time.Millisecond
 
-// Pebble exports no error values for these conditions. Tests cover both messages.
-const (
-	// emptyFlushMessage accompanies the successful flush of an empty memtable.
-	emptyFlushMessage   = "pebble: empty table"
-	sizeMismatchMessage = "object size mismatch"
-)
+// emptyFlushMessage accompanies the successful flush of an empty memtable. Pebble exports no error value for it.
+const emptyFlushMessage = "pebble: empty table"
 
-// isDamagedDirectory reports whether pebble.Open failed because a file is missing or truncated.
-func isDamagedDirectory(err error) bool {
-	return errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
-		strings.Contains(err.Error(), sizeMismatchMessage)
-}
+// newDamagedStoreError returns an error that matches only ErrDamaged, whatever cause matches.
+func newDamagedStoreError(cause error) error { return fmt.Errorf("%w: %s", ErrDamaged, cause.Error()) }
 
 // isDamagedFile adds two cases to Pebble's corruption errors: a table that is truncated while it is open
 // gives io.EOF, and a bad sector gives EIO. A failed write damages no stored data.
@@ -122,7 +115,7 @@ func (fs *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		if err := durablefs.SyncDirectory(fs.FS, fs.PathDir(name)); err != nil {
 			return nil, err
 		}
-	} else if !strings.HasPrefix(base, "MANIFEST-") {
+	} else if !strings.HasPrefix(base, manifestPrefix) {
 		return fs.FS.Create(name, category)
 	}
 	for {

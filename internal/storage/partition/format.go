@@ -2,7 +2,9 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -67,6 +69,21 @@ func readState(iterator *pebble.Iterator) (*clusterpb.StoreState, error) {
 	if err != nil || !found {
 		return newEmptyState(), err
 	}
+	return decodeState(encoded)
+}
+
+// readStoredState returns the state of a database that has just been opened. It reads only the newest table that
+// has the state, so damage to an older one does not prevent the open.
+func readStoredState(database *pebble.DB) (_ *clusterpb.StoreState, decodeErr error) {
+	state := newEmptyState()
+	err := visitValue(database, stateKey, func(encoded []byte) { state, decodeErr = decodeState(encoded) })
+	if errors.Is(err, ErrRangeDamaged) || isDamagedFile(err) {
+		err = newDamagedStoreError(err)
+	}
+	return state, cmp.Or(err, decodeErr)
+}
+
+func decodeState(encoded []byte) (*clusterpb.StoreState, error) {
 	state := &clusterpb.StoreState{}
 	if err := proto.Unmarshal(encoded, state); err != nil {
 		return nil, fmt.Errorf("%w: decode state: %w", ErrDamaged, err)

@@ -25,8 +25,8 @@ import (
 // ingestFilePrefix begins the names of the temporary inputs of an ingest in the store's directory.
 const ingestFilePrefix = "ingest-"
 
-// ApplyTransfer implements move.Store. A store under repair cannot restore a key range, so a damaged table then
-// gives ErrDamaged.
+// ApplyTransfer implements move.Store. A store under repair cannot restore a key range, so it continues without
+// reading what is damaged, and is restored afterwards. Only if that fails too, the error matches ErrDamaged.
 //
 // A missing or damaged file gives a *move.FileError and changes nothing. A change batch is verified in
 // full. Of a chunk only the size, the table structure and the key bounds are checked, because
@@ -40,9 +40,31 @@ func (s *Store) ApplyTransfer(index uint64, transfer *clusterpb.Transfer, path m
 		return s.applyTransfer(state, index, transfer, path)
 	})
 	if isRepair && errors.Is(err, ErrRangeDamaged) {
+		err = s.applyRepairBesideDamage(transfer, path)
+	}
+	if isRepair && errors.Is(err, ErrRangeDamaged) {
 		return s.classifyError(fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
 	return err
+}
+
+// applyRepairBesideDamage applies a repair's transfer without the reads of previous records, which only the summary
+// needs. The repair then adopts its peer's summary, and a rescan verifies that.
+func (s *Store) applyRepairBesideDamage(transfer *clusterpb.Transfer, path move.PathFunc) error {
+	damage, err := s.ListDamage()
+	if err == nil && damage.IncludesMetadata {
+		err = s.ResetMetadata()
+	}
+	if err != nil {
+		return err
+	}
+	return s.runMutation(func(state *clusterpb.StoreState) error {
+		if len(damage.Ranges) > 0 {
+			state.IsSummaryUnknown = true
+			state.PendingRescanCount++
+		}
+		return s.applyTransfer(state, state.AppliedIndex, transfer, path)
+	})
 }
 
 // applyTransfer takes up to two atomic steps, the ingest and the change batch. Only the last sets

@@ -88,6 +88,16 @@ func (s *Store) loadScrubProgress() {
 	}
 }
 
+// discardNewerScrubProgress forgets the passes over data that the store has lost, as after damage to its manifest.
+// A pass begins with a flush, so an intact store is never behind one.
+func (s *Store) discardNewerScrubProgress() error {
+	progress := s.GetScrubProgress()
+	if max(progress.Completed.StartIndex, progress.Running.StartIndex) <= s.GetState().AppliedIndex {
+		return nil
+	}
+	return s.saveScrubProgress(&ScrubProgress{FormatVersion: scrubFormatVersion})
+}
+
 // ScrubNextTable reads the next table of the running pass from the disk, or completes the pass. It first begins a pass
 // unless one is running that began at or after minIndex, which the store must have applied. A damaged table gives
 // ErrRangeDamaged, and the pass continues with the tables that replace it.

@@ -2,11 +2,8 @@ package partition
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -40,6 +37,7 @@ type Store struct {
 	damagedTables  damagedTables
 	scrub          scrubState
 	cachedResults  cachedResults
+	unlistedFiles  *unlistedFileGuard
 
 	// Pebble removes the keys of a replaced span before it makes their replacements visible, and also from open
 	// snapshots. A read therefore starts under replacementMutex, and a snapshot ends when replacementCount changes.
@@ -59,79 +57,6 @@ type Store struct {
 	// database is open until Close, which waits for a referenceCount of 0 and sets it to nil.
 	database       *pebble.DB
 	referenceCount int
-}
-
-func openStore(engine *Engine, directory string) (*Store, error) {
-	s := &Store{
-		engine:      engine,
-		directory:   directory,
-		logger:      engine.logger.With("store", directory),
-		deferral:    compactionDeferral{deferralPolicy: &engine.deferralPolicy},
-		flushErrors: make(chan error, 1),
-	}
-	s.isReleased = sync.NewCond(&s.mutex)
-	s.sweep.ctx, s.sweep.cancel = context.WithCancel(context.Background())
-	s.records.cache = engine.recordCache
-	s.records.resume()
-	s.loadScrubProgress()
-	if err := s.openDatabase(); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(s.loadState(), s.removeIngestFiles()); err != nil {
-		return nil, errors.Join(s.classifyOpenError(err), s.database.Close())
-	}
-	return s, nil
-}
-
-// classifyOpenError is classifyError for a store that cannot be opened, in which no range can be restored.
-func (s *Store) classifyOpenError(err error) error {
-	if isDamagedFile(err) || errors.Is(err, ErrRangeDamaged) {
-		err = fmt.Errorf("%w: %s", ErrDamaged, err.Error())
-	}
-	return s.classifyError(err)
-}
-
-func (s *Store) openDatabase() error {
-	// Pebble creates an empty write-ahead log despite DisableWAL. Its replay would triple the memtables.
-	if err := s.removeFiles(func(name string) bool {
-		return strings.HasSuffix(name, ".log")
-	}); ignoreNotExist(err) != nil {
-		return err
-	}
-	scheduler := s.engine.compactions.newScheduler(&s.deferral, &s.sweep)
-	tables := checkedFS{FS: &pooledFS{FS: s.engine.fs, pool: s.engine.descriptors}, store: s}
-	fileSystem := &retryFS{FS: outputFS{FS: tables, scheduler: scheduler}}
-	options := s.engine.baseOptions.Clone()
-	options.FS = fileSystem
-	options.Logger = pebbleLogger{s.logger}
-	options.EventListener = s.newEventListener(fileSystem)
-	options.Experimental.CompactionScheduler = scheduler
-	options.Experimental.SpanPolicyFunc = s.sweep.getTableEnd
-	database, err := pebble.Open(s.directory, options)
-	if err != nil {
-		scheduler.Unregister()
-		if isDamagedDirectory(err) {
-			err = fmt.Errorf("%w: %w", ErrDamaged, err)
-		}
-		return s.classifyOpenError(err)
-	}
-	s.database, s.memtables.allocatedBytes = database, getMemtableCounter(database)
-	return nil
-}
-
-func (s *Store) loadState() error {
-	iterator, err := s.database.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	defer iterator.Close()
-	state, err := readState(iterator)
-	if err != nil {
-		return err
-	}
-	s.state.Store(state)
-	s.durableIndex.Store(state.AppliedIndex)
-	return nil
 }
 
 // acquire keeps s.database open until the matching release.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// minTableBytes is above the size of a footer. Pebble refuses a shorter file without reading it.
+const minTableBytes = 128
 
 var errChecksumMismatch = errors.New("the content does not match its checksum")
 
@@ -34,7 +36,7 @@ func (fs checkedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(path, options...)
-	if !strings.HasSuffix(path, tableSuffix) {
+	if !isTableName(path) {
 		return file, err
 	}
 	table := &checkedTable{File: file, store: fs.store, path: path}
@@ -71,6 +73,9 @@ func (t *checkedTable) ReadAt(output []byte, offset int64) (int, error) {
 
 func (t *checkedTable) Stat() (vfs.FileInfo, error) {
 	info, err := t.File.Stat()
+	if err == nil && info.Size() < minTableBytes {
+		err = fmt.Errorf("the file has only %d bytes", info.Size())
+	}
 	return info, t.recordFailure(err)
 }
 

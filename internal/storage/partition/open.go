@@ -1,0 +1,140 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const manifestPrefix = "MANIFEST-"
+
+// missingTablePattern matches the file number of each missing table in the error of pebble.Open, which has no type.
+var missingTablePattern = regexp.MustCompile(`file (\d+) \(type sstable\) unknown to the objstorage provider`)
+
+func isTableName(name string) bool { return strings.HasSuffix(name, tableSuffix) }
+
+func openStore(engine *Engine, directory string) (*Store, error) {
+	s := &Store{
+		engine:      engine,
+		directory:   directory,
+		logger:      engine.logger.With("store", directory),
+		deferral:    compactionDeferral{deferralPolicy: &engine.deferralPolicy},
+		flushErrors: make(chan error, 1),
+	}
+	s.isReleased = sync.NewCond(&s.mutex)
+	s.sweep.ctx, s.sweep.cancel = context.WithCancel(context.Background())
+	s.records.cache = engine.recordCache
+	s.records.resume()
+	s.loadScrubProgress()
+	if err := s.openDatabase(); err != nil {
+		return nil, s.classifyError(err)
+	}
+	err := s.loadState()
+	if err == nil {
+		err = errors.Join(s.discardNewerScrubProgress(), s.unprotectLiveTables(), s.removeIngestFiles())
+	}
+	if err != nil {
+		return nil, errors.Join(s.classifyError(err), s.database.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) openDatabase() error {
+	// Pebble creates an empty write-ahead log despite DisableWAL. Its replay would triple the memtables. The options
+	// file has no checksum, and can only prevent the open.
+	if err := s.removeFiles(func(name string) bool {
+		return strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "OPTIONS-")
+	}); ignoreNotExist(err) != nil {
+		return err
+	}
+	names, err := s.engine.fs.List(s.directory)
+	if ignoreNotExist(err) != nil {
+		return err
+	}
+	tables := checkedFS{FS: &pooledFS{FS: s.engine.fs, pool: s.engine.descriptors}, store: s}
+	s.unlistedFiles = newUnlistedFileGuard(tables, names)
+	options := s.engine.baseOptions.Clone()
+	// Without its marker file, Pebble would create a database over the manifest of these tables.
+	options.ErrorIfNotExists = slices.ContainsFunc(names, isTableName)
+	database, err := s.openPebble(options)
+	if err != nil && len(names) > 0 && !isResourceError(err) {
+		if err = s.prepareDamagedDirectory(options, err); err == nil {
+			options.DisableConsistencyCheck = true
+			database, err = s.openPebble(options)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	s.database, s.memtables.allocatedBytes = database, getMemtableCounter(database)
+	return nil
+}
+
+// openPebble adds the store's own options to a copy of options.
+func (s *Store) openPebble(options *pebble.Options) (*pebble.DB, error) {
+	scheduler := s.engine.compactions.newScheduler(&s.deferral, &s.sweep)
+	fileSystem := &retryFS{FS: outputFS{FS: s.unlistedFiles, scheduler: scheduler}}
+	options = options.Clone()
+	options.FS = fileSystem
+	options.Logger = pebbleLogger{s.logger}
+	options.EventListener = s.newEventListener(fileSystem)
+	options.Experimental.CompactionScheduler = scheduler
+	options.Experimental.SpanPolicyFunc = s.sweep.getTableEnd
+	database, err := pebble.Open(s.directory, options)
+	if err != nil {
+		scheduler.Unregister()
+	}
+	return database, err
+}
+
+// prepareDamagedDirectory follows an open that failed with openErr. If the manifest and the state can be read, the store
+// can open without its missing or truncated tables, and only their key ranges need a restore. Otherwise it changes no
+// file, and the error matches ErrDamaged unless the cause is outside the store's files.
+func (s *Store) prepareDamagedDirectory(options *pebble.Options, openErr error) error {
+	options = options.Clone()
+	options.ReadOnly, options.DisableConsistencyCheck = true, true
+	database, err := s.openPebble(options)
+	switch {
+	case errors.Is(err, pebble.ErrDBDoesNotExist) && !options.ErrorIfNotExists:
+		return openErr // The creation of a new store has failed.
+	case isResourceError(err) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS):
+		return err
+	case err != nil:
+		return newDamagedStoreError(err)
+	}
+	defer database.Close()
+	if _, err := readStoredState(database); err != nil {
+		return err
+	}
+	// Pebble can neither list nor remove a table that it did not find in the directory, so an empty file replaces it.
+	for _, match := range missingTablePattern.FindAllStringSubmatch(openErr.Error(), -1) {
+		path := s.engine.fs.PathJoin(s.directory, match[1]+tableSuffix)
+		_ = s.markFileDamaged(path, fs.ErrNotExist)
+		file, err := s.engine.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := file.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) loadState() error {
+	state, err := readStoredState(s.database)
+	if err != nil {
+		return err
+	}
+	s.state.Store(state)
+	s.durableIndex.Store(state.AppliedIndex)
+	return nil
+}
