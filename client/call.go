@@ -81,7 +81,6 @@ type call struct {
 	backoff        time.Duration
 	last           outcome
 	lastRefusal    error // the latest that a node sent, other than REASON_NOT_LEADER
-	isAnswered     bool  // by any node, in any attempt
 	mayHaveApplied bool
 	// pathChangeCount counts the attempts that were abandoned for another connection or a relay.
 	pathChangeCount int
@@ -128,8 +127,10 @@ func (c *call) run(ctx context.Context) error {
 			c.recordWritePosition()
 			return nil
 		}
+		isCorrected := c.adoptCorrection(&result)
 		c.record(ctx, result)
-		if c.adoptCorrection(result.refusal) && ctx.Err() == nil {
+		if isCorrected && ctx.Err() == nil {
+			c.next = target
 			continue
 		}
 		if result.hasOtherPath && c.isRetryable() && ctx.Err() == nil {
@@ -140,6 +141,9 @@ func (c *call) run(ctx context.Context) error {
 		c.updateRouting(ctx, owner, target, result)
 		if !c.isRetryable() || ctx.Err() != nil {
 			return c.fail(ctx.Err())
+		}
+		if c.client.hasUnreachableTimeoutExpired(c.unreachableTimeout, time.Since(c.startedAt)) {
+			return c.fail(c.newUnreachableError())
 		}
 	}
 }
@@ -155,7 +159,6 @@ func (c *call) hasAbandonedWrite() bool {
 
 // record notes a failed attempt or lookup.
 func (c *call) record(ctx context.Context, result outcome) {
-	c.isAnswered = c.isAnswered || result.isAnswered
 	if result.refusal == nil && c.kind != kindRead {
 		c.mayHaveApplied = true
 	}
@@ -185,7 +188,7 @@ func (c *call) isRetryable() bool {
 func (c *call) fail(cause error) error {
 	c.refreshRoute()
 	isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED
-	if cause == nil && !c.isAnswered && c.last.refusal != nil && !isOverloaded && c.client.ctx.Err() == nil {
+	if cause == nil && c.isClusterSilent() && c.last.refusal != nil && !isOverloaded && c.client.ctx.Err() == nil {
 		cause = c.newUnreachableError()
 	}
 	if cause == nil && status.Code(c.last.err) == codes.DeadlineExceeded {
@@ -218,6 +221,9 @@ func (c *call) resolveGroup(ctx context.Context) *group {
 		select {
 		case <-running.done:
 			route = c.entry.route.Load()
+			if route == nil && !running.result.refusal.IsRetryable() && !running.startedAt.After(c.startedAt) {
+				return c.resolveGroup(ctx) // The partition may have been created between that refusal and this call.
+			}
 			if route == nil {
 				c.record(ctx, running.result)
 				return nil
@@ -238,9 +244,9 @@ func (c *call) resolveGroup(ctx context.Context) *group {
 // attempt sends the request to target once.
 func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome {
 	c.updateWriteID()
-	method, mode := c.getMultiplexedMethod(), redirectCall
+	method, mode, leader := c.getMultiplexedMethod(), redirectCall, target
 	if current := owner.getRelay(); current != nil && current.follower == target {
-		method, mode = notMultiplexed, forwardCall
+		method, mode, leader = notMultiplexed, forwardCall, current.leader
 		if time.Since(current.confirmedAt) > relayRefreshAge {
 			c.client.probeGroup(owner, c.entry)
 		}
@@ -258,6 +264,7 @@ func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome 
 	}
 	watcher := stallWatcher{
 		client: c.client, entry: c.entry, group: owner, node: target, connection: connection, mode: mode,
+		leader: leader, unreachableTimeout: c.unreachableTimeout,
 		startedAt: time.Now(), answerCount: target.answerCount.Load(),
 		stallTimeout: min(target.getStallTimeout(), maxStallTimeout),
 		requestBytes: c.requestBytes, pathChangeCount: c.pathChangeCount,
@@ -278,20 +285,24 @@ func (c *call) updateRouting(ctx context.Context, owner *group, target *node, re
 	route := result.refusal.GetRoute()
 	switch result.refusal.GetReason() {
 	case bulkmoverpb.Refusal_REASON_NOT_LEADER:
-		if c.entry != nil && isDataRoute(route) && route.Group != owner.id {
-			owner = c.client.updateGroup(route)
-			c.entry.offerRoute(&partitionRoute{group: owner, epoch: route.Epoch}, c.route)
-		} else if len(route.GetAddresses()) > 0 {
-			c.client.updateGroup(route)
+		named := owner
+		if len(route.GetAddresses()) > 0 {
+			named = c.client.updateGroup(route)
 		}
-		c.next = c.client.followRedirect(owner, target, route)
-	case bulkmoverpb.Refusal_REASON_MOVED:
-		if c.entry == nil {
-			c.next = owner.demote(target)
-		} else if isDataRoute(route) {
-			c.client.followMove(c.entry, route)
+		if owner.id == unknownGroupID && isDataRoute(route) {
+			owner = named
+			c.entry.offerRoute(&partitionRoute{group: owner, epoch: route.Epoch}, c.route)
+		}
+		if named == owner {
+			c.next = c.client.followRedirect(owner, target, route)
 		} else {
+			c.next = owner.demote(target) // A node of another group has the address now.
+		}
+	case bulkmoverpb.Refusal_REASON_MOVED:
+		if c.entry != nil && !isDataRoute(route) {
 			c.waitForNewRoute(ctx, owner, target)
+		} else if c.entry == nil || !c.client.followMove(c.entry, route) {
+			c.next = owner.demote(target)
 		}
 	case bulkmoverpb.Refusal_REASON_CUTOVER:
 		// A former owner to which the partition is returning names the present one.
@@ -323,28 +334,34 @@ func (c *call) waitForNewRoute(ctx context.Context, owner *group, target *node) 
 // replaced, or a redirect may be out of date. The lookup belongs to the client and outlives the call, so calls with
 // short deadlines or without retries repair the route for later ones.
 func (c *call) refreshRoute() {
-	if c.route == nil || c.client.ctx.Err() != nil {
-		return
-	}
+	var obsolete *partitionRoute
 	switch c.last.refusal.GetReason() {
 	case bulkmoverpb.Refusal_REASON_MOVED:
-		c.client.startLookup(c.entry, c.route, refreshInterval)
+		obsolete = c.route
 	case bulkmoverpb.Refusal_REASON_NOT_LEADER,
 		bulkmoverpb.Refusal_REASON_UNAVAILABLE,
 		bulkmoverpb.Refusal_REASON_UNSPECIFIED:
-		c.client.startLookup(c.entry, nil, refreshInterval)
+	default:
+		return
+	}
+	switch {
+	case c.client.ctx.Err() != nil:
+	case c.partition == "":
+		c.client.refreshControlGroup()
+	case c.route != nil:
+		c.client.startLookup(c.entry, obsolete, refreshInterval)
 	}
 }
 
 // waitForNextRound sleeps for the backoff. It returns the reason if the call must end instead.
 func (c *call) waitForNextRound(ctx context.Context) error {
 	elapsed := time.Since(c.startedAt)
-	if !c.isAnswered &&
-		(c.unreachableTimeout > 0 && elapsed >= c.unreachableTimeout ||
-			c.retryTimeout > 0 && elapsed >= c.retryTimeout) {
+	hasRetryTimeoutExpired := c.retryTimeout > 0 && c.getRetryDuration() >= c.retryTimeout
+	if c.client.hasUnreachableTimeoutExpired(c.unreachableTimeout, elapsed) ||
+		hasRetryTimeoutExpired && c.isClusterSilent() {
 		return c.newUnreachableError()
 	}
-	if c.retryTimeout > 0 && elapsed >= c.retryTimeout {
+	if hasRetryTimeoutExpired {
 		return fmt.Errorf("still unavailable after %v of retries through endpoints %s",
 			c.retryTimeout, strings.Join(c.client.endpoints, ","))
 	}

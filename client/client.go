@@ -17,8 +17,10 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
@@ -44,6 +46,10 @@ type Client struct {
 	partitions sync.Map // partition name -> *partitionEntry
 	nodes      sync.Map // address -> *node
 	groups     sync.Map // data group ID -> *group
+
+	isRefreshingControl atomic.Bool
+	// clusterSelections shares a selectCluster between the first calls.
+	clusterSelections singleflight.Group
 }
 
 type settings struct {
@@ -54,8 +60,16 @@ type settings struct {
 	unreachableTimeout   time.Duration
 	dialOptions          []grpc.DialOption
 	clusterID            clusterID
+	clusterCheckTimeout  time.Duration
 	certificateDirectory string
 	credentials          *security.Credentials // nil for plaintext
+	answers              answerTimes
+	// selectCluster is the Client's.
+	selectCluster func(ctx context.Context, first *node, id string) outcome
+}
+
+func (s *settings) hasMonitorRole() bool {
+	return s.credentials != nil && s.credentials.GetIdentity().Role == security.RoleMonitor
 }
 
 // Option configures a Client.
@@ -84,18 +98,20 @@ func WithDialOptions(options ...grpc.DialOption) Option {
 	return func(s *settings) { s.dialOptions = append(s.dialOptions, options...) }
 }
 
-// WithConnections sets the number of connections to each node. The default is 4.
+// WithConnections sets the number of connections to each node. The default is 4. The client opens one more
+// while all of them have stalled.
 func WithConnections(perNode int) Option {
 	return func(s *settings) { s.connectionCount = perNode }
 }
 
-// WithRetryTimeout stops the retries of a call once timeout has passed since its start. Unlike a
-// context deadline, it never interrupts an attempt. The default, 0, is no limit.
+// WithRetryTimeout stops the retries of a call once timeout has passed since its start, or since the client first
+// reached a node if that is later. Unlike a context deadline, it never interrupts an attempt. The default, 0, is no
+// limit.
 func WithRetryTimeout(timeout time.Duration) Option {
 	return func(s *settings) { s.retryTimeout = timeout }
 }
 
-// WithUnreachableTimeout stops the retries of a call if no node has answered it within timeout.
+// WithUnreachableTimeout ends a call once it has lasted for timeout, and no node has answered the client for as long.
 // The default, 0, is no limit.
 func WithUnreachableTimeout(timeout time.Duration) Option {
 	return func(s *settings) { s.unreachableTimeout = timeout }
@@ -114,8 +130,9 @@ func New(endpoints []string, options ...Option) (*Client, error) {
 	}
 	c := &Client{
 		endpoints: slices.Clone(endpoints),
-		settings:  settings{connectionCount: defaultConnectionCount},
+		settings:  settings{connectionCount: defaultConnectionCount, clusterCheckTimeout: defaultClusterCheckTimeout},
 	}
+	c.settings.selectCluster = c.selectCluster
 	for _, option := range options {
 		option(&c.settings)
 	}

@@ -3,12 +3,18 @@ package client
 import (
 	"context"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
+// defaultClusterCheckTimeout is how long a silent endpoint delays a new client that does not know its cluster.
+const defaultClusterCheckTimeout = 500 * time.Millisecond
+
 // WithClusterID names the cluster, so that a node of any other refuses every call. By default the client adopts
-// the cluster of the first endpoint that answers, and keeps it until Close.
+// the cluster of the endpoints that answer, and keeps it until Close. If they disagree, calls fail with ErrInvalid.
 func WithClusterID(id string) Option {
 	return func(s *settings) { s.clusterID.adopt(id) }
 }
@@ -30,6 +36,52 @@ func (c *clusterID) adopt(id string) {
 	if id != "" {
 		c.value.CompareAndSwap(nil, &id)
 	}
+}
+
+// selectCluster adopts id, the cluster of first, unless another endpoint belongs to another cluster.
+func (c *Client) selectCluster(ctx context.Context, first *node, id string) outcome {
+	c.settings.answers.recordAnswer()
+	selection := c.clusterSelections.DoChan("", func() (any, error) {
+		err := c.checkEndpointClusters(first, id)
+		if err == nil {
+			c.settings.clusterID.adopt(id)
+		}
+		return nil, err
+	})
+	select {
+	case result := <-selection:
+		return outcome{err: result.Err, refusal: bulkmoverpb.GetRefusal(result.Err), isAnswered: true}
+	case <-ctx.Done():
+		return newUnsentOutcome("not every endpoint has named its cluster yet")
+	}
+}
+
+// checkEndpointClusters returns a final refusal if one of the first maxProbedNodes endpoints names another cluster
+// than id within clusterCheckTimeout. The client cannot know which of the two addresses was reused.
+func (c *Client) checkEndpointClusters(first *node, id string) error {
+	if c.settings.credentials != nil || c.settings.clusterID.isKnown() {
+		return nil // A TLS handshake verifies the cluster.
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, c.settings.clusterCheckTimeout)
+	defer cancel()
+	var checks errgroup.Group
+	for _, endpoint := range c.getNodes(c.endpoints[:min(len(c.endpoints), maxProbedNodes)]) {
+		connections, _ := endpoint.getConnections() // It returns none after Close.
+		if endpoint == first || len(connections) == 0 {
+			continue
+		}
+		checks.Go(func() error {
+			method, request, response := c.settings.newProbe("")
+			otherID := bulkmoverpb.GetRefusal(connections[0].Invoke(ctx, method, request, response)).GetClusterId()
+			if len(otherID) == 0 || string(otherID) == id {
+				return nil
+			}
+			return bulkmoverpb.NewInvalid("endpoint %s is in cluster %q, and %s in cluster %q; correct the endpoints, "+
+				"or name the cluster (--cluster-id, or client.WithClusterID)",
+				first.address, id, endpoint.address, otherID)
+		})
+	}
+	return checks.Wait()
 }
 
 // GetRequestMetadata implements credentials.PerRPCCredentials.

@@ -21,7 +21,9 @@ type group struct {
 	// nodes is never empty. The control group's members are followed by the client's endpoints,
 	// which name the members again if all of them are replaced.
 	nodes atomic.Pointer[[]*node]
-	// preferred receives the next call: the leader, or a replica that can name it.
+	// members is nodes without those endpoints, once a route has named the members.
+	members atomic.Pointer[[]*node]
+	// preferred receives the next call: the leader, or a replica that can name it. updateGroup keeps it among nodes.
 	preferred atomic.Pointer[node]
 	// confirmation is the latest probe that a leader answered.
 	confirmation atomic.Pointer[confirmation]
@@ -36,10 +38,20 @@ type confirmation struct {
 
 func newGroup(id uint64, nodes []*node) *group {
 	g := &group{id: id}
-	g.nodes.Store(&nodes)
-	g.preferred.Store(nodes[0])
+	g.setNodes(nodes, nodes)
 	return g
 }
+
+// setNodes stops preferring an address that has left the group, because another group's node may have it now.
+func (g *group) setNodes(members, nodes []*node) {
+	g.members.Store(&members)
+	g.nodes.Store(&nodes)
+	if preferred := g.preferred.Load(); !slices.Contains(nodes, preferred) {
+		g.preferred.CompareAndSwap(preferred, nodes[0])
+	}
+}
+
+func (g *group) hasMember(candidate *node) bool { return slices.Contains(*g.members.Load(), candidate) }
 
 // selectNode returns the relay's follower, or else the preferred node, or its successor while it is suspect.
 func (g *group) selectNode() *node {
@@ -73,14 +85,13 @@ func (g *group) demote(failed *node) *node {
 }
 
 // updateGroup records the members in route, which has at least one address, and returns their group.
-// It does not change the preferred node of a group that is already cached.
+// It does not change the preferred node of a cached group, unless that node has left it.
 func (c *Client) updateGroup(route *bulkmoverpb.Route) *group {
+	nodes := c.getNodes(route.Addresses)
 	if route.Group == controlGroupID {
-		nodes := c.getNodes(slices.Concat(route.Addresses, c.endpoints))
-		c.control.nodes.Store(&nodes)
+		c.control.setNodes(nodes, c.getNodes(slices.Concat(route.Addresses, c.endpoints)))
 		return c.control
 	}
-	nodes := c.getNodes(route.Addresses)
 	cached, ok := c.groups.Load(route.Group)
 	if !ok {
 		created := newGroup(route.Group, nodes)
@@ -90,7 +101,7 @@ func (c *Client) updateGroup(route *bulkmoverpb.Route) *group {
 		cached, _ = c.groups.LoadOrStore(route.Group, created)
 	}
 	updated := cached.(*group)
-	updated.nodes.Store(&nodes)
+	updated.setNodes(nodes, nodes)
 	return updated
 }
 

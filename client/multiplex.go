@@ -61,7 +61,7 @@ func (c *call) send(ctx context.Context, watcher stallWatcher, method multiplex.
 	request, isRequestMessage := c.request.(proto.Message)
 	response, isResponseMessage := c.response.(proto.Message)
 	var started *multiplex.Call
-	if method != notMultiplexed && isRequestMessage && isResponseMessage {
+	if method != notMultiplexed && isRequestMessage && isResponseMessage && watcher.connection.multiplexer != nil {
 		var err error
 		if started, err = watcher.connection.multiplexer.Start(ctx, method, request); errors.Is(err,
 			multiplex.ErrQueueFull) {

@@ -30,6 +30,9 @@ import (
 // It outlasts an election.
 const suspicionDuration = time.Second
 
+// spareIdleTimeout closes the socket of an unused spare connection, so that the next stall dials a new one.
+const spareIdleTimeout = time.Second
+
 var errClosed = errors.New("the client is closed")
 
 // node holds the connections to one address, and what the client knows of its health.
@@ -47,18 +50,24 @@ type node struct {
 
 	mutex       sync.Mutex // serializes the creation and the closing of connections
 	connections atomic.Pointer[[]*connection]
+	// spare is dialed only while none of connections works. It is set before connections.
+	spare *connection
 
-	answerCount               atomic.Uint64 // responses and refusals received
-	suspectUntil              atomic.Pointer[time.Time]
-	isProbing, isProbingRelay atomic.Bool
+	answerCount  atomic.Uint64 // responses and refusals received
+	suspectUntil atomic.Pointer[time.Time]
+	// directProber asks whether the node serves calls, and relayProber whether it can forward them.
+	directProber, relayProber prober
 	// roundTrip estimates the time.Duration of a health check; 0 before the first.
 	roundTrip atomic.Int64
 }
 
 type connection struct {
 	*grpc.ClientConn
+	// multiplexer is nil for a spare connection, which a stream would keep from becoming idle.
 	multiplexer *multiplex.Client
-	health      connectionHealth
+	// socket is the latest that was dialed, or nil.
+	socket atomic.Pointer[meteredSocket]
+	health connectionHealth
 }
 
 func newNode(clientContext context.Context, address string, settings *settings) *node {
@@ -71,9 +80,9 @@ func newNode(clientContext context.Context, address string, settings *settings) 
 	}
 }
 
-func buildDialOptions(settings *settings) []grpc.DialOption {
+func buildDialOptions(settings *settings, socket *atomic.Pointer[meteredSocket]) []grpc.DialOption {
 	return append([]grpc.DialOption{
-		grpc.WithTransportCredentials(settings.credentials.NewTransportCredentials()),
+		grpc.WithTransportCredentials(meteredCredentials{settings.credentials.NewTransportCredentials(), socket}),
 		grpc.WithPerRPCCredentials(&settings.clusterID),
 		grpc.WithContextDialer(tcpdial.Dial),
 		// Leaves only gRPC's transparent retry, of a request that the server did not process.
@@ -90,7 +99,7 @@ func buildDialOptions(settings *settings) []grpc.DialOption {
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
 		grpc.WithStaticStreamWindowSize(8 << 20),
 		grpc.WithStaticConnWindowSize(32 << 20),
-		grpc.WithWriteBufferSize(256 << 10),
+		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(bulkmoverpb.MaxMessageBytes)),
 	}, settings.dialOptions...)
 }
@@ -109,17 +118,29 @@ func (n *node) getConnections() ([]*connection, error) {
 	}
 	connections := make([]*connection, n.settings.connectionCount)
 	for index := range connections {
-		created, err := grpc.NewClient("passthrough:///"+n.address, buildDialOptions(n.settings)...)
+		created, err := n.newConnection()
 		if err != nil {
-			return nil, fmt.Errorf("create a connection to %s: %w", n.address, err)
+			return nil, err
 		}
-		connections[index] = &connection{
-			ClientConn:  created,
-			multiplexer: multiplex.NewClient(n.clientContext, created),
-		}
+		created.multiplexer = multiplex.NewClient(n.clientContext, created.ClientConn)
+		connections[index] = created
+	}
+	var err error
+	if n.spare, err = n.newConnection(grpc.WithIdleTimeout(spareIdleTimeout)); err != nil {
+		return nil, err
 	}
 	n.connections.Store(&connections)
 	return connections, nil
+}
+
+// newConnection returns a connection that dials on first use.
+func (n *node) newConnection(options ...grpc.DialOption) (created *connection, err error) {
+	created = &connection{}
+	options = append(buildDialOptions(n.settings, &created.socket), options...)
+	if created.ClientConn, err = grpc.NewClient("passthrough:///"+n.address, options...); err != nil {
+		return nil, fmt.Errorf("create a connection to %s: %w", n.address, err)
+	}
+	return created, nil
 }
 
 func (n *node) close() {
@@ -129,11 +150,12 @@ func (n *node) close() {
 		for _, connection := range *connections {
 			_ = connection.Close()
 		}
+		_ = n.spare.Close()
 	}
 }
 
 // selectConnection returns a ready connection if there is one, and starts connecting those that it skips. A stalled
-// one is the last choice.
+// one is the last choice, after the spare.
 // Multiplexed calls prefer the first, where they share messages, and unary calls, which can be large, the others.
 func (n *node) selectConnection(isMultiplexed bool) (connection *connection, isReady bool, err error) {
 	connections, err := n.getConnections()
@@ -159,6 +181,9 @@ func (n *node) selectConnection(isMultiplexed bool) (connection *connection, isR
 		if !isReady {
 			connection, isReady = candidate, state == connectivity.Ready
 		}
+	}
+	if n.canReplace(connection, n.spare) {
+		return n.spare, n.spare.GetState() == connectivity.Ready, nil
 	}
 	return connection, isReady, nil
 }
@@ -239,7 +264,9 @@ func (n *node) send(
 	case refusal.GetReason() != bulkmoverpb.Refusal_REASON_WRONG_NODE:
 		return n.recordOutcome(err)
 	case !wasClusterKnown && len(refusal.ClusterId) > 0:
-		n.settings.clusterID.adopt(string(refusal.ClusterId))
+		if result := n.settings.selectCluster(ctx, n, string(refusal.ClusterId)); result.err != nil {
+			return result
+		}
 		return n.send(ctx, connection, mode, method, request, response, options)
 	}
 	// Another cluster's refusal is no answer: to this cluster, the address is unreachable.
@@ -256,6 +283,7 @@ func (n *node) recordOutcome(err error) outcome {
 	}
 	result.isAnswered = true
 	n.answerCount.Add(1)
+	n.settings.answers.recordAnswer()
 	if n.suspectUntil.Load() != nil {
 		n.suspectUntil.Store(nil)
 	}

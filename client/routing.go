@@ -2,21 +2,15 @@ package client
 
 import (
 	"context"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-const (
-	// directoryTimeout is how long a lookup retries the control group before it asks the endpoints.
-	directoryTimeout = 300 * time.Millisecond
-	// discoveryTimeout bounds one round of asking the endpoints for a partition.
-	discoveryTimeout = time.Second
-	// discoveryConcurrency bounds the endpoints that are asked at once.
-	discoveryConcurrency = 64
-)
+// directoryTimeout is how long a lookup retries the control group before it asks other nodes.
+const directoryTimeout = 300 * time.Millisecond
 
 // partitionRoute is the owner of a partition. It is immutable.
 type partitionRoute struct {
@@ -27,17 +21,25 @@ type partitionRoute struct {
 // partitionEntry caches the route of one partition.
 type partitionEntry struct {
 	name  string
-	route atomic.Pointer[partitionRoute] // nil if unknown; written under mutex
+	route atomic.Pointer[partitionRoute] // nil if unknown
 
 	writePosition writePosition
 
-	mutex  sync.Mutex
-	lookup *lookup // the running or latest lookup
+	lookup atomic.Pointer[lookup] // the running or latest lookup
+}
+
+// getName returns "", which stands for the directory, if e is nil.
+func (e *partitionEntry) getName() string {
+	if e == nil {
+		return ""
+	}
+	return e.name
 }
 
 // lookup is one search for a partition's owner, shared by every call that needs it.
 type lookup struct {
-	done chan struct{}
+	startedAt time.Time
+	done      chan struct{}
 	// The other fields are valid once done is closed.
 	result  outcome
 	endedAt time.Time
@@ -63,36 +65,40 @@ func (c *Client) getPartitionEntry(name string) *partitionEntry {
 // offerRoute stores candidate if its epoch is higher than that of the cached route, or if the cached route is the
 // one passed as obsolete. obsolete may be nil.
 func (e *partitionEntry) offerRoute(candidate, obsolete *partitionRoute) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if cached := e.route.Load(); cached == nil || cached == obsolete || candidate.epoch > cached.epoch {
-		e.route.Store(candidate)
+	for {
+		cached := e.route.Load()
+		if cached != nil && cached != obsolete && candidate.epoch <= cached.epoch ||
+			e.route.CompareAndSwap(cached, candidate) {
+			return
+		}
 	}
 }
 
-// followMove handles a REASON_MOVED refusal that carries route.
-func (c *Client) followMove(entry *partitionEntry, route *bulkmoverpb.Route) {
+// followMove handles a REASON_MOVED refusal that carries route. It reports whether route is newer than the cached one.
+func (c *Client) followMove(entry *partitionEntry, route *bulkmoverpb.Route) bool {
 	if cached := entry.route.Load(); cached != nil && route.Epoch <= cached.epoch {
-		return
+		return false
 	}
 	owner := c.updateGroup(route)
 	if leader := c.getLeader(route); leader != nil {
 		owner.preferred.Store(leader)
 	}
 	entry.offerRoute(&partitionRoute{group: owner, epoch: route.Epoch}, nil)
+	return true
 }
 
 // startLookup returns the running lookup of entry, or the latest if it ended within minInterval, or
 // else starts one. Its result replaces obsolete whatever the epoch: a partition that is dropped and
 // created again can have a lower one.
 func (c *Client) startLookup(entry *partitionEntry, obsolete *partitionRoute, minInterval time.Duration) *lookup {
-	entry.mutex.Lock()
-	defer entry.mutex.Unlock()
-	if latest := entry.lookup; latest != nil && (!latest.isDone() || time.Since(latest.endedAt) < minInterval) {
+	latest := entry.lookup.Load()
+	if latest != nil && (!latest.isDone() || time.Since(latest.endedAt) < minInterval) {
 		return latest
 	}
-	started := &lookup{done: make(chan struct{})}
-	entry.lookup = started
+	started := &lookup{startedAt: time.Now(), done: make(chan struct{})}
+	if !entry.lookup.CompareAndSwap(latest, started) {
+		return entry.lookup.Load()
+	}
 	go func() {
 		defer close(started.done)
 		started.result = c.runLookup(entry, obsolete)
@@ -121,20 +127,19 @@ func (c *Client) runLookup(entry *partitionEntry, obsolete *partitionRoute) outc
 		c.partitions.CompareAndDelete(entry.name, entry)
 		return outcome{err: err, refusal: refusal, isAnswered: true}
 	}
-	if discovered := c.discoverRoute(entry.name, c.getNodes(c.endpoints)); discovered != nil {
-		if cached := entry.route.Load(); cached != nil && cached.group.id == unknownGroupID {
-			obsolete = cached
-		}
-		entry.offerRoute(discovered, obsolete)
+	cached, candidates := entry.route.Load(), c.getNodes(c.endpoints)
+	if cached != nil {
+		candidates = slices.Concat(*cached.group.nodes.Load(), candidates)
+	}
+	if discovered := c.discoverRoute(entry.name, candidates, cached); discovered != nil {
+		entry.offerRoute(discovered, cached)
 		return outcome{isAnswered: true}
 	}
 	if entry.route.Load() == nil {
 		c.partitions.CompareAndDelete(entry.name, entry)
 	}
-	result := newUnsentOutcome("the control group is unavailable and no endpoint serves partition %q: %v",
+	return newUnsentOutcome("the control group is unavailable and no endpoint serves partition %q: %v",
 		entry.name, directoryCall.last.getMessage())
-	result.isAnswered = directoryCall.isAnswered
-	return result
 }
 
 // resolveConflict handles a directory entry, listed, that names another group than the cached route and has no
@@ -145,43 +150,9 @@ func (c *Client) resolveConflict(entry *partitionEntry, listed *partitionRoute) 
 	if cached.group == listed.group {
 		return
 	}
-	switch discovered := c.discoverRoute(entry.name, *listed.group.nodes.Load()); {
-	case discovered == nil:
-	case discovered.group.id == unknownGroupID || discovered.group == listed.group:
-		entry.offerRoute(listed, cached)
-	default:
+	if discovered := c.discoverRoute(entry.name, *listed.group.nodes.Load(), listed); discovered != nil {
 		entry.offerRoute(discovered, cached)
 	}
-}
-
-// discoverRoute finds a partition without the control group, by reading from it at each of endpoints.
-// It returns nil if none serves it or knows its route.
-func (c *Client) discoverRoute(partition string, endpoints []*node) *partitionRoute {
-	ctx, cancel := context.WithTimeout(c.ctx, discoveryTimeout)
-	defer cancel()
-	routes := make(chan *partitionRoute, len(endpoints))
-	semaphore := make(chan struct{}, discoveryConcurrency)
-	for _, endpoint := range endpoints {
-		go func() {
-			semaphore <- struct{}{}
-			defer func() { <-semaphore }()
-			result := endpoint.sendProbe(ctx, partition, redirectCall)
-			switch route := result.refusal.GetRoute(); {
-			case isDataRoute(route):
-				routes <- &partitionRoute{group: c.updateGroup(route), epoch: route.Epoch}
-			case result.err == nil:
-				routes <- &partitionRoute{group: newGroup(unknownGroupID, []*node{endpoint})}
-			default:
-				routes <- nil
-			}
-		}()
-	}
-	for range endpoints {
-		if route := <-routes; route != nil {
-			return route
-		}
-	}
-	return nil
 }
 
 func isDataRoute(route *bulkmoverpb.Route) bool {

@@ -10,36 +10,30 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/base/lockfree"
-	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
 // A paused or disconnected leader gives no error, and a timeout cannot tell it from a slow call.
-// So an attempt without an answer only starts probes, and is abandoned once they show that another
-// node serves its partition, or that another path leads to its node.
+// So an attempt without an answer only starts probes and health checks. It is abandoned once they show
+// both that its own node or path does not work, and that another does.
 const (
 	// An attempt starts probes at an age between these, which depends on its node's round trip.
 	minStallTimeout, maxStallTimeout = 100 * time.Millisecond, 250 * time.Millisecond
 	// minAbandonedWriteAge gives a former leader time to answer a write that cannot be repeated.
 	minAbandonedWriteAge = 800 * time.Millisecond
-	// A large request on a slow link delays its connection's health check. It keeps that connection for as long as it
-	// would take at minPathBytesPerSecond.
+	// A congested link pauses a connection for its retransmission timeouts. Sending a large request again would add to
+	// the congestion, so it waits out a pause as long as it would take at minPathBytesPerSecond.
 	minPathBytesPerSecond = 1 << 20
 	// A call waits twice as long on each further connection or relay, up to maxPathChangeDoublings times.
 	maxPathChangeDoublings = 10
 	minProbeInterval       = 10 * time.Millisecond
 	maxProbeInterval       = time.Second
-	probeTimeout           = 2 * time.Second
-	// maxProbedNodes excludes most of the endpoints that follow the control group's members.
-	maxProbedNodes = 8
-	// probeName is the key or partition that a probe reads. Whether it exists does not matter.
-	probeName = "bulkmover-probe"
 )
 
 var (
 	errSuperseded  = errors.New("another node now serves the request")
 	errPathStalled = errors.New("the connection has stalled")
+	errNoAnswer    = errors.New("neither did any other node")
 )
 
 // stallWatcher describes an attempt, for the goroutine that watches it.
@@ -50,6 +44,10 @@ type stallWatcher struct {
 	node       *node
 	connection *connection
 	mode       forwarding
+	// leader is the node that should serve the attempt. It differs from node if that relays it.
+	leader *node
+	// unreachableTimeout is that of the call.
+	unreachableTimeout time.Duration
 	// requestBytes is the request's size. The watcher cannot read the request, which the caller may be reusing.
 	requestBytes int
 	// pathChangeCount is that of the call.
@@ -63,8 +61,10 @@ type stallWatcher struct {
 	ctx         context.Context
 	abandon     context.CancelCauseFunc
 	nextProbeAt time.Time
-	// minPathAge is the age before which the attempt keeps its connection, even if that seems to have stalled.
-	minPathAge time.Duration
+	// stalledAt is when the attempt's probes began.
+	stalledAt time.Time
+	// pathTimeout is how long the attempt's connection or relay must have failed before the attempt leaves it.
+	pathTimeout time.Duration
 }
 
 // stallMonitor watches all of a client's stalled attempts on one goroutine. An overloaded node stalls
@@ -88,7 +88,8 @@ func (w stallWatcher) watchAttempt(ctx context.Context, send func(context.Contex
 	result := send(w.ctx)
 	cause := context.Cause(w.ctx)
 	result.hasOtherPath = result.err != nil && !result.isAnswered && errors.Is(cause, errPathStalled)
-	if result.err != nil && result.refusal == nil && (errors.Is(cause, errSuperseded) || result.hasOtherPath) {
+	if result.err != nil && result.refusal == nil &&
+		(errors.Is(cause, errSuperseded) || errors.Is(cause, errNoAnswer) || result.hasOtherPath) {
 		result.err = status.Errorf(codes.Unavailable, "%s did not answer within %v, and %v",
 			w.node.address, time.Since(w.startedAt).Round(time.Millisecond), cause)
 	}
@@ -100,8 +101,9 @@ func (w *stallWatcher) start() {
 	if w.node.answerCount.Load() == w.answerCount {
 		w.node.markSuspect()
 	}
-	// A large response can delay the health check too. The doubling lets such a call complete in the end.
-	w.minPathAge = w.stallTimeout<<min(w.pathChangeCount, maxPathChangeDoublings) +
+	w.stalledAt = time.Now()
+	// The doubling lets a call complete in the end, even if it pauses every connection that carries it.
+	w.pathTimeout = w.stallTimeout<<min(w.pathChangeCount, maxPathChangeDoublings) +
 		time.Duration(w.requestBytes)*time.Second/minPathBytesPerSecond
 	w.probeIfDue(time.Now())
 	w.client.stalls.addWatcher(w)
@@ -126,8 +128,10 @@ func (m *stallMonitor) run() {
 			case w.ctx.Err() != nil || age < w.minAge:
 			case w.isSuperseded():
 				w.abandon(errSuperseded)
-			case age >= w.minPathAge && w.hasOtherPath():
+			case w.hasOtherPath():
 				w.abandon(errPathStalled)
+			case w.client.hasUnreachableTimeoutExpired(w.unreachableTimeout, min(age, w.connection.getSilence())):
+				w.abandon(errNoAnswer)
 			}
 			if w.ctx.Err() != nil {
 				return true
@@ -140,21 +144,46 @@ func (m *stallMonitor) run() {
 }
 
 func (w *stallWatcher) probeIfDue(now time.Time) {
-	if !now.Before(w.nextProbeAt) {
-		w.node.checkConnections()
-		w.client.probeGroup(w.group, w.entry)
-		w.nextProbeAt = now.Add(min(now.Sub(w.startedAt)/50, maxProbeInterval))
+	if now.Before(w.nextProbeAt) {
+		return
+	}
+	w.nextProbeAt = now.Add(min(now.Sub(w.startedAt)/50, maxProbeInterval))
+	w.node.checkConnections()
+	w.client.probeNode(w.group, w.entry, w.leader) // It may be no member.
+	w.client.probeGroup(w.group, w.entry)
+	if w.mode == forwardCall {
+		w.client.probeRelay(w.group, w.entry, w.node, w.leader)
+	}
+	// The whole group may be silent, so that none of its nodes can tell where its partitions or its members went.
+	if w.hasFailedFor(&w.leader.directProber, w.stallTimeout, now) {
+		if w.entry != nil {
+			w.client.startLookup(w.entry, nil, refreshInterval)
+		} else {
+			w.client.refreshControlGroup()
+		}
 	}
 }
 
-// hasOtherPath reports whether the attempt's connection has stalled, and a call would now take a working one.
+// hasFailedFor reports whether path has served no probe since duration before end, while the attempt was stalled.
+func (w *stallWatcher) hasFailedFor(path *prober, duration time.Duration, end time.Time) bool {
+	return min(path.getUnservedDuration(end), end.Sub(w.stalledAt)) >= duration
+}
+
+// hasOtherPath reports whether the attempt's connection or relay has failed, and a call would now take a working one.
 func (w *stallWatcher) hasOtherPath() bool {
-	if w.node.hasOtherConnection(w.connection) {
+	isStalled := w.node.isStalled(w.connection) && w.connection.getSilence() >= w.pathTimeout
+	if isStalled && w.node.hasOtherConnection(w.connection) {
 		w.node.suspectUntil.Store(nil)
 		return true
 	}
-	current := w.group.getRelay()
-	return current != nil && current.follower != w.node && w.node.isStalled(w.connection)
+	hasRelayFailedBy := func(end time.Time) bool {
+		return w.mode == forwardCall && w.hasFailedFor(&w.node.relayProber, w.pathTimeout, end)
+	}
+	if current := w.group.getRelay(); current != nil {
+		return current.follower != w.node && (isStalled || hasRelayFailedBy(current.confirmedAt))
+	}
+	latest := w.group.confirmation.Load()
+	return latest != nil && hasRelayFailedBy(latest.sentAt)
 }
 
 func (w *stallWatcher) isSuperseded() bool {
@@ -165,68 +194,23 @@ func (w *stallWatcher) isSuperseded() bool {
 			// The group's other replicas are found by a lookup.
 			w.client.startLookup(w.entry, nil, refreshInterval)
 			w.client.probeGroup(route.group, w.entry)
-			return route.group.hasOtherLeader(w.node, w.startedAt)
+			return w.hasLeaderChanged(route.group)
 		}
 	}
-	return w.group.hasOtherLeader(w.node, w.startedAt)
+	return w.hasLeaderChanged(w.group)
+}
+
+// hasLeaderChanged reports whether another node of g has served a probe, while the attempt's leader has not served one
+// that was sent earlier. The first alone proves nothing: a node can have two addresses, and both followers serve a
+// partition whose copy at the leader is lagging.
+func (w *stallWatcher) hasLeaderChanged(g *group) bool {
+	latest := g.confirmation.Load()
+	return latest != nil && latest.leader != w.leader &&
+		w.hasFailedFor(&w.leader.directProber, checkInterval, latest.sentAt)
 }
 
 // hasOtherLeader reports whether a node other than former answered, as the leader, a probe sent after since.
 func (g *group) hasOtherLeader(former *node, since time.Time) bool {
 	latest := g.confirmation.Load()
 	return latest != nil && latest.leader != former && latest.sentAt.After(since)
-}
-
-// probeGroup asks each replica of g in the background whether it serves entry's partition, or the
-// directory if entry is nil. A node has one probe at a time, however many attempts have stalled.
-func (c *Client) probeGroup(g *group, entry *partitionEntry) {
-	nodes := *g.nodes.Load()
-	for _, replica := range nodes[:min(len(nodes), maxProbedNodes)] {
-		if replica.isProbing.CompareAndSwap(false, true) {
-			go func() {
-				defer replica.isProbing.Store(false)
-				c.probeNode(g, entry, replica)
-				_ = notify.Sleep(c.ctx, minProbeInterval/2)
-			}()
-		}
-	}
-}
-
-func (c *Client) probeNode(g *group, entry *partitionEntry, replica *node) {
-	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
-	defer cancel()
-	partition := ""
-	if entry != nil {
-		partition = entry.name
-	}
-	sentAt := time.Now()
-	result := replica.sendProbe(ctx, partition, redirectCall)
-	route := result.refusal.GetRoute()
-	switch reason := result.refusal.GetReason(); {
-	case result.isFromLeader():
-		g.preferred.Store(replica)
-		g.relay.Store(nil)
-		g.confirmation.Store(&confirmation{leader: replica, sentAt: sentAt})
-	case reason == bulkmoverpb.Refusal_REASON_NOT_LEADER && len(route.GetAddresses()) > 0:
-		if c.updateGroup(route) == g && route.LeaderAddress != "" {
-			c.probeRelay(g, partition, replica, c.getNode(route.LeaderAddress))
-		}
-	case reason == bulkmoverpb.Refusal_REASON_MOVED && entry != nil && isDataRoute(route):
-		c.followMove(entry, route)
-	}
-}
-
-// sendProbe makes a small read of partition, or of the directory if partition is empty.
-func (n *node) sendProbe(ctx context.Context, partition string, mode forwarding) outcome {
-	connection, _, err := n.selectConnection(false)
-	if err != nil {
-		return newUnsentOutcome("%v", err)
-	}
-	if partition == "" {
-		request := &bulkmoverpb.LookupRequest{Partition: probeName}
-		return n.send(ctx, connection, mode, bulkmoverpb.Directory_Lookup_FullMethodName, request,
-			&bulkmoverpb.Route{}, nil)
-	}
-	request := &bulkmoverpb.GetRequest{Partition: partition, Key: []byte(probeName)}
-	return n.send(ctx, connection, mode, bulkmoverpb.KV_Get_FullMethodName, request, &bulkmoverpb.GetResponse{}, nil)
 }

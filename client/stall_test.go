@@ -21,11 +21,13 @@ func TestMonitorAbandonsEverySupersededAttempt(t *testing.T) {
 		var monitor stallMonitor
 		superseded := &group{}
 		superseded.confirmation.Store(&confirmation{leader: &node{}, sentAt: time.Now()})
+		former := &node{}
+		former.directProber.unservedSince.Store(&time.Time{})
 		var attempts sync.WaitGroup
 		for index := range 1000 {
 			attempts.Go(func() {
 				time.Sleep([]time.Duration{0, 1, 2, 5, 9}[index%5] * minProbeInterval)
-				watcher := &stallWatcher{group: superseded}
+				watcher := &stallWatcher{group: superseded, leader: former}
 				watcher.ctx, watcher.abandon = context.WithCancelCause(newTestContext(t))
 				monitor.addWatcher(watcher)
 				<-watcher.ctx.Done()

@@ -20,7 +20,7 @@ const maxWritePositionAge = 500 * time.Millisecond
 var processStartedAt = time.Now()
 
 // writePosition is the latest write position that a partition has returned. A stale value can cause a refusal,
-// but never a write that applies twice.
+// but never a write that applies twice. A recent one also proves that the nodes honor write IDs.
 type writePosition struct {
 	value atomic.Uint64
 	// expiresAfter is a time since processStartedAt.
@@ -48,18 +48,17 @@ type identifiedWrite struct {
 
 // attachWriteID replaces the request by a copy that has the ID in c.write.
 func (c *call) attachWriteID(ctx context.Context) error {
+	if err := c.refreshWritePosition(ctx); status.Code(err) == codes.Unimplemented {
+		c.kind = kindWrite // A node of an earlier release ignores the ID, and would apply every attempt.
+		return nil
+	} else if err != nil {
+		return err
+	}
 	write := &identifiedWrite{}
 	if supplied := c.request.(interface{ GetWriteId() *bulkmoverpb.WriteID }).GetWriteId(); supplied != nil {
 		write.id.Position, write.id.Nonce = supplied.Position, supplied.Nonce
 		write.id.IsFirstAttempt, write.isSupplied = supplied.IsFirstAttempt, true
 	} else {
-		err := c.refreshWritePosition(ctx)
-		if status.Code(err) == codes.Unimplemented {
-			c.kind = kindWrite // A node of an earlier release ignores the ID, and would apply every attempt.
-			return nil
-		} else if err != nil {
-			return err
-		}
 		binary.LittleEndian.PutUint64(write.nonce[:], rand.Uint64())
 		binary.LittleEndian.PutUint64(write.nonce[8:], rand.Uint64())
 		write.id.Nonce, write.id.IsFirstAttempt = write.nonce[:], true
@@ -99,9 +98,7 @@ func (c *call) refreshWritePosition(ctx context.Context) error {
 	read := c.client.newCall(bulkmoverpb.KV_GetWritePosition_FullMethodName, kindRead, c.partition,
 		&bulkmoverpb.GetWritePositionRequest{Partition: c.partition}, &bulkmoverpb.GetWritePositionResponse{})
 	read.startedAt = c.startedAt
-	err := read.run(ctx)
-	c.isAnswered = err == nil
-	return err
+	return read.run(ctx)
 }
 
 // updateWriteID prepares the next attempt. The ID is fixed from the first attempt that may have applied.
@@ -115,19 +112,24 @@ func (c *call) updateWriteID() {
 	}
 }
 
-// recordWritePosition keeps the write position of a successful call's response, if it has one.
+// recordWritePosition keeps the write position of a successful call's response, if it has one. The response to a
+// write without an ID may be that of a node of an earlier release, which has no position.
 func (c *call) recordWritePosition() {
-	if response, hasPosition := c.response.(interface{ GetWritePosition() uint64 }); hasPosition && c.entry != nil {
+	response, hasPosition := c.response.(interface{ GetWritePosition() uint64 })
+	if hasPosition && c.entry != nil && c.kind != kindWrite {
 		c.entry.writePosition.update(response.GetWritePosition())
 	}
 }
 
-// adoptCorrection takes what refusal says that the request should have carried: a recent write position, or the
-// partition's fence. It reports whether to repeat the attempt at once.
-func (c *call) adoptCorrection(refusal *bulkmoverpb.Refusal) bool {
+// adoptCorrection takes what the refusal in result says that the request should have carried: a recent write position,
+// or the partition's fence. That refusal is then never final. It reports whether to repeat the attempt at once.
+func (c *call) adoptCorrection(result *outcome) bool {
+	refusal := result.refusal
 	if fence := refusal.GetCurrentFence(); len(fence) > 0 && c.fence != nil {
 		c.fence.Store(&fence)
 		c.request.(*bulkmoverpb.BatchRequest).Fence = fence
+		result.err = bulkmoverpb.NewUnavailable("%s", result.getMessage())
+		result.refusal = bulkmoverpb.GetRefusal(result.err)
 		return true
 	}
 	if refusal.GetReason() != bulkmoverpb.Refusal_REASON_STALE_WRITE_ID || c.write == nil || c.write.isSupplied {
@@ -136,5 +138,10 @@ func (c *call) adoptCorrection(refusal *bulkmoverpb.Refusal) bool {
 	c.entry.writePosition.update(refusal.WritePosition)
 	isFirst := !c.write.wasStale
 	c.write.wasStale = true
+	if !isFirst && !c.mayHaveApplied {
+		// Even a new position is stale by the time the request has arrived. No attempt can apply any more, so the
+		// write may go without an ID. As a kindWrite, it is never resent after an unknown outcome.
+		c.kind, c.request = kindWrite, copyWithWriteID(c.request, nil)
+	}
 	return isFirst
 }

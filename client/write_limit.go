@@ -21,11 +21,8 @@ func (c *call) attemptWithinLimit(ctx context.Context, owner *group, target *nod
 	if !c.isWrite() || c.partition == "" {
 		return c.attempt(ctx, owner, target), false
 	}
-	answerCount := target.answerCount.Load()
 	reservation := target.writeLimiter.Reserve(ctx, c.partition, c.requestBytes, c.getWriteLimitTimeout())
 	if reservation == nil {
-		// A node that answered other calls meanwhile is not unreachable.
-		c.isAnswered = c.isAnswered || target.answerCount.Load() != answerCount
 		return target.queueFull, false
 	}
 	if reservation.HasWaited() && (c.entry.route.Load() != c.route || owner.selectNode() != target) {
@@ -42,7 +39,7 @@ func (c *call) getWriteLimitTimeout() time.Duration {
 	case c.disableRetries:
 		return minWriteLimitTimeout
 	case c.retryTimeout > 0:
-		return max(c.retryTimeout-time.Since(c.startedAt), minWriteLimitTimeout)
+		return max(c.retryTimeout-c.getRetryDuration(), minWriteLimitTimeout)
 	}
 	return math.MaxInt64
 }

@@ -1003,6 +1003,9 @@ type Write struct {
 	// With id, the number of results in a full generation of the ResultTable. It is in the log entry so that every
 	// replica decides alike, whatever its binary and flags.
 	GenerationSize uint32 `protobuf:"varint,6,opt,name=generation_size,json=generationSize,proto3" json:"generation_size,omitempty"`
+	// With id, the store only returns the result that it keeps for id. Without such a result, the write counts as not
+	// applied, and id stays unused.
+	IsResultLookup bool `protobuf:"varint,7,opt,name=is_result_lookup,json=isResultLookup,proto3" json:"is_result_lookup,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1077,6 +1080,13 @@ func (x *Write) GetGenerationSize() uint32 {
 		return x.GenerationSize
 	}
 	return 0
+}
+
+func (x *Write) GetIsResultLookup() bool {
+	if x != nil {
+		return x.IsResultLookup
+	}
+	return false
 }
 
 type Write_Condition struct {
@@ -1222,14 +1232,15 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\amove_id\x18\t \x01(\x04R\x06moveId\"|\n" +
 	"\bTransfer\x123\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x1b.bulkmover.cluster.v1.ChunkR\x06chunks\x12;\n" +
-	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xf5\x02\n" +
+	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\x9f\x03\n" +
 	"\x05Write\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12C\n" +
 	"\tcondition\x18\x03 \x01(\v2%.bulkmover.cluster.v1.Write.ConditionR\tcondition\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\fR\x05fence\x12%\n" +
 	"\x02id\x18\x05 \x01(\v2\x15.bulkmover.v1.WriteIDR\x02id\x12'\n" +
-	"\x0fgeneration_size\x18\x06 \x01(\rR\x0egenerationSize\x1am\n" +
+	"\x0fgeneration_size\x18\x06 \x01(\rR\x0egenerationSize\x12(\n" +
+	"\x10is_result_lookup\x18\a \x01(\bR\x0eisResultLookup\x1am\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eexpected_value\x18\x02 \x01(\fR\rexpectedValue\x12'\n" +

@@ -57,6 +57,9 @@ type Identity struct {
 	Name      string `json:"name"`
 }
 
+// GetIdentity returns the identity in the current certificate.
+func (c *Credentials) GetIdentity() Identity { return c.current.Load().identity }
+
 func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	subject := certificate.Subject
 	if len(subject.Organization) != 1 || len(subject.OrganizationalUnit) != 1 || subject.CommonName == "" {

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+// newKeepaliveFreeContext returns a context that ends before the keepalive can close a stalled connection.
+func newKeepaliveFreeContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func respondSlowly(ctx context.Context, _ any) (proto.Message, error) {
+	return nil, notify.Sleep(ctx, 3*maxStallTimeout)
+}
+
+func TestSlowCallCompletesAtLeaderWithTwoAddresses(t *testing.T) {
+	t.Parallel()
+	control := startMockGroup(t, 0, handleRequests[*bulkmoverpb.GetStatusRequest](respondSlowly))
+	aliases := strings.Split(strings.ReplaceAll(strings.Join(control.getAddresses(), ","), "127.0.0.1", "localhost"), ",")
+	_, err := newTestClient(t, aliases).Admin().GetStatus(newTestContext(t), &bulkmoverpb.GetStatusRequest{})
+	requireSuccess(t, err)
+}
+
+func TestSlowCallCompletesWhileTwoFollowersServe(t *testing.T) {
+	t.Parallel()
+	cluster := startMockCluster(t)
+	c := cluster.newWarmClient(t)
+	cluster.source.setLeader(1, handlePuts(respondSlowly))
+	cluster.source.nodes[2].setHandler(handlePuts(respondSlowly))
+	requireSuccess(t, putTestKey(t, c))
+}
+
+func TestCallLeavesTheOnlyConnectionOnceItStalls(t *testing.T) {
+	t.Parallel()
+	marker := []byte("stall-this-connection")
+	var hasStalled atomic.Bool
+	c := startMockCluster(t).newWarmClient(t, WithConnections(1), WithoutRelays(),
+		withOneStalledConnection(marker, &hasStalled))
+	ctx := newKeepaliveFreeContext(t)
+	for range 20 {
+		requireSuccess(t, c.Put(ctx, testPartition, marker, nil))
+	}
+	if !hasStalled.Load() {
+		t.Fatal("no connection stalled")
+	}
+}
+
+// slowReader returns at most 2 KiB per millisecond.
+type slowReader struct{ net.Conn }
+
+func (r slowReader) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	return r.Conn.Read(buffer[:min(len(buffer), 2<<10)])
+}
+
+func TestLargeResponseOnSlowLinkIsSentOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startMockCluster(t)
+	c := cluster.newWarmClient(t, WithDialOptions(grpc.WithContextDialer(
+		func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return slowReader{socket}, err
+		})))
+	page := &bulkmoverpb.ScanResponse{Records: []*bulkmoverpb.Record{{Key: testKey, Value: make([]byte, 2<<20)}}}
+	cluster.source.setLeader(0, handleRequests[*bulkmoverpb.ScanRequest](respondWith(page)))
+	_, err := c.Scan(newTestContext(t), &bulkmoverpb.ScanRequest{Partition: testPartition})
+	requireSuccess(t, err)
+	requireCallCount(t, cluster.source, "Scan", 1)
+}
+
+// The first follower that relays the Scan loses its own path to the leader.
+func TestCallLeavesARelayThatHasLostTheLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startMockCluster(t)
+	var failedRelay atomic.Value
+	forwardCalls := func(
+		ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		if headers, _ := metadata.FromOutgoingContext(ctx); len(headers[DirectHeader]) > 0 ||
+			!strings.HasPrefix(method, "/bulkmover.") {
+			return invoke(ctx, method, request, response, connection, options...)
+		}
+		if method == bulkmoverpb.KV_Scan_FullMethodName {
+			failedRelay.CompareAndSwap(nil, connection.Target())
+		}
+		if failedRelay.Load() == connection.Target() {
+			<-ctx.Done()
+		}
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	c := newTestClient(t, cluster.control.getAddresses(), WithDialOptions(grpc.WithChainUnaryInterceptor(forwardCalls)),
+		withDialFilter(func(address string) bool { return address != cluster.source.nodes[0].address }))
+	_, err := c.Scan(newKeepaliveFreeContext(t), &bulkmoverpb.ScanRequest{Partition: testPartition})
+	requireSuccess(t, err)
+}
