@@ -2,10 +2,12 @@ package move
 
 import (
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
@@ -17,7 +19,25 @@ const MaxConcurrentOpens = maxConcurrentOpens
 func (r *Replica) Enqueue(id uint64, entry storemachine.Entry) {
 	r.getOrStartCopy(id, 0).enqueueEntry(entry)
 }
-func (r *Replica) RestoreCopies(lastIndexes map[uint64]uint64)  { r.restoreCopies(lastIndexes) }
+
+// RestoreCopies restores a catalog without terms, in which a partition is served from each store of lastIndexes.
+func (r *Replica) RestoreCopies(lastIndexes map[uint64]uint64) {
+	restored, catalogIndex := catalog.New(nil), uint64(0)
+	for id, lastIndex := range lastIndexes {
+		create := &clusterpb.CreatePartition{Partition: fmt.Sprint("partition-", id), Id: id}
+		command := &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{CreatePartition: create}}
+		if _, err := restored.Apply(lastIndex, command); err != nil {
+			panic(err)
+		}
+		catalogIndex = max(catalogIndex, lastIndex)
+	}
+	r.catalogMutex.Lock()
+	defer r.catalogMutex.Unlock()
+	r.catalog, r.appliedIndex = restored, catalogIndex
+	r.restoreCopies(lastIndexes, true)
+}
+
+func (r *Replica) MarkRunning()                                 { r.isRunning.Store(true) }
 func (r *Replica) RequestSamples(lastIndexes map[uint64]uint64) { r.requestSamples(lastIndexes) }
 func (r *Replica) GetSamples() *clusterpb.DigestSamples         { return r.getSamples() }
 func (r *Replica) GetConfig() *Config                           { return &r.config }

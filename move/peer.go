@@ -43,6 +43,14 @@ func (r *Replica) GetPeerService() PeerService { return peerService{r} }
 
 type peerService struct{ *Replica }
 
+// checkRunning refuses a call to a member that is fenced or not admitted, whose state can be from another history.
+func (s peerService) checkRunning() error {
+	if !s.isRunning.Load() {
+		return messagepb.NewUnavailable("node %d is not admitted by its group", s.config.Address.GetNodeID())
+	}
+	return nil
+}
+
 func (s peerService) Propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.ProposeResponse, error) {
 	result, err := s.config.Group.Propose(ctx, command)
 	return &clusterpb.ProposeResponse{
@@ -63,6 +71,11 @@ func (s peerService) GetOutgoingMove(
 		if err := s.config.Group.ConfirmLeader(ctx); err != nil {
 			return nil, err
 		}
+	} else if err := s.checkRunning(); err != nil {
+		return nil, err
+	} else if !s.wasCatalogCurrent.Load() && !s.config.Group.IsCatalogCurrent() {
+		// The caller is in another group, so it cannot tell a decision of an abandoned history by its term.
+		return nil, messagepb.NewUnavailable("node %d has not caught up with a leader", s.config.Address.GetNodeID())
 	}
 	response := &clusterpb.GetOutgoingMoveResponse{}
 	s.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
@@ -77,11 +90,17 @@ func (s peerService) GetOutgoingMove(
 func (s peerService) GetDigestSamples(
 	context.Context, *clusterpb.GetDigestSamplesRequest,
 ) (*clusterpb.DigestSamples, error) {
+	if err := s.checkRunning(); err != nil {
+		return nil, err
+	}
 	return s.getSamples(), nil
 }
 
 // waitForCopy returns the copy of store id, after a short wait for the catalog to list it.
 func (s peerService) waitForCopy(ctx context.Context, id uint64) (local *StoreReplica, _ error) {
+	if err := s.checkRunning(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	if s.WaitUntil(ctx, func() bool { local = s.GetCopy(id); return local != nil }) != nil {
@@ -103,6 +122,9 @@ func (s peerService) VerifyStore(
 func (s peerService) WatchStore(
 	ctx context.Context, request *clusterpb.WatchStoreRequest,
 ) (*clusterpb.StoreReport, error) {
+	if err := s.checkRunning(); err != nil {
+		return nil, err
+	}
 	changed := s.changed.GetChannel()
 	report, local := s.buildStoreReport(request)
 	if request.WaitMs == 0 || report.State.GetAppliedIndex() > request.AfterIndex {
@@ -173,7 +195,10 @@ func (s peerService) Export(
 		return local.openView(ctx, request.MinIndex)
 	}
 	pacer := pacing.Counting{Pacer: s.config.Budget.NewReadPacer(request), AdmittedBytes: readBytes}
-	return s.config.Bulk.Export(ctx, request, openView, pacer)
+	period := local.usable.Load()
+	response, err := s.config.Bulk.Export(ctx, request, openView, pacer)
+	local.recordDamage(period, err)
+	return response, err
 }
 
 func (s peerService) ReleaseExport(

@@ -83,6 +83,9 @@ type Replica struct {
 	changed notify.Signal
 	// progress maps the move ID of each running mover to its immutable report after its latest Step.
 	progress sync.Map
+	// isRunning is true from the start of Run until its context ends. wasCatalogCurrent is true once Run has seen
+	// Group.IsCatalogCurrent, which shows that the catalog has the group's history.
+	isRunning, wasCatalogCurrent atomic.Bool
 
 	// catalogMutex is ordered before copiesMutex. Every store command through appliedIndex has been enqueued.
 	catalogMutex sync.RWMutex
@@ -93,8 +96,8 @@ type Replica struct {
 
 	copiesMutex sync.RWMutex
 	copies      map[uint64]*StoreReplica
-	// removing holds the stores whose files are being deleted.
-	removing map[uint64]bool
+	// removing has a channel for each store whose files are being deleted, which is closed when that has ended.
+	removing map[uint64]chan struct{}
 
 	openSlots, repairSlots *semaphore.Weighted
 	// queuedBytes is the size of the commands that the queues hold in memory.
@@ -108,14 +111,19 @@ func New(config Config) *Replica {
 	config.Mover.FreezeTimeout = cmp.Or(config.Mover.FreezeTimeout, defaultFreezeTimeout)
 	return &Replica{
 		config: config, ctx: ctx, cancel: cancel, catalog: catalog.New(nil),
-		copies: map[uint64]*StoreReplica{}, removing: map[uint64]bool{},
+		copies: map[uint64]*StoreReplica{}, removing: map[uint64]chan struct{}{},
 		openSlots: semaphore.NewWeighted(maxConcurrentOpens), repairSlots: semaphore.NewWeighted(maxConcurrentRepairs),
 	}
 }
 
 // Run runs the moves while this member leads, compares digests with its peers, and deletes the files that are no
 // longer needed. It returns once ctx has ended and that work has stopped.
+//
+// The PeerService answers about stores, moves and digests only while Run is running. A host therefore starts it once
+// its group has admitted the member, and ends ctx when it finds the member's log outdated or diverged.
 func (r *Replica) Run(ctx context.Context) {
+	r.isRunning.Store(true)
+	context.AfterFunc(ctx, func() { r.isRunning.Store(false) })
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { r.runMovers(ctx) })
@@ -123,6 +131,9 @@ func (r *Replica) Run(ctx context.Context) {
 	workers.Go(func() { r.runDigestComparison(ctx) })
 	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, cleanUpInterval) {
 		isCatalogCurrent := r.config.Group.IsCatalogCurrent()
+		if isCatalogCurrent {
+			r.wasCatalogCurrent.Store(true)
+		}
 		err := r.collectFiles(ctx, isCatalogCurrent)
 		if err == nil && isCatalogCurrent {
 			err = r.removeOrphans()
@@ -151,7 +162,7 @@ type Entry struct {
 	SizeBytes int
 	// Done, if set, is called once, and must not block or call the Replica. For an accepted write it is called when
 	// the store has applied it, and otherwise during Apply. A *messagepb.RefusalError means that the command had no
-	// effect. storemachine.ErrResultUnavailable means that a write is committed, and its result is unknown here.
+	// effect. storemachine.ErrResultUnavailable means that the command is committed, and its result is unknown here.
 	Done func(Result, error)
 }
 
@@ -165,13 +176,23 @@ type Result struct {
 }
 
 // Apply applies entries, whose indexes must ascend, to the catalog, and queues the commands of stores. It does not
-// wait for I/O. The entries of one call share one lock, which is faster under concurrent reads.
+// wait for I/O. The entries of one call share one lock, which is faster under concurrent reads. It ignores an
+// entry that it has applied already, as one that follows an outdated snapshot.
 func (r *Replica) Apply(entries ...Entry) {
 	r.catalogMutex.Lock()
 	defer r.catalogMutex.Unlock()
 	now := time.Now()
 	for _, entry := range entries {
-		r.catalog.RecordTerm(entry.Index, entry.Term)
+		if entry.Index <= r.appliedIndex {
+			if entry.Done != nil {
+				entry.Done(Result{}, storemachine.ErrResultUnavailable)
+			}
+			continue
+		}
+		if entry.Term > r.catalog.GetLastTerm() {
+			r.catalog.RecordTerm(entry.Index, entry.Term)
+			r.announceTerm()
+		}
 		if r.appliedIndex = entry.Index; entry.Command.GetWrite() == nil {
 			r.lastNonWriteIndex = entry.Index
 		}
@@ -219,12 +240,19 @@ func (r *Replica) applyCommand(entry Entry, now time.Time) {
 }
 
 // Restore replaces the catalog with restored, whose last entry has index: a decoded snapshot, or the catalog.New of
-// a new group. A snapshot holds no records. A store that is behind it is repaired from the peers.
+// a new group. A snapshot holds no records. A store that is behind it is repaired from the peers. Restore
+// ignores a snapshot of an earlier state of the catalog, as from a delayed message.
 func (r *Replica) Restore(restored *catalog.Catalog, index uint64) {
 	r.catalogMutex.Lock()
 	defer r.catalogMutex.Unlock()
+	if index < r.appliedIndex &&
+		r.catalog.ClassifyPosition(index, restored.GetLastTerm(), r.appliedIndex) != catalog.PositionForeign {
+		return
+	}
+	previous := restored.ClassifyPosition(r.appliedIndex, r.catalog.GetLastTerm(), index)
 	r.catalog, r.appliedIndex, r.lastNonWriteIndex = restored, index, index
-	r.restoreCopies(restored.GetLastIndexes())
+	r.restoreCopies(restored.GetLastIndexes(), previous == catalog.PositionConfirmed)
+	r.announceTerm()
 	r.changed.Broadcast()
 }
 

@@ -11,6 +11,9 @@ import (
 // executeStep performs a step of a usable store.
 func (c *StoreReplica) executeStep(store Store, step storemachine.Step) error {
 	defer c.changed.Broadcast()
+	if err := c.recordTerm(store); err != nil {
+		return err
+	}
 	first := step.Entries[0]
 	switch step.Action {
 	case storemachine.LoadCommands:

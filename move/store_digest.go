@@ -41,7 +41,7 @@ func (r *Replica) runDigestComparison(ctx context.Context) {
 		for position, address := range peers {
 			calls.Go(func() {
 				// A peer that does not answer has no samples.
-				samples[position], _ = transfer.CallOnce[*clusterpb.DigestSamples](ctx, r.config.CallPeer,
+				samples[position], _ = transfer.CallOnce[*clusterpb.DigestSamples](ctx, r.CallPeer,
 					address, &clusterpb.GetDigestSamplesRequest{}, DigestComparisonInterval)
 			})
 		}

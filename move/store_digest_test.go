@@ -158,6 +158,7 @@ func TestCopyWhoseRecordsDifferFromItsDigestIsRepaired(t *testing.T) {
 		}
 		command := &clusterpb.Command{Kind: &clusterpb.Command_VerifyPartition{}}
 		local.GetReplica().Enqueue(testStoreID, storemachine.Entry{Index: testLastIndex + 1, Command: command})
+		local.GetReplica().MarkRunning()
 		_, err := local.GetReplica().GetPeerService().VerifyStore(t.Context(),
 			&clusterpb.VerifyStoreRequest{StoreId: testStoreID, Index: testLastIndex + 1})
 		requireNoError(t, err)

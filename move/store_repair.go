@@ -73,7 +73,7 @@ func (c *StoreReplica) fetchMissingFile(index uint64, ingest *clusterpb.Ingest, 
 		if request, isLocal := call.Request.(*clusterpb.StageFileRequest); isLocal {
 			return nil, c.replica.config.Bulk.StageFile(ctx, request, new(atomic.Uint64))
 		}
-		return c.replica.config.CallPeer(ctx, call)
+		return c.replica.CallPeer(ctx, call)
 	}
 	if err := transfer.Run(c.ctx, fetch.Calls, execute, fetch.Step); err != nil || fetch.IsStaged {
 		return err
@@ -88,9 +88,9 @@ func (c *StoreReplica) fetchMissingFile(index uint64, ingest *clusterpb.Ingest, 
 func (c *StoreReplica) executeRepairCall(ctx context.Context, call transfer.Call) (proto.Message, error) {
 	request, isLocal := call.Request.(*clusterpb.ApplyRepairRequest)
 	if !isLocal {
-		return c.replica.config.CallPeer(ctx, call)
+		return c.replica.CallPeer(ctx, call)
 	}
-	err := c.applyRepair(request)
+	err := c.applyRepair(ctx, request)
 	if errors.Is(err, ErrDamaged) || errors.Is(err, storemachine.ErrDigestMismatch) {
 		c.isDamaged.Store(true)
 	}
@@ -100,13 +100,16 @@ func (c *StoreReplica) executeRepairCall(ctx context.Context, call transfer.Call
 	return &messagepb.Empty{}, err
 }
 
-func (c *StoreReplica) applyRepair(request *clusterpb.ApplyRepairRequest) error {
+func (c *StoreReplica) applyRepair(ctx context.Context, request *clusterpb.ApplyRepairRequest) error {
 	if index := request.GetRestartIndex(); index != 0 {
-		return c.restartRepair(index)
+		return c.restartRepair(ctx, index)
 	}
 	store := c.getOpenStore()
 	if store == nil {
 		return ErrDamaged
+	}
+	if err := c.recordTerm(store); err != nil {
+		return err
 	}
 	if peer := request.GetFinish(); peer != nil {
 		err := store.UpdateState(func(state *clusterpb.StoreState) error {
@@ -142,7 +145,10 @@ func beginRepair(store Store, changesThrough uint64) error {
 }
 
 // restartRepair replaces the store with an empty one whose repair starts at index.
-func (c *StoreReplica) restartRepair(index uint64) error {
+func (c *StoreReplica) restartRepair(ctx context.Context, index uint64) error {
+	if err := c.replica.waitForHistory(ctx, &clusterpb.StoreState{AppliedIndex: index}); err != nil {
+		return err
+	}
 	c.isDamaged.Store(true)
 	c.closeStore()
 	config := &c.replica.config
@@ -150,6 +156,10 @@ func (c *StoreReplica) restartRepair(index uint64) error {
 		return err
 	}
 	if err := c.openStore(); err != nil {
+		return err
+	}
+	c.isHistoryChecked = true
+	if err := c.recordTerm(c.getOpenStore()); err != nil {
 		return err
 	}
 	if err := beginRepair(c.getOpenStore(), index); err != nil {

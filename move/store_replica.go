@@ -38,8 +38,14 @@ type StoreReplica struct {
 
 	// store is nil until it is opened, and if it cannot be. Only run's goroutine and the repair that
 	// it waits for replace or mutate it.
-	store     atomic.Pointer[Store]
+	store atomic.Pointer[Store]
+	// isDamaged is true while the store is no basis for a repair, and must be replaced.
 	isDamaged atomic.Bool
+	// isHistoryChecked is true once checkHistory has decided. Only run's goroutine and its repair use it.
+	isHistoryChecked bool
+	// termStart is the first entry of the catalog's last term, or nil. A copy that Restore has replaced keeps that
+	// of its own history.
+	termStart atomic.Pointer[clusterpb.LogPosition]
 	// usable is non-nil while the store is exact at its applied index and follows the log. A repair sets it to nil,
 	// and then to a new pointer. So if a read finds the same pointer before and after, no repair overlapped it.
 	usable                        atomic.Pointer[usablePeriod]
@@ -58,7 +64,11 @@ type StoreReplica struct {
 	snapshots map[uint64]View
 }
 
-type usablePeriod struct{ store Store }
+type usablePeriod struct {
+	store Store
+	// isDamaged is true once a read has returned ErrDamaged.
+	isDamaged atomic.Bool
+}
 
 // GetID returns the store's ID.
 func (c *StoreReplica) GetID() uint64 { return c.id }
@@ -110,12 +120,28 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 	}
 	state := store.GetState()
 	report.CopiedBytes, report.HasFullCoverage = state.Summary.GetLogicalBytes(), keyrange.IsFull(state.Coverage)
-	if c.GetStore() == store && state.Repair == nil && state.AppliedIndex > 0 {
+	if c.GetStore() == store && !c.isFoundDamaged(store) && state.Repair == nil && state.AppliedIndex > 0 {
 		report.State = state
 	}
-	store.FillReport(request, report)
+	if store.FillReport(request, report); report.State == nil {
+		report.ReadBackIndex = 0
+	}
 	// A copy that the damage stops waits for the file that replaces the table.
 	report.WaitingForFile = report.WaitingForFile || report.HasDamagedTable && c.isFailing.Load()
+}
+
+// isFoundDamaged reports whether store, which is open, or a read of it has found that it must be replaced.
+func (c *StoreReplica) isFoundDamaged(store Store) bool {
+	period := c.usable.Load()
+	return store.IsDamaged() || period != nil && period.isDamaged.Load()
+}
+
+// recordDamage starts the replacement of the store if err, from a read during period, is ErrDamaged.
+func (c *StoreReplica) recordDamage(period *usablePeriod, err error) {
+	if period != nil && errors.Is(err, ErrDamaged) && !period.isDamaged.Swap(true) {
+		c.logger.Error("a read found the store damaged, and it will be copied again", "error", err)
+		notify.Wake(c.wake)
+	}
 }
 
 // HasApplied reports whether the copy is usable and has applied index.
@@ -159,7 +185,7 @@ func (c *StoreReplica) useStore(ctx context.Context, index uint64, read func(Sto
 	}
 	err = read(period.store)
 	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrRangeDamaged) {
-		notify.Wake(c.wake)
+		c.recordDamage(period, err)
 		return c.newUnavailableError()
 	}
 	if c.usable.Load() != period {
@@ -232,11 +258,15 @@ func (c *StoreReplica) step() error {
 	if store == nil && !c.isDamaged.Load() {
 		return c.openStore()
 	}
-	if store != nil && store.IsDamaged() {
+	if store != nil && c.isFoundDamaged(store) {
 		c.isDamaged.Store(true)
 	}
 	if c.isDamaged.Load() {
 		return c.runRepair()
+	}
+	if !c.isHistoryChecked {
+		c.checkHistory(store)
+		return nil
 	}
 	var next storemachine.Step
 	c.withMachine(func(machine *storemachine.Machine) { next = machine.GetNextStep(store.GetState()) })
@@ -247,7 +277,7 @@ func (c *StoreReplica) step() error {
 		return c.runRepair()
 	}
 	if c.usable.Load() == nil {
-		c.usable.Store(&usablePeriod{store})
+		c.usable.Store(&usablePeriod{store: store})
 		c.isRepairing.Store(false)
 		c.changed.Broadcast()
 	}
@@ -259,11 +289,15 @@ func (c *StoreReplica) step() error {
 	}
 	c.isWaitingForFile.Store(false)
 	c.isFailing.Store(false)
+	c.waitForWake()
+	return nil
+}
+
+func (c *StoreReplica) waitForWake() {
 	select {
 	case <-c.wake:
 	case <-c.ctx.Done():
 	}
-	return nil
 }
 
 func (c *StoreReplica) openStore() error {

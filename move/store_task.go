@@ -45,10 +45,12 @@ func (c *StoreReplica) runPendingTask(store Store) bool {
 		return false
 	}
 	defer c.changed.Broadcast()
-	if pending.store == store {
-		pending.result <- pending.mutate(c.stopServing)
-	} else {
+	if pending.store != store {
 		pending.result <- c.newUnavailableError()
+	} else if err := c.recordTerm(store); err != nil {
+		pending.result <- err
+	} else {
+		pending.result <- pending.mutate(c.stopServing)
 	}
 	return true
 }

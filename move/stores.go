@@ -39,27 +39,49 @@ func (r *Replica) getOrStartCopy(id, lastIndex uint64) *StoreReplica {
 	if existing := r.GetCopy(id); existing != nil {
 		return existing
 	}
+	return r.startCopy(id, lastIndex)
+}
+
+// startCopy starts a new copy of store id, and stops the existing one. The new copy opens the store only after that
+// has stopped, and after any removal of the store has ended.
+func (r *Replica) startCopy(id, lastIndex uint64) *StoreReplica {
 	ctx, cancel := context.WithCancel(r.ctx)
 	started := &StoreReplica{
 		replica: r, id: id, logger: r.config.Logger.With("store", id), ctx: ctx, cancel: cancel,
 		stopped: make(chan struct{}), wake: make(chan struct{}, 1), machine: storemachine.New(lastIndex),
 	}
+	started.termStart.Store(r.catalog.GetLastTermStart())
 	r.copiesMutex.Lock()
+	defer r.copiesMutex.Unlock()
+	released := r.removing[id]
+	if existing := r.copies[id]; existing != nil {
+		existing.cancel()
+		released = existing.stopped
+	}
 	r.copies[id] = started
-	r.copiesMutex.Unlock()
-	r.running.Go(started.run)
+	r.running.Go(func() {
+		if released != nil {
+			<-released
+		}
+		started.run()
+	})
 	return started
 }
 
-// restoreCopies makes the copies match a catalog snapshot, given the last index of each of its stores.
-func (r *Replica) restoreCopies(lastIndexes map[uint64]uint64) {
+// restoreCopies makes the copies match a catalog snapshot, given the last index of each of its stores. Unless the
+// snapshot is known to continue the catalog's history, each copy forgets its queue and checks its store again.
+func (r *Replica) restoreCopies(lastIndexes map[uint64]uint64, isSameHistory bool) {
 	for _, existing := range r.ListCopies() {
 		if _, isKept := lastIndexes[existing.id]; !isKept {
 			r.removeStore(existing.id)
 		}
 	}
 	for id, lastIndex := range lastIndexes {
-		r.getOrStartCopy(id, lastIndex).skipMissedCommands(lastIndex)
+		if isSameHistory {
+			r.getOrStartCopy(id, lastIndex).skipMissedCommands(lastIndex)
+		} else {
+			r.startCopy(id, lastIndex)
+		}
 	}
 }
 
@@ -67,29 +89,37 @@ func (r *Replica) restoreCopies(lastIndexes map[uint64]uint64) {
 func (r *Replica) removeStore(id uint64) {
 	r.copiesMutex.Lock()
 	defer r.copiesMutex.Unlock()
-	if r.removing[id] {
+	removed, done := r.copies[id], make(chan struct{})
+	if removed == nil && r.removing[id] != nil {
 		return
 	}
-	removed := r.copies[id]
 	delete(r.copies, id)
-	r.removing[id] = true
+	r.removing[id] = done
 	r.running.Go(func() {
+		defer close(done)
 		if removed != nil {
 			removed.cancel()
 			<-removed.stopped
 		}
-		pacer := r.config.Budget.NewDeletionPacer()
-		err := r.config.Staging.RemoveStore(r.ctx, id, pacer)
-		if err == nil {
-			err = r.config.Storage.RemoveStore(r.ctx, id, pacer)
-		}
-		if err != nil && r.ctx.Err() == nil {
+		// A later copy with this ID must find no store, so only Close ends the attempts.
+		for err := r.deleteFiles(id); err != nil && r.ctx.Err() == nil; err = r.deleteFiles(id) {
 			r.config.Logger.Error("deleting a store failed", "store", id, "error", err)
+			_ = notify.Sleep(r.ctx, errorBackoff)
 		}
 		r.copiesMutex.Lock()
 		defer r.copiesMutex.Unlock()
-		delete(r.removing, id)
+		if r.removing[id] == done {
+			delete(r.removing, id)
+		}
 	})
+}
+
+func (r *Replica) deleteFiles(id uint64) error {
+	pacer := r.config.Budget.NewDeletionPacer()
+	if err := r.config.Staging.RemoveStore(r.ctx, id, pacer); err != nil {
+		return err
+	}
+	return r.config.Storage.RemoveStore(r.ctx, id, pacer)
 }
 
 // removeOrphans deletes the stores that an interrupted removal left. It needs a current catalog: one that is
@@ -106,13 +136,13 @@ func (r *Replica) removeOrphans() error {
 	return err
 }
 
-// collectFiles releases and removes staged files, and starts the repair of stores that were found damaged.
+// collectFiles releases and removes staged files, and wakes the copies that are damaged or wait for the catalog.
 // Unapplied files are removed only if isCatalogCurrent, since a missed command may name them.
 func (r *Replica) collectFiles(ctx context.Context, isCatalogCurrent bool) error {
 	for _, existing := range r.ListCopies() {
-		if store := existing.GetStore(); store != nil && store.IsDamaged() {
+		if store := existing.GetStore(); store == nil || store.IsDamaged() {
 			notify.Wake(existing.wake)
-		} else if store != nil {
+		} else {
 			existing.flushAppliedFiles(store, storemachine.UnflushedFileTimeout)
 		}
 	}

@@ -87,7 +87,7 @@ func (r *Replica) runMover(ctx context.Context, id uint64) {
 		running.IsWarm = warmer.IsWarm
 	}
 	var decision clusterpb.OutgoingMove_Decision
-	_ = transfer.Run(ctx, calls, r.config.CallPeer, func() bool {
+	_ = transfer.Run(ctx, calls, r.CallPeer, func() bool {
 		if r.InspectCatalog(readMove); move == nil {
 			return true
 		}
@@ -108,7 +108,7 @@ func (r *Replica) runMover(ctx context.Context, id uint64) {
 func (r *Replica) runResolver(ctx context.Context, name string, id uint64) {
 	calls := transfer.NewCalls(time.Now())
 	resolver := mover.NewResolver(calls, r.config.Address, name, id)
-	_ = transfer.Run(ctx, calls, r.config.CallPeer, func() bool {
+	_ = transfer.Run(ctx, calls, r.CallPeer, func() bool {
 		var record *clusterpb.PartitionRecord
 		r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { record = current.GetPartition(name) })
 		return resolver.Step(record, r.GetCopy(record.GetStoreId()).getState())

@@ -41,11 +41,14 @@ func (c *Catalog) RecordTerm(index, term uint64) {
 }
 
 // GetLastTerm returns the term of the catalog's last entry, or 0 if no term is recorded.
-func (c *Catalog) GetLastTerm() uint64 {
+func (c *Catalog) GetLastTerm() uint64 { return c.GetLastTermStart().GetTerm() }
+
+// GetLastTermStart returns the first recorded entry of the catalog's last term, or nil. Nobody may modify it.
+func (c *Catalog) GetLastTermStart() *clusterpb.LogPosition {
 	if starts := c.state.TermStarts; len(starts) > 0 {
-		return starts[len(starts)-1].Term
+		return starts[len(starts)-1]
 	}
-	return 0
+	return nil
 }
 
 // ClassifyPosition compares the entry with index and term to the history of the catalog, whose last entry is at

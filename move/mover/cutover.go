@@ -59,6 +59,9 @@ type attempt struct {
 	// source's summary. Both are unset until the Prepare is committed.
 	prepareIndex uint64
 	summary      *clusterpb.Summary
+	// ownSummary is that of this node's own frozen copy; nil until the call ownCallID has returned it.
+	ownSummary *clusterpb.Summary
+	ownCallID  uint64
 }
 
 func (c *cutoverState) recordChanges(item *transfer.Item, now time.Time) {
@@ -164,12 +167,15 @@ const manualCutoverReason = "manual cutover"
 
 // findCutoverWaitReason returns why a move that has caught up must not freeze yet, or "".
 func (m *Mover) findCutoverWaitReason() string {
+	own := m.sources.Find(m.config.Address.GetNodeID())
 	switch options := m.move.Spec.Options; {
 	case options.GetHoldCutover():
 		m.cutover.batchLimitIncrease, m.cutover.majorityCurrentAt = 0, time.Time{}
 		return manualCutoverReason
 	case m.calls.Now.Before(m.cutover.retryAt):
 		return "backoff after a failed cutover attempt"
+	case own.GetState() == nil || own.Report.IsDisputed:
+		return "the source's leader has no usable copy"
 	case m.destination.getLeader() == nil:
 		return fmt.Sprintf("group %d has no leader", m.move.Spec.Destination.Id)
 	}
@@ -192,12 +198,35 @@ func (m *Mover) stepFrozen() bool {
 		m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_Unfreeze{Unfreeze: unfreeze}}, nil)
 	case current.index == 0:
 	case current.prepareIndex == 0:
+		m.readOwnSummary(current)
 		m.stepWindow()
 		m.startFinalChanges(current)
 	default:
+		m.readOwnSummary(current)
 		m.commitIfPrepared(current)
 	}
 	return true
+}
+
+// readOwnSummary asks this node for the summary of its frozen copy, which is the one that has answered the clients.
+// The final batch can come from any source replica.
+func (m *Mover) readOwnSummary(current *attempt) {
+	if current.ownCallID != 0 {
+		return
+	}
+	request := &clusterpb.WatchStoreRequest{
+		StoreId: m.move.StoreId, AfterIndex: current.lastWriteIndex - 1, WaitMs: uint64(extendedFreezeTimeout.Milliseconds()),
+	}
+	current.ownCallID = transfer.StartCall(m.calls, m.config.Address, request, m.getMaxFreezeTimeout(),
+		func(report *clusterpb.StoreReport, err error) {
+			switch {
+			case err != nil || report.IsDisputed: // The attempt times out.
+			case report.State.GetAppliedIndex() >= current.lastWriteIndex:
+				current.ownSummary = report.State.Summary
+			default:
+				current.ownCallID = 0
+			}
+		})
 }
 
 // startFinalChanges starts an unpaced batch, unless one in flight will prepare the attempt.
@@ -214,9 +243,12 @@ func (m *Mover) startFinalChanges(current *attempt) {
 }
 
 // commitIfPrepared proposes the commit once a majority of the destination, its leader included, has
-// applied the Prepare and holds exactly the frozen source's records. What a replica has applied is
+// applied the Prepare and holds exactly the records of this node's frozen copy. What a replica has applied is
 // durable there: it is flushed, or its log and staged files can replay it.
 func (m *Mover) commitIfPrepared(current *attempt) {
+	if own := current.ownSummary; own == nil || !own.HasSameContent(current.summary) || own.Version != current.summary.Version {
+		return
+	}
 	isPrepared := func(replica *transfer.WatchedReplica) bool {
 		state := m.destination.getState(replica)
 		if state.GetAppliedIndex() < current.prepareIndex || state.Move.ChangesThrough < current.lastWriteIndex || !storemachine.IsComparable(state.Move) {

@@ -77,7 +77,7 @@ func (m *Machine) GetNextStep(state *clusterpb.StoreState) Step {
 	case state.Repair != nil || state.AppliedIndex < m.requiredIndex:
 		return Step{Action: Repair}
 	}
-	m.removeEntries(state.AppliedIndex, nil)
+	m.RemoveAppliedCommands(state.AppliedIndex)
 	m.takeSample(state)
 	batch := m.selectBatch()
 	switch {

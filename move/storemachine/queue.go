@@ -98,6 +98,9 @@ func (m *Machine) removeEntries(index uint64, getResult func(index uint64) (Writ
 	m.queue = m.queue[count:]
 }
 
+// RemoveAppliedCommands removes the queued commands through the store's appliedIndex. GetNextStep does so too.
+func (m *Machine) RemoveAppliedCommands(appliedIndex uint64) { m.removeEntries(appliedIndex, nil) }
+
 // DropCommands removes the commands through lastIndex unapplied. If the store lacks one, it is repaired.
 func (m *Machine) DropCommands(lastIndex uint64) {
 	m.removeEntries(lastIndex, nil)

@@ -128,6 +128,9 @@ func advanceGenerations(table *clusterpb.ResultTable, floor, split uint64, stora
 	}
 	table.OlderChecksum, table.NewerChecksum = table.NewerChecksum, 0
 	table.Floor, table.Split, table.End = floor, split, max(table.End, floor)
+	if storage == nil {
+		return nil
+	}
 	return storage.EvictResults(floor)
 }
 

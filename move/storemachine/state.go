@@ -100,7 +100,8 @@ func ApplyStateCommand(state *clusterpb.StoreState, index uint64, command *clust
 }
 
 // ApplyWrite advances state past the write at index. If changesRecords, the host writes the mutations and updates
-// the summary's records. A repeated write changes nothing, and has the result of its first application.
+// the summary's records. A repeated write changes nothing, and has the result of its first application. A host
+// that keeps no results passes a nil storage, here and to ApplyChanges, and the write's ID is then ignored.
 func ApplyWrite(
 	state *clusterpb.StoreState, index uint64, write *clusterpb.Write, isConditionMet bool, storage ResultStorage,
 ) (result WriteResult, changesRecords bool, err error) {
@@ -111,7 +112,8 @@ func ApplyWrite(
 		return WriteResult{}, false, fmt.Errorf("write at index %d: %w", index, ErrNotCovered)
 	}
 	state.AppliedIndex = index
-	if write.GetId() != nil {
+	hasID := write.GetId() != nil && storage != nil
+	if hasID {
 		if earlier, isFound, err := findEarlierResult(
 			state.Summary.Results,
 			NewWriteID(write.Id),
@@ -127,7 +129,7 @@ func ApplyWrite(
 	// An unmet condition is recorded too: a delayed attempt could otherwise meet it after the caller was told it had
 	// not.
 	outcome := Outcome{Applied: isConditionMet, Version: state.Summary.Version}
-	if write.GetId() != nil {
+	if hasID {
 		err = recordResult(editResults(state), NewWriteID(write.Id), outcome, write.GenerationSize, storage)
 	}
 	return WriteResult{

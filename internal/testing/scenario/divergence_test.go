@@ -30,9 +30,9 @@ func (c *testCluster) waitForVersion(id uint64, name string, version uint64) (st
 	return state
 }
 
-// skipCommands makes the only store of a stopped node claim the commands through index without applying them,
+// skipCommands makes the only store of a stopped node claim the commands of a peer's store without applying them,
 // as a replica does that wrongly ignores a command.
-func (c *testCluster) skipCommands(id, index uint64) {
+func (c *testCluster) skipCommands(id uint64, peer *clusterpb.StoreState) {
 	c.t.Helper()
 	engine := partition.NewEngine(partition.EngineConfig{FS: vfs.Default, Logger: slog.New(slog.DiscardHandler)})
 	defer engine.Close()
@@ -41,7 +41,11 @@ func (c *testCluster) skipCommands(id, index uint64) {
 	if store.GetState().AppliedIndex == 0 {
 		c.requireNoError(store.Create(1))
 	}
-	c.requireNoError(store.Advance(index))
+	c.requireNoError(store.Advance(peer.AppliedIndex))
+	c.requireNoError(store.UpdateState(func(state *clusterpb.StoreState) error {
+		state.History = peer.History
+		return nil
+	}))
 	c.requireNoError(store.Flush())
 }
 
@@ -52,7 +56,7 @@ func (c *testCluster) stopAsDivergent(id, group uint64, records *recordSet, key 
 	c.applyToNodes(c.KillNode, id)
 	records.putRecord(key, "new")
 	version := c.getPartition(records.partition).Version
-	c.skipCommands(id, c.waitForVersion(listPeers(id)[0], records.partition, version).AppliedIndex)
+	c.skipCommands(id, c.waitForVersion(listPeers(id)[0], records.partition, version))
 }
 
 func (c *testCluster) waitForLogMessage(id uint64, message string) {
