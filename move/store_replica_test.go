@@ -261,7 +261,7 @@ func TestIdleStoreDoesNotPinTheLog(t *testing.T) {
 }
 
 // Pebble reports a read past the end of an open table as io.EOF, not as corruption.
-func TestTableTruncatedWhileOpenStartsRepair(t *testing.T) {
+func TestTableTruncatedWhileOpenIsReportedAsDamaged(t *testing.T) {
 	directory := createStore(t)
 	replica, closeReplica := openReplica(t, vfs.Default, directory)
 	defer closeReplica()
@@ -287,8 +287,8 @@ func TestTableTruncatedWhileOpenStartsRepair(t *testing.T) {
 			requireNoError(t, os.Truncate(path, info.Size()/2))
 		}
 	}
-	if keyCount, err := countKeys(t.Context(), local); !errors.Is(err, partition.ErrDamaged) {
-		t.Fatalf("the scan returned %d keys and error %v; expected %v", keyCount, err, partition.ErrDamaged)
+	if keyCount, err := countKeys(t.Context(), local); !errors.Is(err, move.ErrRangeDamaged) {
+		t.Fatalf("the scan returned %d keys and error %v; expected %v", keyCount, err, move.ErrRangeDamaged)
 	}
-	waitUntil(t, "a repair", func() bool { return replica.CollectFiles(t.Context()) == nil && local.IsRepairing() })
+	waitUntil(t, "a damaged table", func() bool { return hasDamagedTable(local) })
 }

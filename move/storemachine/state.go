@@ -114,12 +114,8 @@ func ApplyWrite(
 	state.AppliedIndex = index
 	hasID := write.GetId() != nil && storage != nil
 	if hasID {
-		if earlier, isFound, err := findEarlierResult(
-			state.Summary.Results,
-			NewWriteID(write.Id),
-			storage,
-		); isFound ||
-			err != nil {
+		earlier, isFound, err := findEarlierResult(state.Summary.Results, NewWriteID(write.Id), storage)
+		if isFound || err != nil || write.IsResultLookup {
 			return earlier, false, err
 		}
 	}
