@@ -112,8 +112,7 @@ Four checks continue afterwards, because a witness can be late or a little behin
 
 - `checkLostState` repeats every 200 ms.
 - A heartbeat whose commit index is past the log is proof of lost state. It is caught before `Step`.
-- Until it has followed a leader, a replica supports no candidate, itself included, whose log is behind that of a live
-  voter (`isVoteSafe`). That covers a disk that is older by less than the witnesses' delay.
+- A replica whose log is unproven supports no candidate below its vote floor; see [the proof of a disk](bug-old-disk-votes.md).
 - A failed read of the log counts as lost state too.
 
 ## Rejoin
@@ -132,12 +131,7 @@ and is repaired from a peer. The damaged copy is deleted only once a peer is kno
 
 ## Limits
 
-- **An old disk whose witnesses are all unavailable is not detected in time.** If A is old, B is down, C was cut off while A and B
-  committed, and the control group recorded none of those entries, then A and C form a majority and lose them. For a control node
-  the last condition always holds. When B returns, it is fenced as divergent, or its evidence fences A, or Raft replaces its last entries.
-- A log that has lost its end without a trace, such as a deleted last segment, is an old disk and has the same limit.
-- A group that is restored as a whole while the control group is down serves until that group answers.
-- If the control group is restored together with a data group, so is its record.
+- Witnesses alone missed an old disk whenever all of them were unavailable. [The proof of a disk](bug-old-disk-votes.md) closes that, and has its own limits.
 - A rejoin needs both other members of a group of three. From the retirement to the promotion the group has two voters,
   and stops if either fails.
 - A replica that holds a promotion without knowing that it is committed still uses the old voters. If the only replica

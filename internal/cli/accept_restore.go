@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -11,10 +13,14 @@ func newGroupAcceptRestoreCommand() *cobra.Command {
 	cmd := newIDCommand("group", &cobra.Command{
 		Use:   "accept-restore GROUP --yes",
 		Short: "Let a group serve from old disks, without the writes that they lack",
-		Long: `Let a data group serve although "bulkmover status" shows its nodes as fenced for their old disks.
+		Long: `Let a group serve although "bulkmover status" shows its nodes as fenced, because their disks are old or
+cannot be proven current. Start every node that you have first: the group goes on from the most recent disk.
 
-The acknowledged writes that those disks lack are lost. Before it serves, the group deletes its copies of
-the partitions that have been moved away or dropped since. To keep one, save it with "bulkmover node export".`,
+The acknowledged writes that all of those disks lack are lost. If no disk is a copy, as after a power loss, a majority
+lacks none. Before it serves, a data group deletes its copies of the partitions that have been moved away or dropped
+since. To keep one, save it with "bulkmover node export".
+
+For group 0, the control group, the command needs no leader. Accept that group first.`,
 		Example: "  bulkmover group accept-restore 2 --yes",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation, group uint64) error {
@@ -22,7 +28,16 @@ the partitions that have been moved away or dropped since. To keep one, save it 
 			return newUsageError("accepting the restore of group %d loses the writes that its disks lack; add --yes",
 				group)
 		}
-		return in.printGroup(in.client.Admin().AcceptRestore(in.ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group}))
+		status, err := in.client.Admin().AcceptRestore(in.ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group})
+		if err != nil || group != 0 {
+			return in.printGroup(status, err)
+		}
+		// A control node answers before its group has elected a leader. This call waits for one.
+		cluster, err := in.client.Admin().GetStatus(in.ctx, &bulkmoverpb.GetStatusRequest{})
+		if err != nil {
+			return fmt.Errorf("the restore of group 0 is accepted, and the group has no leader yet: %w", err)
+		}
+		return in.printGroup(cluster.Groups[0], nil)
 	})
 	cmd.Flags().BoolVar(&isConfirmed, "yes", false, "confirm the loss of writes")
 	return cmd

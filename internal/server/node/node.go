@@ -21,6 +21,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/bulk"
 	"github.com/porchester-graph/bulkmover/move/mover"
@@ -160,6 +161,11 @@ func runOnce(
 	defer n.engine.Close()
 	n.viewSlots = readlimit.New(resourceBudget.ReadCount, func() int { return 0 })
 	n.readSlots = readlimit.New(countReadSlots(), n.engine.CountBlockReads)
+	marker, err := syncmarker.Open(config.DataDirectory, config.ClusterID, config.ID)
+	if err != nil {
+		n.logger.Warn("this node has no sync marker, so each of its starts counts as a restart of its host", "error", err)
+	}
+	defer marker.Close()
 	replicaConfig := replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
 		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Bulk: n.bulk, Pool: n.pool,
@@ -173,6 +179,7 @@ func runOnce(
 		NewWarmer:     func(name string) move.Warmer { return n.warming.NewMove(name) },
 		ScrubInterval: config.ScrubInterval,
 		DiskProbe:     diskProbe, WarmSuccessor: n.warmSuccessor,
+		IsControlGroup: config.Group == controlGroupID, CheckNewGroup: n.checkNewGroup, SyncMarker: marker,
 	}
 	if config.Group != controlGroupID {
 		replicaConfig.GetGroupProgress = n.getGroupProgress

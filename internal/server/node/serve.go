@@ -51,7 +51,7 @@ func (n *node) newClientServer(config transport.Config, healthServer *health.Ser
 	controlLimiter := transport.NewControlLimiter(server, n.resources)
 	bulkmoverpb.RegisterKVServer(n.dataLimiter, kvServer{node: n})
 	if n.control != nil {
-		bulkmoverpb.RegisterAdminServer(controlLimiter, n.control)
+		bulkmoverpb.RegisterAdminServer(controlLimiter, adminServer{n.control, n.replica})
 		bulkmoverpb.RegisterDirectoryServer(controlLimiter, n.control)
 	} else {
 		// The router answers for these before their handlers are reached.
@@ -70,6 +70,8 @@ func (n *node) serve(
 	shutdown context.Context, transportConfig transport.Config, listener, httpListener net.Listener,
 ) error {
 	healthServer := health.NewServer()
+	// The default is SERVING, which a probe could see before publishHealth runs.
+	healthServer.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	serverForClients, serverForPeers :=
 		n.newClientServer(transportConfig, healthServer), n.newPeerServer(transportConfig)
 	clientListener, peerListener, bulkListener := sharedport.SplitListener(n.connections.WrapListener(listener))

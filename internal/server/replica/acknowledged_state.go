@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,8 +44,9 @@ func checkLogState(state *clusterpb.LogState, acknowledged *clusterpb.Acknowledg
 	return nil
 }
 
-// checkLostState returns errLostState if a peer or the control group has seen this replica acknowledge more than
-// its log holds, or knows that its ID was removed. It returns errRestoreAccepted if an operator has accepted that.
+// checkLostState returns errLostState if a peer, the sync marker or the control group shows that this replica has
+// acknowledged more than its log holds, or that its ID was removed. It returns errRestoreAccepted if an operator has
+// accepted that.
 func (r *Replica) checkLostState() error {
 	if err := r.peers.checkRestoreCount(); err != nil {
 		return err
@@ -66,14 +68,19 @@ func (r *Replica) checkLostState() error {
 	if hasCatalog && catalog.FindMember(r.peers.getMembers(), r.config.NodeID).GetReplicaId() != metadata.ReplicaId {
 		return fmt.Errorf("%w: replica %x is no longer a member", errLostState, metadata.ReplicaId)
 	}
+	if r.proof.rollbackError != nil {
+		return r.proof.rollbackError
+	}
 	return r.checkControlRecord()
 }
 
 // runLostStateChecks repeats checkLostState, because the node that can expose an old disk may have been down at
-// admission. It also stores what the other replicas have acknowledged, for their own checks.
+// admission. It also stores what the other replicas have acknowledged, for their own checks, and completes the
+// proof of the log.
 func (r *Replica) runLostStateChecks(ctx context.Context) error {
 	var saved *clusterpb.ReplicaMetadata
 	var savedAt time.Time
+	leaderSeenAt := time.Now()
 	return notify.RunPeriodically(ctx, exchangeInterval, func() error {
 		metadata := r.peers.getMetadata()
 		if time.Since(savedAt) >= metadataSaveInterval && !proto.Equal(metadata, saved) {
@@ -82,6 +89,17 @@ func (r *Replica) runLostStateChecks(ctx context.Context) error {
 			}
 			saved, savedAt = metadata, time.Now()
 		}
-		return r.checkLostState()
+		if err := r.checkLostState(); err != nil {
+			return err
+		}
+		if r.GetLeadership().NodeID != 0 {
+			leaderSeenAt = time.Now()
+		}
+		leaderlessDuration := time.Since(leaderSeenAt)
+		if leaderlessDuration > memberCommitDelayFactor*r.config.ElectionTimeout && r.findUnappliedMemberChange() > 0 {
+			r.logger.Warn("restarting the replica to apply a committed change of its group's members")
+			return cmp.Or(r.saveMetadata(), ErrReopen)
+		}
+		return r.completeProof(leaderlessDuration)
 	})
 }

@@ -1,15 +1,10 @@
 package replica
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -27,8 +22,9 @@ const (
 // newReplicaID returns a Raft ID that the node has not had before.
 func newReplicaID(nodeID uint64) uint64 { return nodeID<<32 | uint64(rand.Uint32()) }
 
-// waitForAdmission returns once the replica may take part in Raft. That needs two things. Neither a peer nor the
+// waitForAdmission returns once the replica may take part in Raft. That needs three things. Neither a peer nor the
 // control group has seen the replica acknowledge more than its log now holds, as after a restore from a backup.
+// The log is proven, or enough nodes answer to make up for that; see logProof.
 // And the replica has a log, has formed a new group, or has been added as a learner.
 func (r *Replica) waitForAdmission(ctx context.Context) error {
 	loggedAt := time.Now()
@@ -37,8 +33,10 @@ func (r *Replica) waitForAdmission(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if waitReason == "" {
+		if reported := r.control.fenceReason.Load(); reported != nil && *reported != waitReason {
 			r.control.fenceReason.Store(nil)
+		}
+		if waitReason == "" {
 			// The metadata's UncheckedStart, and a term from skipToUnusedTerm, must be durable before any Raft message.
 			return r.saveMetadata()
 		}
@@ -52,21 +50,31 @@ func (r *Replica) waitForAdmission(ctx context.Context) error {
 	}
 }
 
+// reportWait shows waitReason in the cluster's status, which also permits an operator to accept a restore.
+func (r *Replica) reportWait(waitReason string) string {
+	r.control.fenceReason.Store(&waitReason)
+	return waitReason
+}
+
 // peerAnswers summarizes the latest exchange of status with each other member.
 type peerAnswers struct {
 	// pendingNodeID is a member whose first exchange has not ended, or that has yet to adopt a restore; 0 if none.
 	pendingNodeID uint64
-	// absentNodeID is a voter that does not answer, or has lost its log; 0 if none.
+	// absentNodeID is a voter that does not answer, has lost its log or is fenced; 0 if none.
 	absentNodeID uint64
 	// hasMajority counts this replica too.
 	hasMajority, hasLeader bool
-	// lastIndex is the end of the longest log among the answers.
-	lastIndex      uint64
+	// hasIndependentLeader is whether a majority without this replica follows one leader, which answers too.
+	hasIndependentLeader bool
+	// lastIndex is the end of the longest log among the answers, and term their highest term.
+	lastIndex, term uint64
+	// latestLogEnd is that of the most up-to-date voter.
+	latestLogEnd   *clusterpb.LogEnd
 	initialMembers []*clusterpb.Member
 }
 
 func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAnswers) {
-	hasAnswered := map[uint64]bool{p.nodeID: true}
+	statuses := map[uint64]*clusterpb.ReplicaStatus{}
 	for _, member := range members {
 		if member.NodeId == p.nodeID {
 			continue
@@ -78,16 +86,32 @@ func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAns
 		if len(known.status.GetInitialMembers()) > 0 {
 			answers.initialMembers = known.status.InitialMembers
 		}
-		if known.isLive && known.status.ReplicaId == member.ReplicaId {
-			hasAnswered[member.NodeId] = true
-			answers.hasLeader = answers.hasLeader || known.status.LeaderNodeId == member.NodeId
+		if known.isLive && known.status.ReplicaId == member.ReplicaId && !known.status.Fenced {
+			statuses[member.NodeId] = known.status
+			if member.Voter {
+				answers.latestLogEnd = selectLaterLogEnd(answers.latestLogEnd, known.status)
+			}
+			answers.term = max(answers.term, known.status.Term)
 			answers.lastIndex = max(answers.lastIndex, known.status.LastLogIndex)
 		} else if member.Voter {
 			answers.absentNodeID = member.NodeId
 		}
 	}
 	answers.hasMajority = catalog.HasMajority(members,
-		func(member *clusterpb.Member) bool { return hasAnswered[member.NodeId] })
+		func(member *clusterpb.Member) bool {
+			return member.NodeId == p.nodeID || statuses[member.NodeId] != nil
+		})
+	for nodeID, leader := range statuses {
+		if leader.LeaderNodeId != nodeID {
+			continue
+		}
+		answers.hasLeader = true
+		answers.hasIndependentLeader = answers.hasIndependentLeader ||
+			catalog.HasMajority(members, func(member *clusterpb.Member) bool {
+				status := statuses[member.NodeId]
+				return status.GetLeaderNodeId() == nodeID && status.GetTerm() == leader.Term
+			})
+	}
 	return answers
 }
 
@@ -102,23 +126,45 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 	if err := r.checkLostState(); err != nil {
 		return "", err
 	}
-	isChecked, initialMembers := r.control.isChecked.Load(), answers.initialMembers
-	switch {
-	case !isChecked && !hasControlCallEnded:
+	if !r.control.isChecked.Load() && !hasControlCallEnded {
 		return "the control group has not answered", nil
+	}
+	if waitReason, err := r.prepareLog(ctx, members, answers); waitReason != "" || err != nil {
+		return waitReason, err
+	}
+	return "", r.startProof(answers)
+}
+
+// prepareLog resumes the log, creates that of a new group, or asks to join, unless the replica must wait.
+func (r *Replica) prepareLog(
+	ctx context.Context, members []*clusterpb.Member, answers peerAnswers,
+) (waitReason string, err error) {
+	isChecked, initialMembers := r.control.isChecked.Load(), r.peers.getMetadata().InitialMembers
+	if len(initialMembers) == 0 {
+		initialMembers = answers.initialMembers
+	}
+	switch {
 	case !isChecked && answers.absentNodeID != 0:
 		return fmt.Sprintf("neither the control group nor node %d answers, so an old disk could go unnoticed",
 			answers.absentNodeID), nil
 	case r.getAppliedIndex() == 0 && initialMembers == nil:
-		return r.formGroup(members)
+		return r.formGroup(ctx, members)
 	case !answers.hasMajority:
 		return "no majority of the group answers", nil
+	}
+	// A replica ID that the group has yet to add has acknowledged nothing.
+	if own := catalog.FindMember(members, r.config.NodeID); own.GetReplicaId() == r.peers.getReplicaID() {
+		if waitReason := r.checkUnprovenLog(answers); waitReason != "" {
+			return waitReason, nil
+		}
+	}
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.InitialMembers = initialMembers })
+	switch {
 	case r.getAppliedIndex() > 0:
 		return r.resumeLog(answers)
 	case catalog.FindMember(initialMembers, r.config.NodeID).GetReplicaId() == r.peers.getReplicaID():
 		return "", r.bootstrap(initialMembers)
 	}
-	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.InitialMembers = initialMembers })
 	if err := r.saveMetadata(); err != nil {
 		return "", err
 	}
@@ -148,56 +194,15 @@ func (r *Replica) resumeLog(answers peerAnswers) (waitReason string, err error) 
 	}
 	var isRestoring bool
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { isRestoring = r.isRestoring(current) })
-	if answers.absentNodeID != 0 || isRestoring {
+	if index := r.findUnappliedMemberChange(); index > 0 {
+		if err := r.raiseCommitIndex(index); err != nil {
+			return "", err
+		}
+	}
+	if answers.absentNodeID != 0 || isRestoring || !r.proof.isProven.Load() {
 		return "", r.skipToUnusedTerm()
 	}
 	return "", nil
-}
-
-// formGroup bootstraps the group if every seed is up, none has ever had a log, and this node has
-// the lowest ID. The others then adopt its choice of replica IDs.
-func (r *Replica) formGroup(seeds []*clusterpb.Member) (waitReason string, err error) {
-	if len(r.peers.getMetadata().InitialMembers) > 0 || catalog.FindMember(seeds, r.config.NodeID) == nil {
-		return "no member of the existing group answers", nil
-	}
-	var initialMembers []*clusterpb.Member
-	for _, seed := range seeds {
-		replicaID := r.peers.getReplicaID()
-		if known := r.peers.getPeer(seed.NodeId); seed.NodeId != r.config.NodeID {
-			if !known.isLive || seed.NodeId < r.config.NodeID {
-				return fmt.Sprintf("a new group forms once all of its nodes are up; waiting for node %d",
-					seed.NodeId), nil
-			}
-			replicaID = known.status.ReplicaId
-		}
-		initialMembers = append(initialMembers,
-			&clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true})
-	}
-	slices.SortFunc(initialMembers, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
-	return "", r.bootstrap(initialMembers)
-}
-
-// bootstrap gives the log the first snapshot of a new group.
-func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
-	if names, err := r.config.FS.List(r.getStoresDirectory()); err != nil || len(names) > 0 {
-		return errors.Join(
-			err,
-			fmt.Errorf("%s holds %d stores and no node of group %d has a log; a new group would delete them",
-				r.getStoresDirectory(), len(names), r.config.Group),
-		)
-	}
-	snapshot, err := newSnapshot(catalog.New(initialMembers), 1, 1)
-	if err != nil {
-		return err
-	}
-	if err := r.log.Reset(snapshot, &raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(1))}); err != nil {
-		return err
-	}
-	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.InitialMembers = initialMembers })
-	if err := r.saveMetadata(); err != nil {
-		return err
-	}
-	return r.restoreSnapshot(snapshot)
 }
 
 func (r *Replica) requestJoin(ctx context.Context) error {

@@ -29,7 +29,8 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 	}
 	for len(decoded) > 0 {
 		term := decoded[0].GetTerm()
-		if term > l.appliedTerm {
+		isNewTerm := term > l.appliedTerm
+		if isNewTerm {
 			l.failPendingProposals(func(pending *proposal) bool { return pending.term < term }, l.NewNotLeaderError())
 		}
 		// Consecutive writes share one lock, because each Lock waits until every blocked reader has run.
@@ -39,6 +40,8 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 		}
 		if last := decoded[count-1]; l.applyBatch(decoded[:count]) {
 			l.announceCommand(last.command, last.configurationChange)
+		} else if isNewTerm {
+			l.peers.observeMembers(l.GetMembers(), l.getAppliedPosition())
 		}
 		decoded = decoded[count:]
 	}
@@ -79,7 +82,7 @@ func (l *loop) applyBatch(entries []decodedEntry) (needsAnnouncement bool) {
 func (l *loop) announceCommand(command *clusterpb.Command, configurationChange *raftpb.ConfChangeV2) {
 	defer l.moves.NotifyChange()
 	l.sendEmptyAppends()
-	l.peers.observeMembers(l.GetMembers(), l.appliedIndex)
+	l.peers.observeMembers(l.GetMembers(), l.getAppliedPosition())
 	if configurationChange != nil {
 		l.raw.ApplyConfChange(configurationChange)
 		// A restart must not undo the change: the only replica that knows it is committed can be lost.
@@ -87,6 +90,11 @@ func (l *loop) announceCommand(command *clusterpb.Command, configurationChange *
 		change := command.GetChangeMember()
 		l.logger.Info("membership changed", "action", change.Action.String(), "member", change.NodeId)
 	}
+}
+
+// getAppliedPosition requires appliedMutex outside the Raft loop.
+func (r *Replica) getAppliedPosition() *clusterpb.LogPosition {
+	return &clusterpb.LogPosition{Index: r.appliedIndex, Term: r.appliedTerm}
 }
 
 // restoreSnapshot replaces the catalog with a snapshot that is durable in the log.
@@ -98,7 +106,7 @@ func (r *Replica) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 	r.appliedMutex.Lock()
 	defer r.appliedMutex.Unlock()
 	r.appliedIndex, r.appliedTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
-	r.peers.observeMembers(restored.GetMembers(), r.appliedIndex)
+	r.peers.observeMembers(restored.GetMembers(), r.getAppliedPosition())
 	r.moves.Restore(restored, r.appliedIndex)
 	return nil
 }

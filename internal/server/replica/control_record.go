@@ -75,7 +75,7 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 		defer cancel()
 		if progress, err := r.config.GetGroupProgress(ctx, request); err == nil {
 			if progress.Incarnation == request.Incarnation {
-				r.peers.observeRestoreCount(progress.RestoreCount)
+				r.peers.observeRestoreCount(progress.RestoreCount, progress.MembersIndex == 0)
 			}
 			r.control.progress.Store(progress)
 		} else if !r.control.hasCallEnded.Load() && !errors.Is(ctx.Err(), context.Canceled) {

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// A replica with an old disk goes unnoticed if every node that saw its later state is down. Together with a lagging
-// replica it can then commit different entries at indexes that the group had already committed. Raft does not
+// After an accepted restore, a group commits different entries at indexes that it had already committed. Raft does not
 // detect that, because it takes entries with the same index and term to be equal. Two rules make it detectable.
 // A replica that might have an old disk starts in a term that the lost entries cannot have (skipToUnusedTerm), and
-// each replica compares the terms of a leader's entries with those that it has applied (checkDivergence).
+// each replica compares the terms of a leader's entries and snapshots with those that it has applied (checkDivergence).
 
 // errDiverged means that this log and the leader's have committed different entries. Each can hold acknowledged
 // writes that the other lacks, so only an operator may discard one.
@@ -44,6 +45,9 @@ func (l *loop) checkDivergence(message *raftpb.Message) (isChecked bool, err err
 		return true, nil
 	}
 	err = l.checkAppliedTerm(index, term)
+	if err == nil && message.GetType() == raftpb.MsgSnap {
+		err = l.checkSnapshotHistory(message.GetSnapshot())
+	}
 	for _, entry := range message.GetEntries() {
 		if err != nil || entry.GetIndex() > l.appliedIndex {
 			break
@@ -63,6 +67,21 @@ func (l *loop) checkAppliedTerm(index, leaderTerm uint64) error {
 	if term, err := l.log.Term(index); leaderTerm > l.appliedTerm || err == nil && term != leaderTerm {
 		return fmt.Errorf("%w: the leader's entry %d has term %d, and this node has applied another",
 			errDiverged, index, leaderTerm)
+	}
+	return nil
+}
+
+// checkSnapshotHistory returns errDiverged if snapshot does not descend from the log's last committed entry. It would
+// replace the log, and with it the only copy of the entries that the leader lacks.
+func (l *loop) checkSnapshotHistory(snapshot *raftpb.Snapshot) error {
+	received, err := catalog.Decode(snapshot.GetData())
+	if err != nil {
+		return fmt.Errorf("decode the leader's snapshot: %w", err)
+	}
+	index, term := l.log.GetCommitPosition()
+	if received.ClassifyPosition(index, term, snapshot.GetMetadata().GetIndex()) == catalog.PositionForeign {
+		return fmt.Errorf("%w: this node has committed entry %d in term %d, and the leader's snapshot has another",
+			errDiverged, index, term)
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func TestFenceSurvivesRestartUntilRestoreIsAccepted(t *testing.T) {
 		if _, err := r.tryAdmission(t.Context()); !errors.Is(err, kind) || err.Error() != cause.Error() {
 			t.Errorf("admission after a restart returned %v; expected %v", err, cause)
 		}
-		r.peers.observeRestoreCount(1)
+		r.peers.observeRestoreCount(1, true)
 		if err := r.runFenced(t.Context(), r.waitForAdmission(t.Context())); !errors.Is(err, ErrReopen) {
 			t.Fatalf("runFenced returned %v after an accepted restore; expected %v", err, ErrReopen)
 		}

@@ -36,9 +36,7 @@ type loop struct {
 	replicaID uint64
 	appender  *appender
 
-	// hasFollowedLeader is false from the start until a leader is known; see isVoteSafe.
-	hasFollowedLeader bool
-	lastLeaderAt      time.Time
+	lastLeaderAt time.Time
 	// The messages of deposedNodeID are ignored until deposedUntil; see leaderRejection.
 	deposedNodeID uint64
 	deposedUntil  time.Time
@@ -235,14 +233,6 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 	return nil
 }
 
-// isVoteSafe reports whether message may be sent or received. It is false only for a vote request, just after a
-// start, from a candidate whose log is behind that of a live voter. This replica's disk can be slightly older than
-// any other node can prove, so its vote could elect a leader that lacks committed entries.
-func (l *loop) isVoteSafe(message *raftpb.Message) bool {
-	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return l.hasFollowedLeader || !isVoteRequest || !l.peers.hasVoterAhead(message.GetLogTerm(), message.GetIndex())
-}
-
 func (l *loop) handleReady(ready raft.Ready) error {
 	if ready.SoftState != nil || !raft.IsEmptyHardState(ready.HardState) {
 		l.updateLeadership()
@@ -283,7 +273,6 @@ func (l *loop) updateLeadership() {
 		return
 	}
 	l.leadership.Store(&current)
-	l.hasFollowedLeader = l.hasFollowedLeader || current.NodeID != 0
 	l.failReadBatches(func(*readBatch) bool { return true })
 	l.moves.NotifyChange()
 	if current.NodeID != previous.NodeID {

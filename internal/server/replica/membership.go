@@ -29,6 +29,10 @@ func (r *Replica) Join(ctx context.Context, nodeID, replicaID uint64) error {
 	case err != nil:
 		return err
 	case member == nil:
+		// A removed node exits on this refusal, and can be the only one that has stored its removal as committed.
+		if err := r.log.Sync(); err != nil {
+			return err
+		}
 		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_FOUND, nil,
 			"node %d is not a member of group %d; add it with `bulkmover node replace`", nodeID, r.config.Group)
 	case member.ReplicaId == replicaID:

@@ -32,10 +32,14 @@ func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
 	// The control group has no record of its own replicas, or of a replica ID that was drawn just now.
 	r.control.isChecked.Store(r.config.GetGroupProgress == nil || data == nil)
 	if data == nil {
+		advanceLogGeneration(metadata)
+		r.proof.isProven.Store(true)
 		err = writeMetadata(r.log, metadata)
 	} else if err = proto.Unmarshal(data, metadata); err == nil && metadata.FormatVersion != metadataFormatVersion {
 		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d",
 			metadata.FormatVersion, metadataFormatVersion)
+	} else if err == nil {
+		err = r.compareWithSyncMarker(metadata.LogGeneration)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.log.Close())
@@ -81,5 +85,5 @@ func (r *Replica) discardObsoleteLog() error {
 	if err := r.replaceLog(); err != nil {
 		return err
 	}
-	return errors.Join(r.saveMetadata(), r.log.Close())
+	return errors.Join(r.markLogProven(), r.log.Close())
 }

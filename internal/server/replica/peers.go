@@ -29,7 +29,8 @@ const (
 // peer is the result of the status exchanges with one other member.
 type peer struct {
 	// status is the latest answer; nil until there is one.
-	status *clusterpb.ReplicaStatus
+	status     *clusterpb.ReplicaStatus
+	answeredAt time.Time
 	// isLive is true if the latest exchange was answered, and hasEnded once any exchange has ended.
 	isLive, hasEnded bool
 	isExchanging     bool
@@ -69,10 +70,12 @@ type peerSet struct {
 	mutex sync.RWMutex
 	// highestRestoreCount is the highest that a peer or the control group has reported.
 	highestRestoreCount uint64
+	isRestoreInProgress bool
 	// metadata is what the replica stores with its log. Its members are the newest heard of, or the seeds.
 	metadata *clusterpb.ReplicaMetadata
-	// membersIndex is the highest catalog index known to have those members; 0 for the seeds.
-	membersIndex uint64
+	// membersPosition is the latest committed entry known to have those members; nil for the seeds. It is immutable.
+	// Positions are ordered by term first, so the history after a restore supersedes the abandoned one.
+	membersPosition *clusterpb.LogPosition
 	// addresses also keeps the nodes that have left members, because the local log can be behind.
 	addresses map[uint64]clusterpb.PeerAddress
 	peers     map[uint64]*peer
@@ -91,26 +94,29 @@ func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
 	for _, seed := range config.Seeds {
 		seeds = append(seeds, &clusterpb.Member{NodeId: seed.Id, Address: seed.Address})
 	}
-	stored, storedIndex := metadata.Members, metadata.MembersIndex
-	p.observeMembers(seeds, 0)
-	if storedIndex > 0 {
-		p.observeMembers(stored, storedIndex)
+	stored := metadata.Members
+	storedPosition := &clusterpb.LogPosition{Index: metadata.MembersIndex, Term: metadata.MembersTerm}
+	p.observeMembers(seeds, nil)
+	if storedPosition.Index > 0 {
+		p.observeMembers(stored, storedPosition)
 	}
 	return p
 }
 
-// observeMembers records the membership at a catalog index, if it is the newest so far.
-func (p *peerSet) observeMembers(members []*clusterpb.Member, index uint64) {
+// observeMembers records the membership at a committed entry, if it is the newest so far.
+func (p *peerSet) observeMembers(members []*clusterpb.Member, position *clusterpb.LogPosition) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(members) == 0 || index < p.membersIndex {
+	if len(members) == 0 || comparePositions(position, p.membersPosition) < 0 {
 		return
 	}
-	p.membersIndex = index
-	// An unchanged membership keeps its stored index, so that an idle replica writes nothing.
+	p.membersPosition = position
+	// An unchanged membership keeps its stored index within a term, so that an idle replica writes nothing.
 	isEqual := func(a, b *clusterpb.Member) bool { return proto.Equal(a, b) }
-	if p.metadata.MembersIndex == 0 || !slices.EqualFunc(members, p.metadata.Members, isEqual) {
-		p.metadata.Members, p.metadata.MembersIndex = members, index
+	if p.metadata.MembersIndex == 0 || p.metadata.MembersTerm != position.GetTerm() ||
+		!slices.EqualFunc(members, p.metadata.Members, isEqual) {
+		p.metadata.Members = members
+		p.metadata.MembersIndex, p.metadata.MembersTerm = position.GetIndex(), position.GetTerm()
 	}
 	for _, member := range members {
 		p.addresses[member.NodeId] = clusterpb.NewPeerAddress(p.group, member.NodeId, member.Address)
@@ -126,7 +132,17 @@ func (p *peerSet) getMembers() []*clusterpb.Member {
 func (p *peerSet) getMembersIndex() uint64 {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	return p.membersIndex
+	return p.membersPosition.GetIndex()
+}
+
+// getNewestMembers returns the membership that other replicas may adopt, or nil.
+func (p *peerSet) getNewestMembers() ([]*clusterpb.Member, *clusterpb.LogPosition) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if p.membersPosition == nil || p.metadata.Fence.GetDiverged() {
+		return nil, nil
+	}
+	return p.metadata.Members, p.membersPosition
 }
 
 func (p *peerSet) listNodes() []*bulkmoverpb.NodeAddress {
@@ -195,17 +211,6 @@ func (p *peerSet) findCurrentCopy(storeID uint64) uint64 {
 	return 0
 }
 
-// hasVoterAhead reports whether a live voter's log is more up to date than one that ends at index
-// in term.
-func (p *peerSet) hasVoterAhead(term, index uint64) bool {
-	members := p.getMembers()
-	return slices.ContainsFunc(members, func(member *clusterpb.Member) bool {
-		status := p.getStatus(member)
-		return member.Voter &&
-			(status.GetLastLogTerm() > term || status.GetLastLogTerm() == term && status.GetLastLogIndex() > index)
-	})
-}
-
 // run exchanges status with every other member until ctx ends.
 func (p *peerSet) run(ctx context.Context, getStatus func() *clusterpb.ReplicaStatus) {
 	var exchanges sync.WaitGroup
@@ -250,7 +255,7 @@ func (p *peerSet) exchange(
 	known.previousIndex, known.roundTrip = own.AppliedIndex, time.Since(known.startedAt)
 	if err == nil {
 		known.earlierIndex = cmp.Or(known.status, answer).AppliedIndex
-		known.status, known.lastError = answer, ""
+		known.status, known.answeredAt, known.lastError = answer, time.Now(), ""
 	} else if code := status.Code(err); known.lastError != err.Error() &&
 		(code == codes.InvalidArgument || code == codes.FailedPrecondition) {
 		known.lastError = err.Error()
@@ -272,11 +277,11 @@ func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 			other.NodeId, p.nodeID, p.group)
 	}
 	// An accepted restore invalidates all earlier knowledge, so only replicas with equal restore counts share any.
-	p.observeRestoreCount(other.RestoreCount)
+	p.observeRestoreCount(other.RestoreCount, other.RestoreInProgress)
 	if other.RestoreCount != p.restoreCount {
 		return nil
 	}
-	p.observeMembers(other.Members, other.AppliedIndex)
+	p.observeMembers(other.NewestMembers, other.NewestMembersPosition)
 	p.budget.ObservePeer(other.NodeId, other.LeaderNodeId == other.NodeId, other.Pacing)
 	for replicaID, acknowledged := range other.AcknowledgedStates {
 		p.recordAcknowledgedState(replicaID, acknowledged)
@@ -315,7 +320,7 @@ func (p *peerSet) getMetadata() *clusterpb.ReplicaMetadata {
 	defer p.mutex.Unlock()
 	for replicaID := range p.metadata.AcknowledgedStates {
 		member := catalog.FindMember(p.metadata.Members, getNodeID(replicaID))
-		if p.membersIndex > 0 && member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
+		if p.membersPosition != nil && member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
 			delete(p.metadata.AcknowledgedStates, replicaID)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/bulk"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -66,6 +68,11 @@ type Config struct {
 	// GetGroupProgress calls the control group. It is nil in that group, whose replicas check their logs
 	// only with each other.
 	GetGroupProgress func(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
+	IsControlGroup   bool
+	// CheckNewGroup returns an error unless the cluster permits the Seeds to form the group. It may be nil.
+	CheckNewGroup func(context.Context) error
+	// SyncMarker is nil if the host has none. The log is then unproven at each start.
+	SyncMarker *syncmarker.Marker
 	// DiskProbe times the Engine's reads from the disk. It is nil if nothing does.
 	DiskProbe *leadership.DiskProbe
 	// WarmSuccessor returns once the cache of node nodeID is warm, or after timeout. It may be nil.
@@ -99,6 +106,7 @@ type Replica struct {
 	scrubber *scrub.Scrubber
 	peers    *peerSet
 	control  controlRecord
+	proof    logProof
 	sender   *transport.RaftSender
 
 	// stopped is closed when the Raft loop has ended or will never start.
@@ -274,6 +282,17 @@ func (r *Replica) GetGroupAddress() *clusterpb.GroupAddress {
 	return &clusterpb.GroupAddress{Id: r.config.Group, Nodes: r.peers.listNodes()}
 }
 
+// GetJoinedAddress is GetGroupAddress without the nodes that have been announced and have not joined. Those can be
+// anything, even another group with the same ID, so no request may be routed to them.
+func (r *Replica) GetJoinedAddress() *clusterpb.GroupAddress {
+	members, _ := r.peers.getNewestMembers()
+	if members == nil {
+		return r.GetGroupAddress()
+	}
+	return clusterpb.NewGroupAddress(r.config.Group,
+		slices.DeleteFunc(slices.Clone(members), func(member *clusterpb.Member) bool { return member.ReplicaId == 0 }))
+}
+
 // NewNotLeaderError returns the refusal that sends a caller to the leader.
 func (r *Replica) NewNotLeaderError() error {
 	leader := r.GetLeadership()
@@ -284,12 +303,14 @@ func (r *Replica) NewNotLeaderError() error {
 }
 
 func (r *Replica) newRedirect(nodeID uint64) error {
-	route := r.GetGroupAddress().NewRoute()
+	route := r.GetJoinedAddress().NewRoute()
 	route.LeaderAddress = r.peers.getAddress(nodeID).GetHostPort()
 	message := fmt.Sprintf("group %d has no leader that node %d knows of", r.config.Group, r.config.NodeID)
 	if route.LeaderAddress != "" {
 		message = fmt.Sprintf("node %d does not serve this request; send it to %s",
 			r.config.NodeID, route.LeaderAddress)
+	} else if reason := r.control.fenceReason.Load(); reason != nil {
+		message += "; that node is fenced: " + *reason
 	}
 	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "%s", message)
 }

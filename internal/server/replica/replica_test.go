@@ -101,7 +101,9 @@ func TestRetiredReplicaIDIsLostState(t *testing.T) {
 	r, _ := newTestReplica(t, newVoters(3))
 	members := newVoters(3)
 	members[0].ReplicaId++
-	_, err := r.ExchangeStatus(&clusterpb.ReplicaStatus{NodeId: 2, AppliedIndex: 9, Members: members})
+	_, err := r.ExchangeStatus(&clusterpb.ReplicaStatus{
+		NodeId: 2, NewestMembers: members, NewestMembersPosition: &clusterpb.LogPosition{Index: 9, Term: 2},
+	})
 	requireNoError(t, err)
 	if err := r.checkLostState(); !errors.Is(err, errLostState) {
 		t.Errorf("the check returns %v; expected %v", err, errLostState)
@@ -109,10 +111,13 @@ func TestRetiredReplicaIDIsLostState(t *testing.T) {
 }
 
 func TestStartedReplicaSupportsNoCandidateBehindLiveVoter(t *testing.T) {
-	r, _ := newTestReplica(t, newVoters(3))
-	raftLoop, err := newLoop(r)
-	requireNoError(t, err)
-	setPeerStatus(r, 2, &clusterpb.ReplicaStatus{LastLogTerm: 3, LastLogIndex: 10})
+	r, fs := newTestReplica(t, newVoters(3))
+	r, _ = reopenAfterCrash(t, r, fs)
+	setPeerAnswers(r, &clusterpb.ReplicaStatus{LastLogTerm: 3, LastLogIndex: 10}, &clusterpb.ReplicaStatus{})
+	requireNoError(t, r.waitForAdmission(t.Context()))
+	raftLoop := newSteppedLoop(t, r)
+	// The rule outlasts the voter that is ahead.
+	setPeerAnswers(r, nil, &clusterpb.ReplicaStatus{})
 	isSafe := func(term, index uint64) bool {
 		return raftLoop.isVoteSafe(&raftpb.Message{Type: raftpb.MsgVote.Enum(), LogTerm: &term, Index: &index})
 	}
@@ -250,7 +255,7 @@ func TestRestartKeepsMembershipAndAcknowledgedStatesPastTheSnapshot(t *testing.T
 	members := newVoters(4)
 	members[1].ReplicaId++
 	members = slices.Delete(members, 2, 3)
-	r.peers.observeMembers(members, 9)
+	r.peers.observeMembers(members, &clusterpb.LogPosition{Index: 9, Term: 2})
 	r.peers.recordAcknowledgedState(members[2].ReplicaId, &clusterpb.AcknowledgedState{Term: 7})
 	requireNoError(t, newAppender(r).write(nil, true))
 

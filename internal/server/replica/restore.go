@@ -2,18 +2,29 @@ package replica
 
 import (
 	"errors"
+	"time"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
+
+// runningPeerAge is the age of an answer up to which its node counts as running at an accepted restore. That node can
+// be silent already, because it has heard of the restore first and is being opened again.
+const runningPeerAge = 3 * time.Second
 
 // errRestoreAccepted means that an operator has accepted a restore of the group since the replica was opened.
 var errRestoreAccepted = errors.New("an operator has accepted the group's restore from old disks")
 
-// observeRestoreCount records the restore count of a peer or of the control group.
-func (p *peerSet) observeRestoreCount(restoreCount uint64) {
+// observeRestoreCount records the restore count of a peer or of the control group. isInProgress is false once the group
+// can have acknowledged writes since that restore, which the operator has not agreed to lose.
+func (p *peerSet) observeRestoreCount(restoreCount uint64, isInProgress bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.highestRestoreCount = max(p.highestRestoreCount, restoreCount)
+	if restoreCount > p.highestRestoreCount {
+		p.highestRestoreCount, p.isRestoreInProgress = restoreCount, isInProgress
+	}
 }
 
 // checkRestoreCount returns errRestoreAccepted once a higher restore count than the replica's has been observed.
@@ -26,22 +37,107 @@ func (p *peerSet) checkRestoreCount() error {
 	return nil
 }
 
-// adoptRestore stores the highest restore count without the evidence that it voids, and returns ErrReopen.
-// The exchanges of status go on meanwhile, so the stored metadata is a copy.
-func (r *Replica) adoptRestore() error {
+// getObservedRestore returns the highest restore count. accepted is nil unless that restore is in progress.
+func (p *peerSet) getObservedRestore() (restoreCount uint64, accepted *clusterpb.AcceptedRestore) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if p.isRestoreInProgress {
+		accepted = &clusterpb.AcceptedRestore{}
+		for _, member := range p.metadata.Members {
+			known := p.peers[member.NodeId]
+			if member.Voter && known != nil && time.Since(known.answeredAt) < runningPeerAge {
+				accepted.VoteFloor = selectLaterLogEnd(accepted.VoteFloor, known.status)
+			}
+		}
+	}
+	return p.highestRestoreCount, accepted
+}
+
+// adoptRestore stores the highest restore count without the knowledge that it voids, and returns ErrReopen. The log is
+// unproven afterwards, because it can belong to the abandoned history.
+func (r *Replica) adoptRestore() (err error) {
+	// The exchanges of status go on meanwhile, so the stored metadata is a copy.
 	metadata := r.peers.getMetadata()
-	r.peers.mutex.RLock()
-	metadata.RestoreCount = r.peers.highestRestoreCount
-	r.peers.mutex.RUnlock()
+	metadata.RestoreCount, metadata.AcceptedRestore = r.peers.getObservedRestore()
 	metadata.AcknowledgedStates, metadata.Fence = nil, nil
+	advanceLogGeneration(metadata)
+	if metadata.Members, metadata.MembersIndex, err = r.readCommittedMembers(); err != nil {
+		return err
+	}
+	if metadata.MembersTerm, err = r.log.Term(metadata.MembersIndex); err != nil {
+		return err
+	}
 	r.logger.Warn("restarting the replica", "cause", errRestoreAccepted, "restore_count", metadata.RestoreCount)
+	if err := r.config.SyncMarker.WritePosition(syncmarker.Position{}); err != nil {
+		return err
+	}
 	if err := writeMetadata(r.log, metadata); err != nil {
 		return err
 	}
 	return ErrReopen
 }
 
-// isRestoring reports whether current can still own partitions at stale epochs.
+// readCommittedMembers returns the membership at the log's commit index, which the catalog need not have reached.
+func (r *Replica) readCommittedMembers() (members []*clusterpb.Member, index uint64, err error) {
+	snapshot, err := r.log.Snapshot()
+	if index = snapshot.GetMetadata().GetIndex(); err != nil || index == 0 {
+		return nil, 0, err
+	}
+	replayed, decodeErr := catalog.Decode(snapshot.GetData())
+	hardState, _, err := r.log.InitialState()
+	if err := errors.Join(decodeErr, err); err != nil {
+		return nil, 0, err
+	}
+	for index < hardState.GetCommit() {
+		entries, err := r.log.Entries(index+1, hardState.GetCommit()+1, maxCommittedBytes)
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, entry := range entries {
+			header, command, _, err := decodeRaftEntry(entry)
+			if err != nil {
+				return nil, 0, err
+			}
+			if index++; header.term == entry.GetTerm() {
+				_, _ = replayed.Apply(index, command) // A refused command changes nothing.
+			}
+		}
+	}
+	return replayed.GetMembers(), index, nil
+}
+
+// isRestoring reports whether current can still own partitions at stale epochs. The control group has no epochs.
 func (r *Replica) isRestoring(current *catalog.Catalog) bool {
-	return current.GetRestoreCount() < r.peers.restoreCount
+	return !r.config.IsControlGroup && current.GetRestoreCount() < r.peers.restoreCount
+}
+
+// AcceptRestore lets the running replicas of the control group go on from their disks. That group has no leader then,
+// so any of them accepts, and the others learn of it from its status.
+func (r *Replica) AcceptRestore() error {
+	members := r.peers.getMembers()
+	statuses := []*clusterpb.ReplicaStatus{r.GetStatus()}
+	for _, member := range members {
+		if known := r.peers.getPeer(member.NodeId); known.isLive {
+			statuses = append(statuses, known.status)
+		}
+	}
+	hasLog, isFenced := map[uint64]bool{}, false
+	for _, status := range statuses {
+		if status.LeaderNodeId != 0 {
+			return bulkmoverpb.NewInvalid("group %d has a leader, so it needs no restore", r.config.Group)
+		}
+		hasLog[status.NodeId], isFenced = status.LastLogIndex > 0, isFenced || status.Node.GetFenceReason() != ""
+	}
+	switch {
+	case !catalog.HasMajority(members, func(member *clusterpb.Member) bool { return hasLog[member.NodeId] }):
+		return bulkmoverpb.NewInvalid("node %d reaches no majority of group %d that has logs; start more of its nodes",
+			r.config.NodeID, r.config.Group)
+	case !isFenced:
+		return bulkmoverpb.NewInvalid("no running node of group %d reports an old disk", r.config.Group)
+	}
+	// Nothing outside the group's disks records its earlier counts, so the clock supplies an unused one.
+	restoreCount := max(r.peers.restoreCount+1, uint64(max(0, time.Now().Unix())))
+	// The adoption closes the node's connections, so it waits for the response to be sent.
+	time.AfterFunc(exchangeInterval, func() { r.peers.observeRestoreCount(restoreCount, true) })
+	return nil
 }

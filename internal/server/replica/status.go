@@ -48,9 +48,18 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	status.Node.SentFileBytes = files.SentBytes
 	status.Node.NetworkSentBytes += files.SentBytes
 	status.Node.NetworkReceivedBytes += files.ReceivedMoveBytes + files.ReceivedRepairBytes
-	// Term fails only if the log changed between the calls; the next exchange corrects that.
-	status.LastLogIndex, _ = r.log.LastIndex()
-	status.LastLogTerm, _ = r.log.Term(status.LastLogIndex)
+	status.LastLogIndex, status.LastLogTerm = r.log.GetLastPosition()
+	hardState, _, _ := r.log.InitialState() // It cannot fail.
+	status.Term = hardState.GetTerm()
+	status.NewestMembers, status.NewestMembersPosition = r.peers.getNewestMembers()
+	status.Fenced, status.RestoreInProgress = metadata.Fence != nil, metadata.AcceptedRestore != nil
+	if reason := r.control.fenceReason.Load(); reason != nil {
+		status.Node.FenceReason = *reason
+	}
+	// These stores can belong to another history, so no log may be truncated on their account.
+	if status.Fenced || !r.proof.isProven.Load() {
+		status.DurableIndex, status.TruncatedIndex = 0, 0
+	}
 	return status
 }
 

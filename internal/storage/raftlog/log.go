@@ -132,6 +132,18 @@ func (l *Log) Sync() error {
 	return l.writer.syncAll()
 }
 
+// GetSyncedOffset returns the stream offset through which the log is durable. It never falls, also across Open.
+func (l *Log) GetSyncedOffset() uint64 { return l.writer.syncedOffset.Load() }
+
+// SetSyncObserver calls observe with the synced offset now, and after each sync before any caller learns of that sync.
+// An error of observe is a failed sync.
+func (l *Log) SetSyncObserver(observe func(syncedOffset uint64) error) error {
+	l.writer.syncMutex.Lock()
+	defer l.writer.syncMutex.Unlock()
+	l.writer.observeSync = observe
+	return l.segments.recordFailure(observe(l.GetSyncedOffset()))
+}
+
 // SetMetadata replaces a small opaque record, which survives Reset and Truncate.
 func (l *Log) SetMetadata(data []byte) error {
 	l.appendMutex.Lock()

@@ -24,9 +24,36 @@ func (l *Log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	hardState := &raftpb.HardState{
 		Term:   new(l.hardState.GetTerm()),
 		Vote:   new(l.hardState.GetVote()),
-		Commit: new(min(max(l.hardState.GetCommit(), l.getSnapshotIndex()), l.index.lastIndex)),
+		Commit: new(l.getCommitIndex()),
 	}
 	return hardState, proto.CloneOf(l.snapshot.GetMetadata().GetConfState()), nil
+}
+
+// getCommitIndex needs mutex.
+func (l *Log) getCommitIndex() uint64 {
+	return min(max(l.hardState.GetCommit(), l.getSnapshotIndex()), l.index.lastIndex)
+}
+
+// GetCommitPosition returns the commit index of InitialState and the term at it.
+func (l *Log) GetCommitPosition() (index, term uint64) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.getCommitIndex(), l.getTerm(l.getCommitIndex())
+}
+
+// GetLastPosition returns LastIndex and the term at it.
+func (l *Log) GetLastPosition() (index, term uint64) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.index.lastIndex, l.getTerm(l.index.lastIndex)
+}
+
+// getTerm needs mutex, and an index in [snapshot index, last index].
+func (l *Log) getTerm(index uint64) uint64 {
+	if index == l.getSnapshotIndex() {
+		return l.snapshot.GetMetadata().GetTerm()
+	}
+	return l.index.spans[l.index.findSpan(index)].term
 }
 
 // Snapshot returns a copy of the snapshot of the last Reset or Truncate.
@@ -55,15 +82,13 @@ func (l *Log) LastIndex() (uint64, error) {
 func (l *Log) Term(index uint64) (uint64, error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	switch snapshotIndex := l.getSnapshotIndex(); {
-	case index < snapshotIndex:
+	switch {
+	case index < l.getSnapshotIndex():
 		return 0, raft.ErrCompacted
-	case index == snapshotIndex:
-		return l.snapshot.GetMetadata().GetTerm(), nil
 	case index > l.index.lastIndex:
 		return 0, raft.ErrUnavailable
 	}
-	return l.index.spans[l.index.findSpan(index)].term, nil
+	return l.getTerm(index), nil
 }
 
 // entryCollector applies the size limit of raft.Storage.Entries.

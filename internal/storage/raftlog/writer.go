@@ -35,6 +35,8 @@ type writer struct {
 
 	// syncMutex serializes syncs, so that none can succeed before an earlier failure is recorded.
 	syncMutex sync.Mutex
+	// observeSync is the argument of Log.SetSyncObserver, or nil. It is guarded by syncMutex.
+	observeSync func(syncedOffset uint64) error
 
 	flushMutex sync.Mutex
 	// idleBuffer is the next value of buffer. It is guarded by flushMutex.
@@ -168,7 +170,11 @@ func (w *writer) syncThrough(offset uint64) error {
 		return err
 	}
 	writtenOffset := w.writtenOffset.Load()
-	if err := w.segments.syncRange(w.syncedOffset.Load(), writtenOffset); err != nil {
+	err := w.segments.syncRange(w.syncedOffset.Load(), writtenOffset)
+	if err == nil && w.observeSync != nil {
+		err = w.observeSync(writtenOffset)
+	}
+	if err != nil {
 		return w.segments.recordFailure(fmt.Errorf("sync raft log: %w", err))
 	}
 	w.syncedOffset.Store(writtenOffset)

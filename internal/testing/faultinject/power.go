@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
 )
 
 // volatileDiskBytes is the capacity that a volatile disk reports.
@@ -43,7 +44,7 @@ func (d *volatileDisk) waitForPower() {
 	}
 }
 
-// cutPower replaces the real directory by what has been synced.
+// cutPower replaces the real directory by what has been synced, and deletes the sync marker, which is in memory.
 func (d *volatileDisk) cutPower() (err error) {
 	if d == nil {
 		return errors.New("cut_power needs a node that started with volatile_disk")
@@ -51,7 +52,7 @@ func (d *volatileDisk) cutPower() (err error) {
 	d.cutOnce.Do(func() {
 		d.powerMutex.Lock()
 		synced := d.fs.CrashClone(vfs.CrashCloneCfg{})
-		if err = os.RemoveAll(d.directory); err == nil {
+		if err = errors.Join(os.RemoveAll(d.directory), syncmarker.Remove(d.directory)); err == nil {
 			_, err = vfs.Clone(synced, vfs.Default, d.directory, d.directory)
 		}
 	})

@@ -30,6 +30,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
@@ -285,7 +286,7 @@ func (c *Cluster) Stop() error {
 	}
 	results := make(chan error)
 	for _, process := range c.processes {
-		go func() { results <- process.terminate() }()
+		go func() { results <- errors.Join(process.terminate(), syncmarker.Remove(process.node.DataDirectory)) }()
 	}
 	var errs []error
 	for range c.processes {

@@ -154,6 +154,7 @@ func TestControlGroupExposesOldDisk(t *testing.T) {
 	})
 	c.waitUntilRecorded(restoredID)
 	loseWrite()
+	c.applyToNodes(c.rebootHost, restoredID)
 	// The record outlasts the control group's processes.
 	c.waitUntilStored()
 	c.applyToNodes(c.KillNode, listInitialMembers(controlGroup)...)
@@ -191,7 +192,7 @@ func TestGroupRestartsWithoutControlGroup(t *testing.T) {
 	}
 }
 
-// No available node knows of the lost write, so two nodes continue without it. The third still has it.
+// The operator lets two nodes continue without the lost write. The third still has it.
 func TestDivergentLogIsFenced(t *testing.T) {
 	c := startCluster(t)
 	records := c.newRecordSet("resident", sourceGroup)
@@ -204,6 +205,8 @@ func TestDivergentLogIsFenced(t *testing.T) {
 	loseWrite()
 	c.setFaults(faultinject.Faults{}, listInitialMembers(controlGroup)...)
 	c.applyToNodes(c.StartNode, laggingID, restoredID)
+	c.waitUntilFenced("old", restoredID)
+	c.runCommand("group accept-restore %d --yes", sourceGroup)
 	// The log grows past the lost entries, so that no index shows their loss.
 	c.waitUntil(func() error {
 		_, err := c.readDirectly(c.getLeader(sourceGroup), records.partition)
@@ -259,7 +262,7 @@ func TestRestoredGroupIsFencedUntilAccepted(t *testing.T) {
 	moved.checkRecords(sourceGroup)
 }
 
-func TestGroupRestoredWithoutControlGroupIsFencedLater(t *testing.T) {
+func TestGroupRestoredWithoutControlGroupServesNothing(t *testing.T) {
 	c := startCluster(t)
 	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)
 	records.putRecord("key", "old")
@@ -271,17 +274,13 @@ func TestGroupRestoredWithoutControlGroupIsFencedLater(t *testing.T) {
 	c.applyToNodes(c.KillNode, listInitialMembers(controlGroup)...)
 	restoreGroup()
 
-	// Each restart adds a term and entries, until the logs are ahead of the record.
-	for range 3 {
-		c.applyToNodes(c.StartNode, nodes...)
-		c.waitUntilCurrent(sourceGroup)
-		for range 5 {
-			records.putRecord("key", "after the restore")
-		}
-		c.applyToNodes(c.KillNode, nodes...)
-	}
+	c.applyToNodes(c.rebootHost, nodes...)
 	c.applyToNodes(c.StartNode, nodes...)
-	c.waitUntilCurrent(sourceGroup)
+	c.requireSilence(records.partition, nodes...)
+	// A second start proves nothing either.
+	c.applyToNodes(c.KillNode, nodes...)
+	c.applyToNodes(c.StartNode, nodes...)
+	c.requireSilence(records.partition, nodes...)
 	c.applyToNodes(c.StartNode, listInitialMembers(controlGroup)...)
 	c.waitUntilFenced("the control group saw", nodes...)
 	c.requireSilence(records.partition, nodes...)
@@ -308,6 +307,7 @@ func TestDisksFromBeforeRebuildAreFenced(t *testing.T) {
 
 	c.applyToNodes(c.StartNode, nodes[2])
 	restoreGroup()
+	c.applyToNodes(c.rebootHost, nodes...)
 	c.applyToNodes(c.StartNode, nodes...)
 	c.requireSilence(records.partition, nodes...)
 	c.waitUntilFenced("rebuilt", nodes...)
@@ -333,10 +333,9 @@ func TestTwoNodesRecoverFromPowerLossOfWholeGroup(t *testing.T) {
 	c.applyToNodes(c.KillNode, nodes...)
 	c.setFaults(faultinject.Faults{}, nodes...)
 	// The leader, whose log is the longest, is gone for good.
-	startTime := time.Now()
 	c.applyToNodes(c.StartNode, listPeers(leader)...)
-	c.getLeader(sourceGroup)
-	t.Logf("two nodes had a leader %v after their start", time.Since(startTime))
+	c.waitUntilFenced("cannot prove that its disk is current", listPeers(leader)...)
+	c.runCommand("group accept-restore %d --yes", sourceGroup)
 	stopTraffic()
 	c.checkModel(model, sourceGroup)
 }

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/client"
+)
+
+// checkNewGroup implements replica.Config.CheckNewGroup. Nodes that are to replace all members of a group list only
+// each other in --peers, and would otherwise form a second, empty group with its ID.
+func (n *node) checkNewGroup(ctx context.Context) error {
+	if n.config.Group != controlGroupID {
+		progress, err := n.getGroupProgress(ctx,
+			&clusterpb.GetGroupProgressRequest{Group: n.config.Group, NodeId: n.config.ID})
+		if err != nil {
+			return fmt.Errorf("the control group does not answer: %w", err)
+		}
+		return n.checkPeersAreMembers((&clusterpb.GroupAddress{Nodes: progress.Voters}).NewRoute().NodeIds)
+	}
+	for _, address := range n.config.ControlAddresses {
+		if slices.ContainsFunc(n.config.Peers, func(peer *bulkmoverpb.NodeAddress) bool { return peer.Address == address }) {
+			continue
+		}
+		route, err := n.fetchControlRoute(ctx, address)
+		if err != nil {
+			return fmt.Errorf("%s is in --control but not in --peers, and does not answer: %w", address, err)
+		}
+		if err := n.checkPeersAreMembers(route.NodeIds); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkPeersAreMembers returns an error unless memberIDs is empty, or has exactly the IDs in --peers.
+func (n *node) checkPeersAreMembers(memberIDs []uint64) error {
+	isOtherNode := func(peer *bulkmoverpb.NodeAddress) bool { return !slices.Contains(memberIDs, peer.Id) }
+	if len(memberIDs) > 0 && (len(memberIDs) != len(n.config.Peers) || slices.ContainsFunc(n.config.Peers, isOtherNode)) {
+		return fmt.Errorf("group %d exists on nodes %v; add this node with `bulkmover node replace` or `node add`",
+			n.config.Group, memberIDs)
+	}
+	return nil
+}
+
+func (n *node) fetchControlRoute(ctx context.Context, address string) (*bulkmoverpb.Route, error) {
+	caller, err := client.New([]string{address},
+		client.WithClusterID(n.config.ClusterID), client.WithCertificates(n.config.CertificateDirectory),
+		client.WithDialOptions(grpc.WithContextDialer(n.config.Dial)), client.WithConnections(1), client.WithoutRelays())
+	if err != nil {
+		return nil, err
+	}
+	defer caller.Close()
+	return bulkmoverpb.NewDirectoryClient(caller).GetControlRoute(ctx, &bulkmoverpb.Empty{})
+}

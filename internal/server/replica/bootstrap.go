@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// formGroup bootstraps the group if every seed is up, none has ever had a log, the group does not exist on other
+// nodes, and this node has the lowest ID. The others then adopt its choice of replica IDs.
+func (r *Replica) formGroup(ctx context.Context, seeds []*clusterpb.Member) (waitReason string, err error) {
+	if r.getIncarnation() != 0 || r.peers.getMembersIndex() > 0 || catalog.FindMember(seeds, r.config.NodeID) == nil {
+		return "no member of the existing group answers", nil
+	}
+	var initialMembers []*clusterpb.Member
+	for _, seed := range seeds {
+		replicaID := r.peers.getReplicaID()
+		if known := r.peers.getPeer(seed.NodeId); seed.NodeId != r.config.NodeID {
+			if !known.isLive || seed.NodeId < r.config.NodeID {
+				return fmt.Sprintf("a new group forms once all of its nodes are up; waiting for node %d",
+					seed.NodeId), nil
+			}
+			replicaID = known.status.ReplicaId
+		}
+		initialMembers = append(initialMembers,
+			&clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true})
+	}
+	if check := r.config.CheckNewGroup; check != nil {
+		callContext, cancel := context.WithTimeout(ctx, controlCallTimeout)
+		defer cancel()
+		if err := check(callContext); err != nil {
+			return "no new group forms: " + err.Error(), notify.Sleep(ctx, joinInterval)
+		}
+	}
+	slices.SortFunc(initialMembers, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
+	return "", r.bootstrap(initialMembers)
+}
+
+// bootstrap gives the log the first snapshot of a new group.
+func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
+	if names, err := r.config.FS.List(r.getStoresDirectory()); err != nil || len(names) > 0 {
+		return errors.Join(
+			err,
+			fmt.Errorf("%s holds %d stores and no node of group %d has a log; a new group would delete them",
+				r.getStoresDirectory(), len(names), r.config.Group),
+		)
+	}
+	snapshot, err := newSnapshot(catalog.New(initialMembers), 1, 1)
+	if err != nil {
+		return err
+	}
+	// The snapshot comes last. After a crash before it, admission repeats this call.
+	r.peers.observeMembers(initialMembers, &clusterpb.LogPosition{Index: 1, Term: 1})
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.InitialMembers = initialMembers })
+	if err := r.saveMetadata(); err != nil {
+		return err
+	}
+	if err := r.log.Reset(snapshot, &raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(1))}); err != nil {
+		return err
+	}
+	return r.restoreSnapshot(snapshot)
+}

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
+)
+
+// floorReportDelay is how long a group may lack a leader before a replica reports that its vote floor is a cause.
+const floorReportDelay = 10 * time.Second
+
+// logProof says whether the log is known to hold all that its replica ID has acknowledged.
+//
+// A log is proven if this process created it, if it reaches its sync marker, or once it has reached voteFloor. Any
+// other log can be an old copy. Its replica is admitted only with the answers that checkUnprovenLog demands, and then
+// supports no candidate whose log is behind voteFloor. See journal/bug-old-disk-votes.md.
+type logProof struct {
+	isProven atomic.Bool
+	// rollbackError is an errLostState if the log was behind its sync marker when it was opened.
+	rollbackError error
+	// voteFloor is the most up-to-date log among the voters at admission, which has every committed entry. It is
+	// constant from then on, and nil if the log was proven.
+	voteFloor *clusterpb.LogEnd
+}
+
+// comparePositions orders log positions as Raft orders the ends of logs. A term of 0 is unknown.
+func comparePositions(a, b *clusterpb.LogPosition) int {
+	if a.GetTerm() != b.GetTerm() && a.GetTerm() != 0 && b.GetTerm() != 0 {
+		return cmp.Compare(a.GetTerm(), b.GetTerm())
+	}
+	return cmp.Compare(a.GetIndex(), b.GetIndex())
+}
+
+// selectLaterLogEnd returns the end of the log that status describes if that is later than current, or else current.
+func selectLaterLogEnd(current *clusterpb.LogEnd, status *clusterpb.ReplicaStatus) *clusterpb.LogEnd {
+	position := &clusterpb.LogPosition{Index: status.GetLastLogIndex(), Term: status.GetLastLogTerm()}
+	if comparePositions(position, current.GetPosition()) > 0 {
+		return &clusterpb.LogEnd{NodeId: status.NodeId, Position: position}
+	}
+	return current
+}
+
+// advanceLogGeneration gives the log a generation that no copy of it has. The clock orders it after those that an old
+// disk has forgotten.
+func advanceLogGeneration(metadata *clusterpb.ReplicaMetadata) {
+	metadata.LogGeneration = max(metadata.LogGeneration+1, uint64(max(0, time.Now().UnixNano())))
+}
+
+// compareWithSyncMarker classifies a log that has just been opened. It must precede every change to the log.
+func (r *Replica) compareWithSyncMarker(generation uint64) error {
+	marked, err := r.config.SyncMarker.ReadPosition()
+	switch {
+	case err != nil || marked.Generation == 0 || generation > marked.Generation:
+		return err
+	case generation < marked.Generation || r.log.GetSyncedOffset() < marked.Offset:
+		r.proof.rollbackError = fmt.Errorf("%w: its log lacks records that this node has synced since its host started",
+			errLostState)
+		return nil
+	}
+	return r.startSyncMarker(generation)
+}
+
+// startSyncMarker keeps the marker at the log's synced offset from now on.
+func (r *Replica) startSyncMarker(generation uint64) error {
+	err := r.log.SetSyncObserver(func(offset uint64) error {
+		return r.config.SyncMarker.WritePosition(syncmarker.Position{Generation: generation, Offset: offset})
+	})
+	r.proof.isProven.Store(err == nil)
+	return err
+}
+
+// markLogProven syncs the log, and makes every earlier copy of it old.
+func (r *Replica) markLogProven() error {
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
+		advanceLogGeneration(metadata)
+		metadata.AcceptedRestore = nil
+	})
+	if err := r.saveMetadata(); err != nil {
+		return err
+	}
+	return r.startSyncMarker(r.peers.getMetadata().LogGeneration)
+}
+
+// checkUnprovenLog returns why answers could lack an entry that an unproven log has lost, or "".
+func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
+	var absent string
+	switch {
+	case r.proof.isProven.Load() || answers.hasIndependentLeader || r.peers.getMetadata().AcceptedRestore != nil:
+		return ""
+	case answers.absentNodeID != 0:
+		absent = fmt.Sprintf("node %d is down or has lost its log", answers.absentNodeID)
+	case !r.control.isChecked.Load():
+		// Every disk of the group can be old.
+		absent = "the control group does not answer"
+	default:
+		return ""
+	}
+	return r.reportWait(fmt.Sprintf("it cannot prove that its disk is current, as after a restart of its host, and "+
+		"waits because %s. %s", absent, r.describeOverride()))
+}
+
+func (r *Replica) describeOverride() string {
+	return fmt.Sprintf("To go on without a node, run 'bulkmover group accept-restore %d --yes', which loses "+
+		"acknowledged writes if the running nodes' disks are older copies", r.config.Group)
+}
+
+// startProof precedes the first Raft message of an admitted replica.
+func (r *Replica) startProof(answers peerAnswers) error {
+	if r.proof.isProven.Load() {
+		// A new log replaces the marker only now, so that a start without the data's mount does no harm.
+		marked, err := r.config.SyncMarker.ReadPosition()
+		if err != nil || marked.Generation == r.peers.getMetadata().LogGeneration {
+			return err
+		}
+		return r.markLogProven()
+	}
+	r.proof.voteFloor = answers.latestLogEnd
+	accepted := r.peers.getMetadata().AcceptedRestore.GetVoteFloor()
+	if comparePositions(accepted.GetPosition(), answers.latestLogEnd.GetPosition()) > 0 {
+		r.proof.voteFloor = accepted
+	}
+	// The marker of an earlier generation would prove a copy that lacks what the replica acknowledges from now on.
+	if err := r.config.SyncMarker.WritePosition(syncmarker.Position{}); err != nil {
+		return err
+	}
+	// The log can have lost a vote in any term that a peer knows. A vote for itself keeps it from casting a second.
+	hardState, _, err := r.log.InitialState()
+	if err != nil || hardState.GetTerm() > answers.term || hardState.GetTerm() == answers.term && hardState.GetVote() != 0 {
+		return err
+	}
+	return r.log.Append(
+		&raftpb.HardState{Term: &answers.term, Vote: new(r.peers.getReplicaID()), Commit: hardState.Commit}, nil)
+}
+
+// completeProof marks the log as proven once it has reached the vote floor, which Raft's own rule then enforces.
+// leaderlessDuration is how long the replica has known no leader.
+func (r *Replica) completeProof(leaderlessDuration time.Duration) error {
+	if r.proof.isProven.Load() {
+		return nil
+	}
+	isBehind := r.isBelowVoteFloor(r.log.GetLastPosition())
+	if isBehind && leaderlessDuration >= floorReportDelay {
+		r.reportWait(fmt.Sprintf("it cannot prove that its disk is current, and waits for the entries of node %d, "+
+			"which has not been elected. Repair or stop that node. %s", r.proof.voteFloor.NodeId, r.describeOverride()))
+		return nil
+	}
+	r.control.fenceReason.Store(nil)
+	if isBehind {
+		return nil
+	}
+	return r.markLogProven()
+}
+
+func (r *Replica) isBelowVoteFloor(index, term uint64) bool {
+	return comparePositions(&clusterpb.LogPosition{Index: index, Term: term}, r.proof.voteFloor.GetPosition()) < 0
+}
+
+// isVoteSafe reports whether message may be sent or received. It is false only for the vote request of a candidate
+// that can lack an entry which this replica has acknowledged and lost.
+func (r *Replica) isVoteSafe(message *raftpb.Message) bool {
+	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+	return !isVoteRequest || !r.isBelowVoteFloor(message.GetIndex(), message.GetLogTerm())
+}
