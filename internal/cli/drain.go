@@ -2,11 +2,15 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
+
+const drainConfirmationTimeout, drainConfirmationInterval = 10 * time.Second, 100 * time.Millisecond
 
 func newGroupDrainCommand() *cobra.Command {
 	var planning planFlags
@@ -98,6 +102,33 @@ func (in *invocation) waitUntilDrained(id uint64) error {
 				id, partition.Name)
 		}
 	}
-	fmt.Fprintf(in.stderr, "Group %d owns no partition.\n", id)
+	// A status can be from before the last cutover.
+	for deadline := time.Now().Add(drainConfirmationTimeout); ; {
+		if err = in.checkGroupEmpty(id); err == nil {
+			fmt.Fprintf(in.stderr, "Group %d owns no partition.\n", id)
+			return nil
+		}
+		if time.Now().After(deadline) || notify.Sleep(in.ctx, drainConfirmationInterval) != nil {
+			return err
+		}
+	}
+}
+
+// checkGroupEmpty returns an error unless the group with id itself reports no partition. The directory can be old.
+func (in *invocation) checkGroupEmpty(id uint64) error {
+	cluster, err := in.client.Admin().GetStatus(in.ctx, &bulkmoverpb.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	for _, group := range cluster.Groups {
+		switch {
+		case group.Id != id:
+		case group.LeaderNodeId == 0:
+			return fmt.Errorf("group %d has no leader that could confirm that it owns no partition", id)
+		case group.PartitionCount > 0:
+			return fmt.Errorf("group %d reports %d partitions that the directory does not assign to it; "+
+				"see 'bulkmover status'", id, group.PartitionCount)
+		}
+	}
 	return nil
 }

@@ -140,6 +140,9 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 		return Effect{}, c.revokeIncoming(kind.RevokeIncoming)
 	case *clusterpb.Command_FenceStaleEpochs:
 		return c.fenceStaleEpochs(kind.FenceStaleEpochs)
+	case *clusterpb.Command_ForgetNames:
+		c.forgetNames(kind.ForgetNames)
+		return Effect{}, nil
 	case *clusterpb.Command_ExpectMember:
 		return Effect{}, c.expectMember(kind.ExpectMember)
 	case *clusterpb.Command_ChangeMember:

@@ -34,13 +34,15 @@ func (c *Catalog) beginIncoming(index uint64, command *clusterpb.BeginIncoming) 
 	}
 	if record := c.getIncoming(name, id); record != nil {
 		if command.ReplacesStoreId == record.StoreId && record.Incoming.PreparedAttempt <= command.UnfrozenIndex {
-			c.endRetention(record.StoreId)
+			if !command.PreservesKeptCopy {
+				c.endRetention(record.StoreId)
+			}
 			return c.installIncomingStore(restartedStoreIDBase+index, command), nil
 		}
 		record.Incoming.Source = proto.CloneOf(command.Source)
 		return Effect{StoreID: record.StoreId}, nil
 	}
-	if id <= c.state.Partitions[name].GetHighestId() {
+	if id <= c.getHighestID(name) {
 		return Effect{}, c.newIncomingEndedRefusal(name, id)
 	}
 	if err := c.checkVacant(name, id); err != nil {
@@ -94,8 +96,13 @@ func (c *Catalog) activate(index uint64, command *clusterpb.Activate) (Effect, e
 	name, id := command.GetPartition(), command.GetMoveId()
 	record := c.getIncoming(name, id)
 	switch {
-	case record == nil && id <= c.state.Partitions[name].GetHighestId():
+	case id != 0 && id == c.state.Partitions[name].GetRevokedMoveId():
+		return Effect{}, newRevokedRefusal(id)
+	case record == nil && id <= c.getHighestID(name):
 		// A committed move is never discarded, so an earlier Activate ended it.
+		if incoming := c.state.Partitions[name].GetIncoming(); incoming != nil && incoming.Id == id && command.ExtendsRetention {
+			incoming.RetainChangesUntilUnixMs = max(incoming.RetainChangesUntilUnixMs, command.RetainChangesUntilUnixMs)
+		}
 		return Effect{}, nil
 	case record.GetIncoming().GetPreparedAttempt() == 0:
 		return Effect{}, messagepb.NewInvalid("move %d is not prepared at the destination", id)

@@ -63,6 +63,9 @@ func (c *Catalog) releaseSource(command *clusterpb.ReleaseSource) (Effect, error
 	if !isRetainingSource(move) {
 		return Effect{}, messagepb.NewInvalid("move %d has no source copy to release", command.GetMoveId())
 	}
+	if command.Revision != 0 && command.Revision < move.Spec.Revision {
+		return Effect{}, messagepb.NewInvalid("move %d is at revision %d, not %d", command.MoveId, move.Spec.Revision, command.Revision)
+	}
 	move.Finished = true
 	return Effect{RemovedStoreID: c.selectIfUnused(move.StoreId)}, nil
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
-// Short names for the decisions of an outgoing move. A decision never changes once it is made.
+// Short names for the decisions of an outgoing move. A decision never changes once it is made, except that a commit
+// is reverted if the destination can never activate it; see revoke.go.
 const (
 	Undecided = clusterpb.OutgoingMove_DECISION_NONE
 	Committed = clusterpb.OutgoingMove_DECISION_COMMITTED
@@ -29,7 +30,7 @@ func (c *Catalog) putMove(spec *clusterpb.MoveSpec) (Effect, error) {
 	}
 	record := c.state.Partitions[spec.GetPartition()]
 	switch {
-	case spec.GetId() <= record.GetHighestId():
+	case spec.GetId() <= c.getHighestID(spec.GetPartition()):
 		return Effect{}, newEndedRefusal(spec.GetId())
 	case record.GetOutgoingMoveId() != 0:
 		return Effect{}, messagepb.NewInvalid("partition %q is being moved by move %d", spec.Partition, record.OutgoingMoveId)
@@ -122,20 +123,26 @@ func (c *Catalog) abortMove(command *clusterpb.AbortMove) error {
 	spec := command.GetSpec()
 	move := c.state.Moves[spec.GetId()]
 	switch {
-	case move == nil && spec.GetId() <= c.state.Partitions[spec.GetPartition()].GetHighestId():
+	case move == nil && spec.GetId() <= c.getHighestID(spec.GetPartition()):
 		return newEndedRefusal(spec.GetId())
 	case move == nil:
 		c.addMove(&clusterpb.OutgoingMove{
 			Spec: proto.CloneOf(spec), Decision: Aborted, AbortReason: command.Reason, Delivered: true, Finished: true,
 		})
+	case command.GetIsRevoked() && c.isRevertible(move):
+		c.revertCommit(move, command.Reason)
 	case move.Decision == Committed:
 		return messagepb.NewInvalid("move %d has committed", spec.Id)
 	case move.Decision == Undecided:
-		move.Decision, move.AbortReason, move.Attempt = Aborted, command.Reason, 0
-		record := c.state.Partitions[move.Spec.Partition]
-		record.State, record.OutgoingMoveId = Serving, 0
+		c.abortUndecidedMove(move, command.Reason)
 	}
 	return nil
+}
+
+func (c *Catalog) abortUndecidedMove(move *clusterpb.OutgoingMove, reason string) {
+	move.Decision, move.AbortReason, move.Attempt = Aborted, reason, 0
+	record := c.state.Partitions[move.Spec.Partition]
+	record.State, record.OutgoingMoveId = Serving, 0
 }
 
 func (c *Catalog) markDelivered(command *clusterpb.MarkDelivered) error {
@@ -147,5 +154,6 @@ func (c *Catalog) markDelivered(command *clusterpb.MarkDelivered) error {
 		move.Delivered, move.CutoverMs = true, command.CutoverMs
 		move.Finished = move.Decision == Aborted
 	}
+	move.IsReadBack = move.IsReadBack || command.IsReadBack
 	return nil
 }

@@ -29,7 +29,7 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 		return Ownership{
 			StoreID: record.StoreId, Epoch: record.Epoch, LastIndex: c.state.Stores[record.StoreId].LastIndex,
 		}, nil
-	case state == Incoming && record.Incoming.PreparedAttempt != 0:
+	case state == Incoming && record.Incoming.PreparedAttempt != 0 && !record.Incoming.IsRevoked:
 		// The attempt may have failed, and the source then serves until the next one.
 		return Ownership{}, newCutoverRefusal(name, newRedirectRoute(record))
 	case record.GetRedirect() != nil:
@@ -90,9 +90,9 @@ func newCutoverRefusal(name string, route *messagepb.Route) error {
 // An older incoming move does not prevent it: a newer ID exists only after that move was aborted.
 func (c *Catalog) checkVacant(name string, id uint64) error {
 	record := c.state.Partitions[name]
-	if id <= record.GetHighestId() {
+	if id <= c.getHighestID(name) {
 		return messagepb.NewInvalid("operation %d on partition %q has ended; the latest is %d",
-			id, name, record.GetHighestId())
+			id, name, c.getHighestID(name))
 	}
 	if store := c.state.Stores[id]; store != nil {
 		return messagepb.NewInvalid("store %d already holds partition %q", id, store.Partition)
@@ -123,10 +123,18 @@ func (c *Catalog) installStore(name string, record *clusterpb.PartitionRecord) E
 	return Effect{StoreID: record.StoreId, IsStoreCommand: true, RemovedStoreID: c.selectIfUnused(previousID)}
 }
 
+// getHighestID returns the ID up to which no operation on name may start.
+func (c *Catalog) getHighestID(name string) uint64 {
+	if record := c.state.Partitions[name]; record != nil {
+		return record.HighestId
+	}
+	return c.state.EndedThroughId
+}
+
 // raiseHighestID makes the catalog reject a later start of any operation up to id on name.
 func (c *Catalog) raiseHighestID(name string, id uint64) {
 	if c.state.Partitions[name] == nil {
-		c.state.Partitions[name] = &clusterpb.PartitionRecord{}
+		c.state.Partitions[name] = &clusterpb.PartitionRecord{HighestId: c.state.EndedThroughId}
 	}
 	record := c.state.Partitions[name]
 	record.HighestId = max(record.HighestId, id)
@@ -149,7 +157,7 @@ func (c *Catalog) createPartition(command *clusterpb.CreatePartition) (Effect, e
 func (c *Catalog) dropPartition(command *clusterpb.DropPartition) (Effect, error) {
 	name, id := command.GetPartition(), command.GetId()
 	record := c.state.Partitions[name]
-	if id <= record.GetHighestId() {
+	if id <= c.getHighestID(name) {
 		return Effect{}, nil
 	}
 	if moveID := record.GetOutgoingMoveId(); moveID != 0 {

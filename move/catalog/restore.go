@@ -7,6 +7,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
+// RestoreAbortReason is the abort reason of a move whose source was restored while it ran.
+const RestoreAbortReason = "the restore of the source was accepted"
+
 // GetRestoreCount returns the number of accepted restores whose stale epochs have been fenced.
 func (c *Catalog) GetRestoreCount() uint64 { return c.state.RestoreCount }
 
@@ -23,15 +26,76 @@ func (c *Catalog) fenceStaleEpochs(command *clusterpb.FenceStaleEpochs) (Effect,
 		if operationID > command.LastId || slices.Contains(command.IncomingMoveIds, operationID) {
 			continue
 		}
-		epoch, isAssigned := command.Epochs[name]
+		if slices.Contains(command.RevokedMoveIds, operationID) {
+			continue
+		}
+		epoch, isAssigned := getAssignedEpoch(command, name, operationID)
 		if !isAssigned {
+			if command.EndsOutgoingMoves {
+				// The move may have completed. An abort would delete the copy of a destination that is restored too.
+				delete(c.state.Moves, record.OutgoingMoveId)
+			}
 			return c.disownPartition(name), nil
 		}
 		// The partition may have left and returned since the disks were copied. Epochs must not repeat.
 		record.Epoch = max(record.Epoch, epoch)
 	}
+	if command.EndsOutgoingMoves {
+		if effect := c.endOutgoingMoves(command); effect.StoreID != 0 {
+			return effect, nil
+		}
+		c.fenceUnownedPartitions(command)
+	}
 	c.state.RestoreCount = command.RestoreCount
 	return Effect{}, nil
+}
+
+// getAssignedEpoch reports whether the directory assigns to the group the partition that operationID concerns, and not
+// only a later one of the same name.
+func getAssignedEpoch(
+	command *clusterpb.FenceStaleEpochs, name string, operationID uint64,
+) (epoch uint64, isAssigned bool) {
+	epoch, isAssigned = command.Epochs[name]
+	return epoch, isAssigned && operationID >= command.CreationIds[name]
+}
+
+// endOutgoingMoves gives each move the outcome that the directory shows. It stops at the first store that it removes.
+func (c *Catalog) endOutgoingMoves(command *clusterpb.FenceStaleEpochs) Effect {
+	for _, id := range c.ListUnfinishedMoves() {
+		move := c.state.Moves[id]
+		switch epoch, isAssigned := getAssignedEpoch(command, move.Spec.Partition, id); {
+		case id > command.LastId:
+			continue
+		case move.Decision == Undecided:
+			c.abortUndecidedMove(move, RestoreAbortReason)
+		case c.isRevertible(move) && isAssigned && epoch < move.Epoch:
+			c.revertCommit(move, RestoreAbortReason)
+		case move.Decision == Committed:
+			move.Delivered = true
+		}
+		if slices.Contains(command.RemovedGroupIds, move.Spec.Destination.GetId()) {
+			// The destination held nothing at its removal, and will never answer.
+			if move.Delivered, move.Finished = true, true; move.Decision == Committed {
+				return Effect{StoreID: move.StoreId, RemovedStoreID: c.selectIfUnused(move.StoreId)}
+			}
+		}
+	}
+	return Effect{}
+}
+
+// fenceUnownedPartitions repeats the revocations that the disks may lack, and deletes the redirects of the partitions
+// that have returned to the group since.
+func (c *Catalog) fenceUnownedPartitions(command *clusterpb.FenceStaleEpochs) {
+	for name, record := range c.state.Partitions {
+		if incoming := record.Incoming; incoming != nil && record.State != Absent && record.OutgoingMoveId == 0 &&
+			slices.Contains(command.RevokedMoveIds, incoming.Id) {
+			record.State, record.RevokedMoveId = Incoming, incoming.Id
+			incoming.IsRevoked, incoming.ReservedBytes = true, 0
+		}
+		if _, isAssigned := command.Epochs[name]; isAssigned && record.HighestId <= command.LastId {
+			record.Redirect = nil
+		}
+	}
 }
 
 // disownPartition removes the group's copy of partition name, and aborts its undecided move, if any.

@@ -39,10 +39,12 @@ func (s *session) describePartition(ctx context.Context, name string) (partition
 
 // getCreationID returns 0 if the partition does not exist. Call it before asking the owner, so that the
 // figures of a dropped partition never get the ID of the one that replaced it.
-func (s *session) getCreationID(name string) uint64 {
+func (s *session) getCreationID(name string) uint64 { return s.getEntry(name).GetOperationId() }
+
+func (s *session) getEntry(name string) *clusterpb.DirectoryEntry {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.entries[name].GetOperationId()
+	return s.entries[name]
 }
 
 func (g *group) describePartition(ctx context.Context, name string) (*bulkmoverpb.Partition, error) {

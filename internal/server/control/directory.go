@@ -20,7 +20,7 @@ type partitionIntent struct {
 }
 
 // Lookup returns a partition's route from memory. A stale route only causes a redirect, but
-// REASON_NOT_FOUND is final, so it requires confirmed leadership.
+// REASON_NOT_FOUND is final, so it requires confirmed leadership and current records.
 func (s *Service) Lookup(ctx context.Context, request *bulkmoverpb.LookupRequest) (*bulkmoverpb.Route, error) {
 	if err := bulkmoverpb.ValidatePartitionName(request.Partition); err != nil {
 		return nil, err
@@ -34,6 +34,11 @@ func (s *Service) Lookup(ctx context.Context, request *bulkmoverpb.LookupRequest
 	}
 	if current, err = s.getConfirmedSession(ctx); err != nil {
 		return nil, err
+	}
+	if proof, err := current.waitForOldRecords(ctx); err != nil {
+		return nil, err
+	} else if proof != "" {
+		return nil, bulkmoverpb.NewUnavailable("partition %q is not in the directory, but %s", request.Partition, proof)
 	}
 	return current.getRoute(request.Partition)
 }
@@ -85,6 +90,9 @@ func (s *Service) CreatePartition(
 func (a *orderedAction) createPartition(
 	ctx context.Context, request *bulkmoverpb.CreatePartitionRequest,
 ) (*bulkmoverpb.Partition, error) {
+	if err := a.checkRecordsCurrent(ctx); err != nil {
+		return nil, err
+	}
 	var intent *partitionIntent
 	err := a.commitChanges(func(changes *changeSet) (err error) {
 		if err := a.checkDataGroup(request.Group); err != nil {
@@ -97,6 +105,10 @@ func (a *orderedAction) createPartition(
 				entry.Name, entry.Group)
 		default:
 			return bulkmoverpb.NewInvalid("partition %q already exists in group %d", entry.Name, entry.Group)
+		}
+		if a.outages.includes(request.Group) {
+			// The intent would occupy the name until the group returns.
+			return bulkmoverpb.NewUnavailable("%s", a.outages.describeGroup(request.Group))
 		}
 		entry := changes.editEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: request.Group, Epoch: 1})
 		intent, err = a.beginIntent(changes, entry, clusterpb.DirectoryEntry_STATE_CREATING)
@@ -127,6 +139,9 @@ func (s *Service) DropPartition(
 func (a *orderedAction) dropPartition(
 	ctx context.Context, request *bulkmoverpb.PartitionRequest,
 ) (*bulkmoverpb.Empty, error) {
+	if err := a.checkRecordsCurrent(ctx); err != nil {
+		return nil, err
+	}
 	var intent *partitionIntent
 	err := a.commitChanges(func(changes *changeSet) (err error) {
 		entry := a.entries[request.Name]
@@ -163,7 +178,7 @@ func (s *session) beginIntent(
 	if len(s.intents) >= maxIntentCount {
 		return nil, newOverloaded("%d partition creations and drops are unfinished, which is the limit", len(s.intents))
 	}
-	entry.State, entry.OperationId = state, changes.allocateID()
+	entry.State, entry.OperationId = state, s.allocateID(changes, entry.Group)
 	changes.intent = newPartitionIntent()
 	return changes.intent, nil
 }
@@ -215,7 +230,7 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 		return
 	}
 	if rejection != nil {
-		intent.err = convertReadError(owner.id, rejection)
+		intent.err = convertWriteError(owner.id, rejection)
 	}
 	err := s.runTransaction(func(changes *changeSet) error {
 		switch {
@@ -240,15 +255,13 @@ func (s *session) proposeCreation(entry *clusterpb.DirectoryEntry, owner *group)
 	creation := &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
 		CreatePartition: &clusterpb.CreatePartition{Partition: entry.Name, Id: entry.OperationId},
 	}}
-	rejection := s.proposeUntilAnswered(owner, creation)
+	rejection := s.proposeUntilAnswered(entry, owner, creation)
 	if rejection == nil {
 		return nil
 	}
 	// DiscardIncoming is never rejected. It fences the ID, after which the creation succeeds only as a repetition.
-	fence := &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{
-		DiscardIncoming: &clusterpb.DiscardIncoming{Partition: entry.Name, MoveId: entry.OperationId},
-	}}
-	if s.proposeUntilAnswered(owner, fence) == nil && s.proposeUntilAnswered(owner, creation) == nil {
+	fence := newDiscardCommand(entry.Name, entry.OperationId)
+	if s.proposeUntilAnswered(entry, owner, fence) == nil && s.proposeUntilAnswered(entry, owner, creation) == nil {
 		return nil
 	}
 	return rejection
@@ -260,7 +273,7 @@ func (s *session) proposeDrop(entry *clusterpb.DirectoryEntry, owner *group) err
 		DropPartition: &clusterpb.DropPartition{Partition: entry.Name, Id: entry.OperationId},
 	}}
 	for {
-		if err := s.proposeUntilAnswered(owner, drop); !isRejected(err) {
+		if err := s.proposeUntilAnswered(entry, owner, drop); !isRejected(err) {
 			return err
 		}
 		if err := notify.Sleep(s.ctx, groupPollInterval); err != nil {
@@ -269,10 +282,18 @@ func (s *session) proposeDrop(entry *clusterpb.DirectoryEntry, owner *group) err
 	}
 }
 
-// proposeUntilAnswered returns once owner has applied or rejected command, or the session has ended.
-func (s *session) proposeUntilAnswered(owner *group, command *clusterpb.Command) error {
+// proposeUntilAnswered returns once owner has applied or rejected command, which belongs to the intent of entry, or
+// once owner was removed or the session has ended.
+func (s *session) proposeUntilAnswered(entry *clusterpb.DirectoryEntry, owner *group, command *clusterpb.Command) error {
 	for {
-		switch err := owner.proposeCommand(s.ctx, command); {
+		if _, err := s.getGroup(owner.id); err != nil {
+			return newUnrepeatable("group %d was removed", owner.id)
+		}
+		err := s.authorizeOperation(owner, entry.OperationId)
+		if err == nil {
+			err = owner.proposeCommand(s.ctx, command)
+		}
+		switch {
 		case err == nil:
 			return nil
 		case isRejected(err):

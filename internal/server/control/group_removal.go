@@ -5,13 +5,15 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
-// RemoveGroup unregisters a data group that no partition or move refers to. The group's nodes may be
-// down. It succeeds without a change if the group is already removed.
+// RemoveGroup unregisters a data group that no partition or move refers to, and that reports no store. Only
+// request.Force removes a group that does not answer. It succeeds without a change if the group is already removed.
 func (s *Service) RemoveGroup(
 	ctx context.Context, request *bulkmoverpb.RemoveGroupRequest,
 ) (*bulkmoverpb.Empty, error) {
@@ -22,6 +24,9 @@ func (s *Service) RemoveGroup(
 func (a *orderedAction) removeGroup(
 	ctx context.Context, request *bulkmoverpb.RemoveGroupRequest,
 ) (*bulkmoverpb.Empty, error) {
+	if err := a.checkRecordsCurrent(ctx); err != nil {
+		return nil, err
+	}
 	id := request.Id
 	// The source of a move that has just completed releases its copy without any request.
 	a.waitUntil(ctx, callTimeout, func() bool {
@@ -39,11 +44,12 @@ func (a *orderedAction) removeGroup(
 			return nil, err
 		}
 	}
+	poll := a.pollBeforeRemoval(ctx, id)
 	return &bulkmoverpb.Empty{}, a.commitChanges(func(changes *changeSet) error {
 		if a.removedGroupIDs[id] {
 			return nil
 		}
-		if err := a.checkOwnsNothing(id); err != nil {
+		if err := a.checkOwnsNothing(id, request.Force); err != nil {
 			return err
 		}
 		for _, record := range a.listMovesOfGroup(id) {
@@ -53,9 +59,54 @@ func (a *orderedAction) removeGroup(
 			edited := changes.editMove(record)
 			edited.Move.Progress.SourceRetained, edited.IsAbortPending = false, false
 		}
+		if err := a.checkHoldsNothing(id, poll, request.Force); err != nil {
+			return err
+		}
+		for name, entry := range a.entries {
+			if entry.Group == id {
+				changes.entries[name] = nil
+			}
+		}
 		changes.editGroup(a.groups[id].record).Removed = true
 		return nil
 	})
+}
+
+// pollBeforeRemoval returns a new poll of the group with id, unless that has an outage. It waits
+// briefly for the discard of a move that has just been aborted.
+func (s *session) pollBeforeRemoval(ctx context.Context, id uint64) (poll groupPoll) {
+	target, err := s.getGroup(id)
+	if err != nil || s.getOutages().includes(id) {
+		return poll
+	}
+	for deadline := time.Now().Add(stateChangeTimeout); ; {
+		poll = s.refreshGroup(ctx, target, time.Now())
+		if len(poll.status.GetInventory().GetIncomingMoveIds()) == 0 || time.Now().After(deadline) ||
+			notify.Sleep(ctx, retryInterval) != nil {
+			return poll
+		}
+	}
+}
+
+// checkHoldsNothing refuses the removal of a group unless poll shows that it has no store. force accepts an outage,
+// and copies of partitions that other groups own. It requires mutex.
+func (s *session) checkHoldsNothing(id uint64, poll groupPoll, force bool) error {
+	switch {
+	case !poll.isAnswered && !s.outages.includes(id):
+		return bulkmoverpb.NewUnavailable("group %d has no leader that could report what it holds", id)
+	case !poll.isAnswered && !force:
+		return bulkmoverpb.NewInvalid("%s. It cannot confirm that it holds no data; "+
+			"if the group is lost permanently, run 'bulkmover group remove %d --force'", s.outages.describeGroup(id), id)
+	case !poll.isAnswered:
+		return nil
+	case poll.status.PartitionCount > 0:
+		return bulkmoverpb.NewInvalid("group %d serves %d partitions that the directory does not assign to it; "+
+			"stop one of its nodes and run 'bulkmover node export' to list and save them", id, poll.status.PartitionCount)
+	case poll.status.Inventory.GetStoreCount() > 0 && !force:
+		return bulkmoverpb.NewInvalid("group %d still holds %d copies from earlier moves; "+
+			"'bulkmover node export' lists them, and --force gives them up", id, poll.status.Inventory.StoreCount)
+	}
+	return nil
 }
 
 // abandonRetainedCopies returns the IDs of the ended moves, from or to the unavailable group with id, whose retained
@@ -63,7 +114,7 @@ func (a *orderedAction) removeGroup(
 // the retained copy could otherwise be the only one. A source that returns redirects, and deletes its copy itself.
 func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs []uint64, err error) {
 	s.mutex.RLock()
-	records, isUnavailable, err := s.listMovesOfGroup(id), s.outages.includes(id), s.checkOwnsNothing(id)
+	records, isUnavailable, err := s.listMovesOfGroup(id), s.outages.includes(id), s.checkOwnsNothing(id, true)
 	s.mutex.RUnlock()
 	if err != nil || !isUnavailable {
 		return nil, nil
@@ -73,8 +124,10 @@ func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs
 		if !hasEnded(record) || record.IsAbortPending && !s.isDroppedSince(move) {
 			continue
 		}
-		if _, err := s.describePartition(ctx, move.Partition); err != nil &&
-			getReason(err) != bulkmoverpb.Refusal_REASON_NOT_FOUND {
+		if !s.isDroppedSince(move) {
+			_, err = s.describePartition(ctx, move.Partition)
+		}
+		if err != nil && getReason(err) != bulkmoverpb.Refusal_REASON_NOT_FOUND {
 			return nil, bulkmoverpb.NewInvalid(
 				"move %[2]d may have left the only copy of partition %[1]q, whose owner does not answer: %[3]s",
 				move.Partition, move.Id, getMessage(err))
@@ -132,14 +185,15 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 	return nil
 }
 
-// checkOwnsNothing requires mutex.
-func (s *session) checkOwnsNothing(id uint64) error {
+// checkOwnsNothing requires mutex. force passes over the unfinished creations and drops of an unavailable group.
+func (s *session) checkOwnsNothing(id uint64, force bool) error {
 	if err := s.checkDataGroup(id); err != nil {
 		return err
 	}
 	for name, entry := range s.entries {
 		switch {
 		case entry.Group != id:
+		case force && s.outages.includes(id) && entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
 		case s.outages.includes(id):
 			return bulkmoverpb.NewInvalid(
 				"%s. It still owns partition %q; start its nodes, or rebuild it as docs/lost-quorum.md describes",

@@ -57,11 +57,14 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 	case !hasSameNodes(listMembers(status), nodes):
 		return bulkmoverpb.NewInvalid("group %d reports the nodes %s, not %s",
 			id, formatNodes(listMembers(status)), formatNodes(nodes))
+	case status.Inventory.GetHighestOperationId() != 0:
+		return bulkmoverpb.NewInvalid("group %d has held partitions that this control group has no record of; "+
+			"see docs/lost-quorum.md", id)
 	}
 	return s.runTransaction(func(changes *changeSet) error {
 		isRegistered, err := s.checkNewGroup(id, nodes)
 		if err == nil && !isRegistered {
-			changes.groups[id] = &clusterpb.GroupRecord{Id: id, Nodes: nodes, RegisteredNodes: nodes}
+			changes.groups[id] = &clusterpb.GroupRecord{Id: id, Nodes: nodes, RegisteredNodes: nodes, LastId: new(uint64)}
 		}
 		return err
 	})

@@ -8,75 +8,98 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// This file ends the moves whose source cannot: it is unavailable, or was rebuilt without the partition.
-// The source may return at any time with any decision that it could have made, so the control group acts only
-// on what the destination's catalog proves:
+// This file ends the moves whose source cannot: it is unavailable, is being restored, or was rebuilt without the
+// partition. The source may return at any time with any decision that it could have made, so the control group acts
+// only on what the destination's catalog proves:
 //
-//   - The destination has activated the move: the source committed it. The move is completed.
-//   - The destination accepts RevokeIncoming: the source has not committed it and never can. The move is aborted.
-//   - Otherwise a cutover attempt has prepared the destination, and only the source knows the outcome.
+//   - The destination has activated the move. The move is completed.
+//   - The destination accepts RevokeIncoming, and so never activates it. The move is aborted, and a source that returns
+//     with a commit reverts that.
 //
-// A rebuilt source has no outcome to report, so its moves are aborted unless they were activated.
-//
-// The destination's copy of a move that was aborted in these ways may be the partition's only one. It is kept until
+// The destination's copy of a move that was aborted in this way may be the partition's only one. It is kept until
 // the source is back with the partition, or until the partition is dropped.
 
-// describeOutage names the outage that blocks the open move of record; "" if there is none. It requires mutex.
-func (s *session) describeOutage(record *clusterpb.MoveRecord) string {
-	outage := s.outages.describeMove(record.Move)
-	if s.isAbortUndecidable(record) {
-		return outage + "; a cutover had begun, and only that group knows whether it committed"
-	}
-	return outage
-}
-
-// isAbortUndecidable reports whether the move cannot be aborted until its source returns. It requires mutex.
-func (s *session) isAbortUndecidable(record *clusterpb.MoveRecord) bool {
-	tracker := s.trackers[record.Move.Id]
-	return tracker != nil && tracker.isRevocationRejected && s.outages.includes(tracker.source.id)
-}
-
-// hasSourceLostPartition reports whether the source answers, and neither owns the partition nor redirects.
+// hasSourceLostPartition reports whether the source answers, and neither owns the partition nor has handed it over.
 func (s *session) hasSourceLostPartition(tracker *moveTracker, name string) (bool, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
 	_, err := tracker.source.describePartition(ctx, name)
 	if refusal := bulkmoverpb.GetRefusal(err); refusal.GetReason() == bulkmoverpb.Refusal_REASON_MOVED {
-		return refusal.Route == nil, nil
+		// A redirect to no later epoch than the directory's is from before the partition last arrived.
+		return refusal.Route.GetEpoch() <= s.getEntry(name).GetEpoch(), nil
 	}
 	return false, err
 }
 
 // endAtDestination completes the running move of record if its destination has activated it. Otherwise, if
-// record asks for an abort, it tries to revoke the move there.
-func (s *session) endAtDestination(tracker *moveTracker, record *clusterpb.MoveRecord, isSourceRebuilt bool) error {
+// record asks for an abort, it revokes the move there.
+func (s *session) endAtDestination(tracker *moveTracker, record *clusterpb.MoveRecord) error {
+	if record.AbortReason != "" {
+		return s.revokeMove(tracker, record, record.AbortReason)
+	}
+	return s.completeIfActivated(tracker, record)
+}
+
+// fetchDestinationReport returns the report of any replica of the destination, which may lag.
+func (s *session) fetchDestinationReport(tracker *moveTracker, name string) (*clusterpb.StoreReport, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
-	name := record.Move.Partition
-	report, err := tracker.destination.leader.WatchStore(ctx, &clusterpb.WatchStoreRequest{Partition: name})
-	switch held := report.GetPartition(); {
+	return tracker.destination.leader.WatchStore(ctx, &clusterpb.WatchStoreRequest{Partition: name})
+}
+
+func (s *session) completeIfActivated(tracker *moveTracker, record *clusterpb.MoveRecord) error {
+	report, err := s.fetchDestinationReport(tracker, record.Move.Partition)
+	held := report.GetPartition()
+	if held.GetState() == clusterpb.PartitionRecord_STATE_SERVING && held.Incoming.GetId() == tracker.id {
+		return s.completeActivatedMove(tracker, held)
+	}
+	return err
+}
+
+// revokeMove aborts the running move of record with reason, or completes it if its destination has activated it.
+func (s *session) revokeMove(tracker *moveTracker, record *clusterpb.MoveRecord, reason string) error {
+	if !record.IsRevocationStarted {
+		err := s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) {
+			edited.IsRevocationStarted, edited.AbortReason = true, reason
+		})
+		if err != nil {
+			return err
+		}
+	}
+	revocation := &clusterpb.RevokeIncoming{MoveId: tracker.id, Partition: record.Move.Partition, PreventsActivation: true}
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	switch err := tracker.destination.proposeCommand(ctx,
+		&clusterpb.Command{Kind: &clusterpb.Command_RevokeIncoming{RevokeIncoming: revocation}}); {
+	case isRejected(err):
+		return s.completeIfActivated(tracker, record)
 	case err != nil:
 		return err
-	case held.GetState() == clusterpb.PartitionRecord_STATE_SERVING && held.Incoming.GetId() == tracker.id:
-		return s.completeActivatedMove(tracker, held)
-	case record.AbortReason == "":
+	}
+	return s.abortWithoutSource(tracker)
+}
+
+// cancelCommittedMove withdraws the abort that record asks for, because the source has committed the move. If the
+// destination may be unable to activate the move, after a revocation or the loss of its copy, it revokes it instead.
+func (s *session) cancelCommittedMove(tracker *moveTracker, record *clusterpb.MoveRecord) error {
+	if !record.IsRevocationStarted {
+		report, err := s.fetchDestinationReport(tracker, record.Move.Partition)
+		if incoming := report.GetPartition().GetIncoming(); err != nil ||
+			incoming.GetId() == tracker.id && incoming.PreparedAttempt != 0 {
+			return s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) { edited.AbortReason = "" })
+		}
+	}
+	return s.revokeMove(tracker, record, record.AbortReason)
+}
+
+// editMoveRecord persists edit, unless the move with id no longer needs a tracker.
+func (s *session) editMoveRecord(id uint64, edit func(*clusterpb.MoveRecord)) error {
+	return s.runTransaction(func(changes *changeSet) error {
+		if record := s.moves[id]; needsTracker(record) {
+			edit(changes.editMove(record))
+		}
 		return nil
-	}
-	err = tracker.destination.proposeCommand(ctx, &clusterpb.Command{Kind: &clusterpb.Command_RevokeIncoming{
-		RevokeIncoming: &clusterpb.RevokeIncoming{MoveId: tracker.id, Partition: name},
-	}})
-	if err != nil && !isRejected(err) {
-		return err
-	}
-	// A rejection can also mean an activation after the report above, which the next call finds.
-	if err == nil || isSourceRebuilt && tracker.isRevocationRejected {
-		return s.abortWithoutSource(tracker)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	tracker.isRevocationRejected = true
-	s.changed.Broadcast()
-	return nil
+	})
 }
 
 // completeActivatedMove ends the move with the figures in held, the destination's record of the partition.
@@ -108,22 +131,36 @@ func (s *session) deliverPendingAbort(
 	tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec,
 ) error {
 	receiver, command := tracker.source, newAbortCommand(spec, record.AbortReason)
+	command.GetAbortMove().IsRevoked = record.IsRevocationStarted
 	if s.isDroppedSince(record.Move) {
-		discard := &clusterpb.DiscardIncoming{MoveId: tracker.id, Partition: spec.Partition}
-		receiver, command.Kind = tracker.destination, &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}
+		receiver, command = tracker.destination, newDiscardCommand(spec.Partition, tracker.id)
 	} else if isRebuilt, err := s.hasSourceLostPartition(tracker, spec.Partition); isRebuilt || err != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		tracker.isSourceRebuilt = isRebuilt
 		return err
 	}
-	if err := receiver.proposeCommand(s.ctx, command); err != nil && !isRejected(err) {
-		return err
+	rejection := receiver.proposeCommand(s.ctx, command)
+	if rejection != nil && !isRejected(rejection) {
+		return rejection
 	}
-	return s.runTransaction(func(changes *changeSet) error {
-		changes.editMove(s.moves[tracker.id]).IsAbortPending = false
-		return nil
-	})
+	return s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) { edited.IsAbortPending = false })
+}
+
+// reopenUnrevokedMoves makes the loaded moves run again that an earlier release aborted without their sources. It did
+// so also for a move that the destination could still activate, so each is now revoked or completed.
+func reopenUnrevokedMoves(loaded *changeSet) {
+	latestIDs := map[string]uint64{}
+	for id, record := range loaded.moves {
+		latestIDs[record.Move.Partition] = max(latestIDs[record.Move.Partition], id)
+	}
+	for name, id := range latestIDs {
+		record, entry := loaded.moves[id], loaded.entries[name]
+		if record.IsAbortPending && !record.IsRevocationStarted && entry != nil && entry.OperationId < id {
+			record.IsAbortPending, record.Move.EndedUnixMs = false, 0
+			record.Move.Progress.State, record.Move.Progress.AbortReason = bulkmoverpb.MoveState_MOVE_STATE_COPYING, ""
+		}
+	}
 }
 
 // isDroppedSince reports whether a drop of the partition of move was requested after the move.

@@ -34,6 +34,9 @@ func (s *Service) StartMove(ctx context.Context, request *bulkmoverpb.StartMoveR
 func (a *orderedAction) startMove(
 	ctx context.Context, request *bulkmoverpb.StartMoveRequest,
 ) (*bulkmoverpb.Move, error) {
+	if err := a.checkRecordsCurrent(ctx); err != nil {
+		return nil, err
+	}
 	a.mutex.RLock()
 	move, err := a.planMove(request)
 	a.mutex.RUnlock()
@@ -99,7 +102,7 @@ func (a *orderedAction) createMove(
 			a.fillProjectedCores(move, partition, poll.status)
 			return nil
 		}
-		move.Id, move.CreatedUnixMs = changes.allocateID(), time.Now().UnixMilli()
+		move.Id, move.CreatedUnixMs = a.allocateID(changes, move.SourceGroup, move.DestinationGroup), time.Now().UnixMilli()
 		changes.moves[move.Id] = &clusterpb.MoveRecord{Move: move, Revision: 1, RequestId: request.RequestId}
 		return nil
 	})

@@ -107,7 +107,7 @@ func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 	} else if move.Options.Paused {
 		move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
 	}
-	if outage := s.describeOutage(record); outage != "" && !hasEnded(record) {
+	if outage := s.outages.describeMove(record.Move); outage != "" && !hasEnded(record) {
 		// The last report says how far the move got, but not what is happening now.
 		last := move.Progress
 		move.Progress = &bulkmoverpb.MoveProgress{
@@ -274,18 +274,18 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 	return move, err
 }
 
-// waitForCancellation returns nil once the move has ended or committed.
+// waitForCancellation returns nil once the move has ended, or its tracker has withdrawn the abort because of a commit.
 func (s *session) waitForCancellation(ctx context.Context, id uint64) error {
 	var isDecided bool
 	var outage string
 	s.waitUntil(ctx, callTimeout, func() bool {
 		record := s.moves[id]
-		isDecided = hasEnded(record) || s.trackers[id].isCommitted
+		isDecided = hasEnded(record) || record.AbortReason == ""
 		if isDecided {
 			return true
 		}
-		outage = s.describeOutage(record)
-		return s.isAbortUndecidable(record)
+		outage = s.outages.describeMove(record.Move)
+		return s.outages.includes(record.Move.SourceGroup) && s.outages.includes(record.Move.DestinationGroup)
 	})
 	if isDecided {
 		return nil

@@ -38,6 +38,8 @@ type group struct {
 	// record is guarded by session.mutex. That of the control group is not stored.
 	record *clusterpb.GroupRecord
 	probe  nodeProbe
+	// endedThroughID is that of the latest ForgetNames. Only the poller uses it.
+	endedThroughID uint64
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -62,6 +64,9 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 		delete(s.groups, record.Id)
 		s.removedGroupIDs[record.Id] = true
 		return
+	}
+	if record.UnknownOperationId != 0 {
+		s.oldRecordsProof = describeOldRecords(record)
 	}
 	if known := s.groups[record.Id]; known != nil {
 		known.record = record
@@ -162,8 +167,18 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 			return nil, err
 		}
 	}
+	if err := s.compareInventory(target, status.Inventory); err != nil {
+		return nil, err
+	}
 	s.recorder.recordStatus(status)
-	return status, s.fenceStaleEpochs(target, status)
+	if s.needsFence(status) {
+		if err := s.fenceStaleEpochs(target); err != nil {
+			return status, err
+		}
+		return s.pollGroup(target)
+	}
+	s.collectGarbage(ctx, target, status.Inventory)
+	return status, nil
 }
 
 // checkIncarnation returns an error unless status is from the recorded group, or from its rebuild. Only exactly the

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -54,8 +55,7 @@ func (a *orderedAction) acceptRestore(
 	for isRestoreInProgress(a.recorder.getProgress(target.id)) {
 		notify.Wake(target.wakeup)
 		if notify.Sleep(ctx, retryInterval) != nil {
-			return nil, newOutcomeUnknown(
-				"the restore of group %d is accepted; it completes once a majority of the group is up", target.id)
+			return nil, a.newRestorePendingError(target.id)
 		}
 	}
 	return a.getFreshStatus(ctx, target), nil
@@ -66,34 +66,37 @@ func isRestoreInProgress(progress *clusterpb.GroupProgress) bool {
 	return progress.RestoreCount > 0 && progress.MembersIndex == 0
 }
 
-// checkRestorable refuses a group that needs no restore, or whose restore would give a partition two owners.
+// checkRestorable refuses a group that needs no restore, and a directory that is too old to decide what it keeps.
 func (s *session) checkRestorable(ctx context.Context, target *group) error {
 	if s.refreshGroup(ctx, target, time.Now()).isAnswered {
 		return bulkmoverpb.NewInvalid("group %d has a leader, so it needs no restore", target.id)
 	}
-	s.mutex.RLock()
-	destinations := map[*bulkmoverpb.Move]*group{}
+	return s.checkRecordsCurrent(ctx)
+}
+
+// findMoveOutOf returns a running move whose source is groupID, if possible one to an unavailable group, or nil. A
+// restored group serves only once there is none: until then, a destination could activate a partition that it owns.
+// It requires mutex.
+func (s *session) findMoveOutOf(groupID uint64) (move *bulkmoverpb.Move) {
 	for _, id := range s.openMoveIDs {
-		if record := s.moves[id]; isRunning(record) && record.Move.SourceGroup == target.id {
-			destinations[record.Move] = s.groups[record.Move.DestinationGroup]
+		if record := s.moves[id]; isRunning(record) && record.Move.SourceGroup == groupID &&
+			(move == nil || s.outages.includes(record.Move.DestinationGroup)) {
+			move = record.Move
 		}
 	}
-	s.mutex.RUnlock()
-	ctx, cancel := s.newCallContext(ctx, callTimeout)
-	defer cancel()
-	// The directory still names the source of a move whose destination has just activated the partition.
-	for move, destination := range destinations {
-		_, err := destination.describePartition(ctx, move.Partition)
-		if err == nil {
-			return bulkmoverpb.NewInvalid("group %d serves partition %q through move %d, which group %d may not know",
-				destination.id, move.Partition, move.Id, target.id)
-		}
-		reason := getReason(err)
-		if reason != bulkmoverpb.Refusal_REASON_MOVED && reason != bulkmoverpb.Refusal_REASON_CUTOVER {
-			return convertReadError(destination.id, err)
-		}
+	return move
+}
+
+// newRestorePendingError says what the accepted restore of groupID waits for.
+func (s *session) newRestorePendingError(groupID uint64) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	condition := "a majority of the group is up"
+	if move := s.findMoveOutOf(groupID); move != nil {
+		condition = fmt.Sprintf("group %d answers, which may serve partition %q through move %d",
+			move.DestinationGroup, move.Partition, move.Id)
 	}
-	return nil
+	return newOutcomeUnknown("the restore of group %d is accepted; it completes once %s", groupID, condition)
 }
 
 // beginRestore durably replaces a group's record by an empty one with the next restore count.
@@ -128,15 +131,19 @@ func (s *session) beginRestore(groupID uint64) error {
 	return nil
 }
 
-// fenceStaleEpochs completes an accepted restore, if status shows that the group has yet to. The group refuses
-// reads and writes until then.
-func (s *session) fenceStaleEpochs(target *group, status *bulkmoverpb.GroupStatus) error {
-	progress := s.recorder.getProgress(target.id)
-	isPending := status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount
-	if !isPending || !hasCheckedLeader(status) {
-		return nil
+// needsFence reports whether status shows that the group has yet to complete an accepted restore.
+func (s *session) needsFence(status *bulkmoverpb.GroupStatus) bool {
+	progress := s.recorder.getProgress(status.Id)
+	return status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount &&
+		hasCheckedLeader(status)
+}
+
+// fenceStaleEpochs completes an accepted restore. The group refuses reads, writes and the commands of moves until then.
+func (s *session) fenceStaleEpochs(target *group) error {
+	fence := s.newStaleEpochFence(target.id, s.recorder.getProgress(target.id).RestoreCount)
+	if fence == nil {
+		return s.newRestorePendingError(target.id)
 	}
-	fence := s.newStaleEpochFence(target.id, progress.RestoreCount)
 	command := &clusterpb.Command{Kind: &clusterpb.Command_FenceStaleEpochs{FenceStaleEpochs: fence}}
 	for {
 		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
@@ -149,18 +156,29 @@ func (s *session) fenceStaleEpochs(target *group, status *bulkmoverpb.GroupStatu
 	}
 }
 
+// newStaleEpochFence returns nil while a move out of the group runs, or if the records are old.
 func (s *session) newStaleEpochFence(groupID, restoreCount uint64) *clusterpb.FenceStaleEpochs {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	fence := &clusterpb.FenceStaleEpochs{RestoreCount: restoreCount, LastId: s.lastID, Epochs: map[string]uint64{}}
+	if s.findMoveOutOf(groupID) != nil || s.oldRecordsProof != "" {
+		return nil
+	}
+	fence := &clusterpb.FenceStaleEpochs{
+		RestoreCount: restoreCount, LastId: s.lastID, Epochs: map[string]uint64{}, CreationIds: map[string]uint64{},
+		EndsOutgoingMoves: true, RemovedGroupIds: slices.Sorted(maps.Keys(s.removedGroupIDs)),
+	}
 	for name, entry := range s.entries {
 		if entry.Group == groupID {
-			fence.Epochs[name] = entry.Epoch
+			fence.Epochs[name], fence.CreationIds[name] = entry.Epoch, entry.OperationId
 		}
 	}
-	for _, id := range s.openMoveIDs {
-		if s.moves[id].Move.DestinationGroup == groupID {
-			fence.IncomingMoveIds = append(fence.IncomingMoveIds, id)
+	for _, record := range s.listMovesOfGroup(groupID) {
+		switch {
+		case record.Move.DestinationGroup != groupID:
+		case record.IsAbortPending:
+			fence.RevokedMoveIds = append(fence.RevokedMoveIds, record.Move.Id)
+		case !hasEnded(record):
+			fence.IncomingMoveIds = append(fence.IncomingMoveIds, record.Move.Id)
 		}
 	}
 	return fence

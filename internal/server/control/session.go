@@ -56,6 +56,8 @@ type session struct {
 	intents map[uint64]*partitionIntent
 	// joiningNodes maps the new node of each ReplaceNode call in progress to its group.
 	joiningNodes map[*bulkmoverpb.NodeAddress]uint64
+	// oldRecordsProof describes a group with an unknown_operation_id; empty if there is none.
+	oldRecordsProof string
 	// outages is immutable; watchOutages replaces it.
 	outages outages
 	// changed announces each change to a record or a tracker.
@@ -116,14 +118,24 @@ func (s *session) loadRecords() error {
 	if err := s.Store.Load(s.ctx, s.term, records.decodeRecord); err != nil {
 		return err
 	}
+	reopenUnrevokedMoves(records)
+	var upgradedGroupIDs []uint64
+	for id, record := range records.groups {
+		if record.LastId == nil && !record.Removed {
+			record.LastId, upgradedGroupIDs = new(records.lastID), append(upgradedGroupIDs, id)
+		}
+	}
 	records.groups[controlGroupID] = s.getControlRecord()
 	s.loadTime, s.recorder = time.Now(), newProgressRecorder(records.loadedProgress)
 	s.workers.Go(s.runProgressSaves)
 	s.applyChanges(records)
 	s.Logger.Info("loaded the control records", "term", s.term, "group_count", len(records.groups),
 		"partition_count", len(records.entries), "move_count", len(records.moves))
-	// The limits may be higher than those of the previous leader.
 	return s.runTransaction(func(changes *changeSet) error {
+		for _, id := range upgradedGroupIDs {
+			changes.editGroup(s.groups[id].record)
+		}
+		// The limits may be higher than those of the previous leader.
 		s.admitMoves(changes)
 		return nil
 	})

@@ -31,7 +31,7 @@ func (s *session) buildGroupStatus(target *group, poll groupPoll) *bulkmoverpb.G
 	s.mutex.RLock()
 	record, groupCount := target.record, len(s.groups)
 	s.mutex.RUnlock()
-	if poll.isAnswered && !record.Draining {
+	if poll.isAnswered && !record.Draining && record.UnknownOperationId == 0 {
 		return poll.status
 	}
 	status := proto.CloneOf(poll.status)
@@ -45,6 +45,9 @@ func (s *session) buildGroupStatus(target *group, poll groupPoll) *bulkmoverpb.G
 		}
 	}
 	status.Draining = record.Draining
+	if record.UnknownOperationId != 0 {
+		status.Conflicts = []string{"No partition can be created, dropped or moved, because " + describeOldRecords(record) + "."}
+	}
 	return status
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 const (
@@ -40,9 +41,6 @@ type moveTracker struct {
 	// replicas is the latest report on the destination's replicas, which continues after the completion.
 	replicas       []*bulkmoverpb.MoveProgress_Replica
 	sourceRevision uint64
-	isCommitted    bool
-	// isRevocationRejected means that the destination is prepared. Only the tracker's goroutine writes it.
-	isRevocationRejected bool
 	// isSourceRebuilt means that the source of a move with a pending abort answers without the partition.
 	isSourceRebuilt bool
 	// reservationTime is when a poll first showed that the destination holds the move; zero before.
@@ -131,13 +129,22 @@ func (s *session) getMoveSpec(id uint64) (*clusterpb.MoveRecord, *clusterpb.Move
 
 // reconcileMove polls the source and proposes the command, if any, that record requires of it.
 func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec) error {
+	for _, target := range []*group{tracker.source, tracker.destination} {
+		if err := s.authorizeOperation(target, tracker.id); err != nil {
+			return err
+		}
+	}
 	if record.IsAbortPending {
 		return s.deliverPendingAbort(tracker, record, spec)
+	}
+	if isRunning(record) && isRestoreInProgress(s.recorder.getProgress(tracker.source.id)) {
+		// The destination's copy can have writes that the restored source lacks, so the move cannot continue.
+		return s.revokeMove(tracker, record, cmp.Or(record.AbortReason, catalog.RestoreAbortReason))
 	}
 	outgoing, err := s.pollMove(tracker, record)
 	switch {
 	case err != nil && isRunning(record) && s.getOutages().includes(tracker.source.id):
-		return errors.Join(err, s.endAtDestination(tracker, record, false))
+		return errors.Join(err, s.endAtDestination(tracker, record))
 	case err != nil:
 		return err
 	case outgoing.GetFinished() || outgoing.GetDecision() == clusterpb.OutgoingMove_DECISION_ABORTED:
@@ -152,11 +159,15 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 				return err
 			}
 			if isLost {
-				return s.endAtDestination(tracker, record, true)
+				return s.endAtDestination(tracker, record)
 			}
 		}
 		return s.abortAtSource(tracker, record, spec)
-	case outgoing.GetSpec().GetRevision() >= spec.Revision:
+	case isRunning(record) && record.AbortReason != "" && !outgoing.Delivered:
+		return s.cancelCommittedMove(tracker, record)
+	case outgoing.GetSpec().GetRevision() > spec.Revision:
+		return s.adoptSpec(outgoing.Spec)
+	case outgoing.GetSpec().GetRevision() == spec.Revision:
 		return nil
 	}
 	err = tracker.source.proposeCommand(s.ctx, &clusterpb.Command{Kind: &clusterpb.Command_PutMove{PutMove: spec}})
@@ -173,6 +184,17 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 		_, err = s.pollMove(tracker, record)
 	}
 	return err
+}
+
+// adoptSpec takes the options from a source that has a later revision than the record, which is then from old disks.
+func (s *session) adoptSpec(spec *clusterpb.MoveSpec) error {
+	return s.runTransaction(func(changes *changeSet) error {
+		if record := s.moves[spec.Id]; record != nil && record.Revision < spec.Revision {
+			edited := changes.editMove(record)
+			edited.Move.Options, edited.Revision = cmp.Or(spec.Options, &bulkmoverpb.MoveOptions{}), spec.Revision+1
+		}
+		return nil
+	})
 }
 
 // abortAtSource proposes AbortMove. It ends the move itself only if the source has no record of it and
@@ -219,13 +241,18 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 	if err != nil {
 		return nil, err
 	}
+	if spec := response.Move.GetSpec(); spec != nil &&
+		(spec.Partition != record.Move.Partition || spec.Destination.GetId() != record.Move.DestinationGroup) {
+		return nil, fmt.Errorf("group %d has another move %d, of partition %q to group %d",
+			tracker.source.id, tracker.id, spec.Partition, spec.Destination.GetId())
+	}
 	if response.Move.GetDecision() == clusterpb.OutgoingMove_DECISION_COMMITTED {
 		s.recorder.raiseCommittedIndex(tracker.source.id, response.AppliedIndex)
 	}
 	outgoing, progress := response.Move, cmp.Or(response.Progress, &bulkmoverpb.MoveProgress{})
 	switch {
 	case hasEnded(record):
-		err = s.updateRetention(tracker.id, outgoing)
+		err = s.updateRetention(ctx, tracker, record, outgoing)
 	case outgoing == nil:
 	case progress.State == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED:
 		err = s.endMove(tracker, func(changes *changeSet, record *clusterpb.MoveRecord) {
@@ -249,7 +276,6 @@ func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (
 	defer s.mutex.Unlock()
 	tracker.replicas = progress.Replicas
 	tracker.sourceRevision = max(tracker.sourceRevision, outgoing.GetSpec().GetRevision())
-	tracker.isCommitted = tracker.isCommitted || outgoing.Decision == clusterpb.OutgoingMove_DECISION_COMMITTED
 	s.changed.Broadcast()
 	return outgoing, nil
 }
@@ -307,18 +333,24 @@ func markCompleted(record *clusterpb.MoveRecord, outgoing *clusterpb.OutgoingMov
 	record.Move.EndedUnixMs = time.Now().UnixMilli()
 }
 
-// updateRetention persists that the source of a completed move has released its copy, if outgoing
+// updateRetention persists that the source of the completed move of record has released or lost its copy, if outgoing
 // shows that.
-func (s *session) updateRetention(id uint64, outgoing *clusterpb.OutgoingMove) error {
+func (s *session) updateRetention(
+	ctx context.Context, tracker *moveTracker, record *clusterpb.MoveRecord, outgoing *clusterpb.OutgoingMove,
+) error {
 	if outgoing != nil && !outgoing.Finished {
 		return nil
 	}
+	// The source forgets the partition's latest move only in a rebuild or a restore, and then its redirect too.
+	if entry := s.getEntry(record.Move.Partition); outgoing == nil && entry.GetCompletedMoveId() == tracker.id {
+		_, err := tracker.source.describePartition(ctx, entry.Name)
+		if getReason(err) != bulkmoverpb.Refusal_REASON_MOVED ||
+			bulkmoverpb.GetRefusal(err).Route.GetEpoch() == entry.Epoch {
+			return err
+		}
+	}
 	return s.runTransaction(func(changes *changeSet) error {
-		record := s.moves[id]
-		// The source forgets a move only after a later move or a drop. Until then, an answer without
-		// the move is from a new leader that has not applied its log.
-		if isSourceRetained(record) &&
-			(outgoing != nil || s.entries[record.Move.Partition].GetCompletedMoveId() != id) {
+		if record := s.moves[tracker.id]; isSourceRetained(record) {
 			changes.editMove(record).Move.Progress.SourceRetained = false
 		}
 		return nil

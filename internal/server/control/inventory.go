@@ -1,0 +1,154 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// This file compares the records with the inventory that each poll brings.
+//
+// The records can be old, if the control group was restored from disk copies. A group receives an operation only once
+// its GroupRecord.last_id covers that, so a higher ID in its inventory proves that they are. last_id rises only after
+// the group has answered this session, which would otherwise erase the proof.
+
+// A catalog that remembers more than maxAbsentNames names is reduced to half of that. A name takes up to 1 KiB.
+const maxAbsentNames = 10_000
+
+// compareInventory makes it durable if inventory shows that the records are old.
+func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupInventory) error {
+	record, highestID := s.getGroupRecord(target), inventory.GetHighestOperationId()
+	if highestID <= record.GetLastId() || record.UnknownOperationId != 0 {
+		return nil
+	}
+	return s.runTransaction(func(changes *changeSet) error {
+		if !s.removedGroupIDs[target.id] {
+			edited := changes.editGroup(target.record)
+			edited.UnknownOperationId = highestID
+			s.Logger.Error(describeOldRecords(edited))
+		}
+		return nil
+	})
+}
+
+func describeOldRecords(record *clusterpb.GroupRecord) string {
+	return fmt.Sprintf("the control group's disks are old: group %d has applied operation %d, which they lack; "+
+		"see docs/lost-quorum.md", record.Id, record.UnknownOperationId)
+}
+
+// findOldRecords describes the proof that the records are old; "" if there is none.
+func (s *session) findOldRecords() string {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.oldRecordsProof
+}
+
+// waitForOldRecords is findOldRecords, once each group has answered or failed a poll of this session.
+func (s *session) waitForOldRecords(ctx context.Context) (string, error) {
+	s.mutex.RLock()
+	groups := slices.Collect(maps.Values(s.groups))
+	s.mutex.RUnlock()
+	ctx, cancel := s.newCallContext(ctx, callTimeout)
+	defer cancel()
+	for _, target := range groups {
+		if target.id != controlGroupID && target.waitForPoll(ctx, s.loadTime).startTime.IsZero() {
+			return "", bulkmoverpb.NewUnavailable("the control leader has yet to poll group %d", target.id)
+		}
+	}
+	return s.findOldRecords(), nil
+}
+
+// checkRecordsCurrent refuses a request that must not rely on old records.
+func (s *session) checkRecordsCurrent(ctx context.Context) error {
+	proof, err := s.waitForOldRecords(ctx)
+	if proof != "" {
+		return bulkmoverpb.NewInvalid("%s", proof)
+	}
+	return err
+}
+
+// allocateID returns the ID of a new operation on the groups with groupIDs. It requires mutex.
+func (s *session) allocateID(changes *changeSet, groupIDs ...uint64) uint64 {
+	id := changes.allocateID()
+	for _, groupID := range groupIDs {
+		s.raiseLastID(changes, s.groups[groupID], id)
+	}
+	return id
+}
+
+// raiseLastID returns false, and changes nothing, if target has not answered this session. It requires mutex.
+func (s *session) raiseLastID(changes *changeSet, target *group, id uint64) bool {
+	if target.getLatestPoll().status == nil || s.removedGroupIDs[target.id] {
+		return false
+	}
+	changes.editGroup(target.record).LastId = new(max(id, target.record.GetLastId()))
+	return true
+}
+
+// authorizeOperation returns nil once the operation with id may be sent to target.
+func (s *session) authorizeOperation(target *group, id uint64) error {
+	if proof := s.findOldRecords(); proof != "" {
+		return bulkmoverpb.NewUnavailable("%s", proof)
+	}
+	if id <= s.getGroupRecord(target).GetLastId() {
+		return nil
+	}
+	return s.runTransaction(func(changes *changeSet) error {
+		if s.oldRecordsProof != "" || !s.raiseLastID(changes, target, id) {
+			return bulkmoverpb.NewUnavailable("group %d has not confirmed the control group's records", target.id)
+		}
+		return nil
+	})
+}
+
+// collectGarbage makes target delete what no operation needs any more. The next poll repeats a command that fails.
+func (s *session) collectGarbage(ctx context.Context, target *group, inventory *bulkmoverpb.GroupInventory) {
+	if s.findOldRecords() != "" {
+		return
+	}
+	for name, moveID := range inventory.GetIncomingMoveIds() {
+		if s.isCopyObsolete(target.id, name, moveID) {
+			_ = target.proposeCommand(ctx, newDiscardCommand(name, moveID))
+		}
+	}
+	if inventory.GetAbsentNameCount() <= maxAbsentNames || s.getGroupRecord(target).GetLastId() == target.endedThroughID {
+		return
+	}
+	forget := s.newForgetNames(target)
+	if target.proposeCommand(ctx, &clusterpb.Command{Kind: &clusterpb.Command_ForgetNames{ForgetNames: forget}}) == nil {
+		target.endedThroughID = forget.EndedThroughId
+	}
+}
+
+// isCopyObsolete reports whether partition name was dropped, or moved to another group than groupID, after move moveID.
+// The source of that move normally has its copy discarded, but it may have been rebuilt first.
+func (s *session) isCopyObsolete(groupID uint64, name string, moveID uint64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	entry := s.entries[name]
+	return entry == nil || entry.OperationId > moveID || entry.CompletedMoveId > moveID && entry.Group != groupID
+}
+
+func newDiscardCommand(name string, moveID uint64) *clusterpb.Command {
+	discard := &clusterpb.DiscardIncoming{MoveId: moveID, Partition: name}
+	return &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}}
+}
+
+func (s *session) newForgetNames(target *group) *clusterpb.ForgetNames {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	forget := &clusterpb.ForgetNames{EndedThroughId: target.record.GetLastId(), KeptCount: maxAbsentNames / 2}
+	for name, entry := range s.entries {
+		if entry.Group == target.id {
+			forget.OpenNames = append(forget.OpenNames, name)
+		}
+	}
+	for _, record := range s.listMovesOfGroup(target.id) {
+		forget.OpenNames = append(forget.OpenNames, record.Move.Partition)
+	}
+	return forget
+}
