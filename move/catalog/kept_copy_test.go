@@ -98,6 +98,12 @@ func TestRedirectLastsUntilOwnershipReturns(t *testing.T) {
 func TestOnlyStoresOfAnotherOwnerCanBeAbandoned(t *testing.T) {
 	c := newReversingCatalog(t)
 	c.requireEffect(c.NewAbandonCommand(1, "failure"), Effect{})
+	if abandon := c.NewAbandonCommand(1, "failure"); abandon != nil {
+		t.Fatalf("the kept copy can be abandoned before its read-back by {%v}", abandon)
+	}
+	readBack := newMarkDelivered(5)
+	readBack.GetMarkDelivered().IsReadBack = true
+	c.requireAccepted(readBack)
 	c.requireEffect(c.NewAbandonCommand(1, "failure"), Effect{RemovedStoreID: 1})
 
 	c = newReversingCatalog(t)

@@ -13,6 +13,19 @@ const RestoreAbortReason = "the restore of the source was accepted"
 // GetRestoreCount returns the number of accepted restores whose stale epochs have been fenced.
 func (c *Catalog) GetRestoreCount() uint64 { return c.state.RestoreCount }
 
+// IsMoveCommand reports whether command advances or ends a move. A restored group must propose none before its
+// FenceStaleEpochs, because its catalog can show a move that has since ended in another way.
+func IsMoveCommand(command *clusterpb.Command) bool {
+	switch command.GetKind().(type) {
+	case *clusterpb.Command_PutMove, *clusterpb.Command_Freeze, *clusterpb.Command_CommitMove,
+		*clusterpb.Command_AbortMove, *clusterpb.Command_MarkDelivered, *clusterpb.Command_ReleaseSource,
+		*clusterpb.Command_BeginIncoming, *clusterpb.Command_Ingest, *clusterpb.Command_Activate,
+		*clusterpb.Command_DiscardIncoming:
+		return true
+	}
+	return false
+}
+
 // fenceStaleEpochs gives up the first partition that the directory no longer assigns to the group, and names its
 // store in the effect. If there is none, it completes the restore.
 func (c *Catalog) fenceStaleEpochs(command *clusterpb.FenceStaleEpochs) (Effect, error) {

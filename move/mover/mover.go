@@ -180,11 +180,11 @@ func (m *Mover) beginIncoming() {
 }
 
 // abortIfTooLarge aborts the move, and returns true, if a live destination replica lacks requiredBytes. The
-// space of a store that the move already has counts as available.
+// space of a store that the move already has counts as available, unless that is a kept copy, which stays.
 func (m *Mover) abortIfTooLarge(requiredBytes uint64) bool {
 	for _, replica := range m.destination.watcher.Replicas {
 		availableBytes := replica.Report.GetAvailableDiskBytes()
-		if incoming := replica.Report.GetPartition().GetIncoming(); incoming.GetId() == m.move.Spec.Id {
+		if incoming := replica.Report.GetPartition().GetIncoming(); incoming.GetId() == m.move.Spec.Id && !incoming.UsesKeptStore {
 			availableBytes += max(incoming.ReservedBytes, replica.Report.StoredBytes)
 		}
 		if replica.IsLive && availableBytes < requiredBytes {
@@ -202,7 +202,7 @@ func getRequiredBytes(source *clusterpb.StoreReport) uint64 {
 // proposeBeginIncoming adds the move's identity to begin, and starts a session for the store that results.
 func (m *Mover) proposeBeginIncoming(begin *clusterpb.BeginIncoming) {
 	begin.MoveId, begin.Partition, begin.Source, begin.Epoch = m.move.Spec.Id, m.move.Spec.Partition, m.sourceGroup, m.move.Epoch
-	begin.PreservesPreviousMove = true
+	begin.PreservesPreviousMove, begin.PreservesKeptCopy = true, true
 	command := &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}
 	propose := m.proposeAtDestination
 	if begin.ReversesMoveId != 0 {
@@ -257,11 +257,25 @@ func (m *Mover) stepDecided() {
 		}
 		m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_MarkDelivered{MarkDelivered: delivered}}, nil)
 	default:
-		m.destination.watcher.Interval = idleWatchInterval
-		isKept := m.calls.Now.UnixMilli() < getKeepDeadline(m.move)
-		if m.destination.isMoveSuperseded() || !isKept && m.destination.isReadBackByEveryReplica() {
-			m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_ReleaseSource{ReleaseSource: &clusterpb.ReleaseSource{MoveId: moveID}}}, nil)
-		}
+		m.stepRetained()
+	}
+}
+
+// stepRetained releases the copy of a completed move, or else records what its retention requires of each group.
+func (m *Mover) stepRetained() {
+	m.destination.watcher.Interval = idleWatchInterval
+	spec, deadline, isReadBack := m.move.Spec, getKeepDeadline(m.move), m.destination.isReadBackByEveryReplica()
+	switch {
+	case m.destination.isMoveSuperseded() || m.calls.Now.UnixMilli() >= deadline && isReadBack:
+		release := &clusterpb.ReleaseSource{MoveId: spec.Id, Revision: spec.Revision}
+		m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_ReleaseSource{ReleaseSource: release}}, nil)
+	case isReadBack && m.move.HasReverseCheckpoint && !m.move.IsReadBack:
+		readBack := &clusterpb.MarkDelivered{MoveId: spec.Id, IsReadBack: true}
+		m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_MarkDelivered{MarkDelivered: readBack}}, nil)
+	case m.destination.isActivated() && m.destination.latest.Partition.Incoming.RetainChangesUntilUnixMs < deadline:
+		extension := newDecisionCommand(m.move)
+		extension.GetActivate().ExtendsRetention = true
+		m.destination.proposeCommand(extension, nil)
 	}
 }
 

@@ -136,6 +136,8 @@ func (m *Mover) GetProgress() *messagepb.MoveProgress {
 		PauseAllowanceMs: m.getPauseAllowanceMs(rates.changeIndex),
 	}
 	progress.CopiedBytes, progress.TotalBytes = m.getCopiedAndTotalBytes()
+	progress.CopiedBytesUnknown = state == nil &&
+		(m.destination.latest == nil || m.destination.latest.Partition.GetIncoming().GetId() == m.move.Spec.Id)
 	if state.GetSummary().GetVersion() > 0 {
 		progress.LagWrites = estimateLagWrites(m.sources.GetNewestReport().GetState(), state, m.meter.writesPerEntry)
 	}
@@ -206,7 +208,7 @@ func (m *Mover) findLimit() string {
 
 // DescribeMove combines the catalog's record of a move with its mover's report, which may be nil.
 func DescribeMove(move *clusterpb.OutgoingMove, report *messagepb.MoveProgress) *messagepb.MoveProgress {
-	progress := &messagepb.MoveProgress{State: messagepb.MoveState_MOVE_STATE_COPYING}
+	progress := &messagepb.MoveProgress{State: messagepb.MoveState_MOVE_STATE_COPYING, CopiedBytesUnknown: report == nil}
 	proto.Merge(progress, report)
 	switch {
 	case move.Decision == catalog.Aborted:

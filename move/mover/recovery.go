@@ -69,7 +69,7 @@ func (m *Mover) abandonStore(format string, arguments ...any) {
 	}
 }
 
-// restartCopy asks the destination to replace the session's store with an empty one.
+// restartCopy asks the destination to replace the session's store with an empty one. A kept copy stays beside it.
 func (m *Mover) restartCopy() {
 	source := m.sources.GetNewestReport()
 	if source.GetPartition().GetState() != catalog.Serving || source.Partition.OutgoingMoveId != m.move.Spec.Id {

@@ -16,7 +16,8 @@ const (
 )
 
 // Resolver ends an incoming move with the source's decision, which it learns by asking every source
-// replica. A decision never changes, so any one replica's answer is final. By itself it ends only a
+// replica. Any one replica's answer is final: a commit is reverted only if this group rejects the activation.
+// By itself it ends only a
 // move that is not prepared, whose copy is incomplete, and that the source's leader has no record of, as after a
 // rebuild of that group.
 type Resolver struct {
@@ -52,7 +53,7 @@ func (r *Resolver) Step(record *clusterpb.PartitionRecord, state *clusterpb.Stor
 	if r.outcome != nil {
 		r.proposer.proposeCommand(r.address, r.outcome, nil)
 	}
-	isPrepared, interval := record.Incoming.PreparedAttempt != 0, unpreparedPollInterval
+	isPrepared, interval := record.Incoming.PreparedAttempt != 0 && !record.Incoming.IsRevoked, unpreparedPollInterval
 	if isPrepared {
 		interval = preparedPollInterval
 	}

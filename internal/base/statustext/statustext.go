@@ -64,6 +64,7 @@ func ListProblems(groups []*bulkmoverpb.GroupStatus) []string {
 		if group.LeaderNodeId == 0 {
 			outages = append(outages, describeOutage(group))
 		}
+		risks = append(risks, group.Conflicts...)
 		var voterAddresses []string
 		for _, node := range group.Nodes {
 			if node.FenceReason != "" {

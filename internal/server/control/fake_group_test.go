@@ -47,7 +47,8 @@ type fakeGroup struct {
 	catalog      *catalog.Catalog
 	index        uint64
 	leaderNodeID uint64
-	incarnation  uint64
+	// While incarnation is 0, the polls carry no progress and no inventory.
+	incarnation uint64
 	// availableBytes is the disk space of each node; that of a node absent from it is 1 TB.
 	availableBytes  map[uint64]uint64
 	fileSystemIDs   map[uint64]string
@@ -169,12 +170,16 @@ func (n *fakeNode) GetGroupStatus(
 	n.statusPollCount++
 	groupStatus := &bulkmoverpb.GroupStatus{
 		Id: n.id, LeaderNodeId: n.nodeID, LeaderCoreCount: fakeCoreCount, Load: &bulkmoverpb.Load{},
-		Incarnation: n.incarnation,
+		Incarnation: n.incarnation, RestoreCount: n.catalog.GetRestoreCount(), CommittedIndex: n.index + 1,
 	}
 	for _, name := range n.catalog.ListPartitions(catalog.Serving, catalog.Frozen) {
 		hot := &bulkmoverpb.Partition{Name: name, Load: &bulkmoverpb.Load{UsedCores: fakePartitionCores}}
 		groupStatus.HotPartitions = append(groupStatus.HotPartitions, hot)
 		groupStatus.Load.UsedCores += fakePartitionCores
+		groupStatus.PartitionCount++
+	}
+	if n.incarnation != 0 {
+		groupStatus.Inventory = n.catalog.GetInventory()
 	}
 	for _, member := range n.catalog.GetMembers() {
 		availableBytes, isSet := n.availableBytes[member.NodeId]
@@ -184,6 +189,7 @@ func (n *fakeNode) GetGroupStatus(
 		groupStatus.Nodes = append(groupStatus.Nodes, &bulkmoverpb.NodeStatus{
 			Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: member.NodeId != n.deadNodeID,
 			AppliedIndex: n.index + 1, AvailableDiskBytes: availableBytes, FileSystemId: n.fileSystemIDs[member.NodeId],
+			SyncedTerm: min(n.incarnation, 1),
 		})
 	}
 	return groupStatus, nil

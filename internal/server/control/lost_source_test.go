@@ -105,7 +105,7 @@ func TestCancelWithoutSourceKeepsCopyAndFencesSource(t *testing.T) {
 	requireEqual(t, "the source's decision", c.groups[1].getMove(move.Id).GetDecision(), catalog.Aborted)
 }
 
-func TestPreparedMoveWaitsForItsSource(t *testing.T) {
+func TestActivatedMoveCompletesWithoutItsSource(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, Config{})
 	c.createPartition("p", 1)
@@ -115,11 +115,6 @@ func TestPreparedMoveWaitsForItsSource(t *testing.T) {
 		CommitMove: &clusterpb.CommitMove{MoveId: move.Id, Attempt: attempt, Summary: newFakeSummary()},
 	}})
 	c.stopGroup(1)
-	waitUntil(t, "the cancellation names its obstacle", func() bool {
-		_, err := callLeader(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
-		requireErrorText(t, err, "recorded but not confirmed")
-		return strings.Contains(err.Error(), "only that group knows")
-	})
 
 	// The destination learns of the commit from a surviving replica.
 	c.applyCommand(2, &clusterpb.Command{Kind: &clusterpb.Command_Activate{

@@ -104,14 +104,18 @@ func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 		move.Progress.Replicas = tracker.replicas
 	} else if tracker != nil && tracker.progress != nil {
 		move.Progress = tracker.progress
-	} else if move.Options.Paused {
-		move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
+	} else {
+		move.Progress.CopiedBytesUnknown = isRunning(record) && !s.hasStartedInSession(record)
+		if move.Options.Paused {
+			move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
+		}
 	}
 	if outage := s.outages.describeMove(record.Move); outage != "" && !hasEnded(record) {
 		// The last report says how far the move got, but not what is happening now.
 		last := move.Progress
 		move.Progress = &bulkmoverpb.MoveProgress{
 			State: last.State, CopiedBytes: last.CopiedBytes, TotalBytes: last.TotalBytes, LimitedBy: outage,
+			CopiedBytesUnknown: last.CopiedBytesUnknown,
 		}
 		if tracker != nil && !s.outages.includes(move.SourceGroup) {
 			move.Progress.LagWrites, move.Progress.PauseAllowanceMs, move.Progress.Replicas =

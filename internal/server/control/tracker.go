@@ -294,13 +294,27 @@ func (s *session) cacheProgress(
 		progress.State = bulkmoverpb.MoveState_MOVE_STATE_COPYING
 	}
 	fillTotalBytes(progress, record)
-	tracker.copyRate.observe(time.Now(), record.Move.Options, progress)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if last := tracker.progress; progress.CopiedBytesUnknown && last != nil {
+		// A new mover resumes from the checkpoint that the previous one reported.
+		progress.CopiedBytes, progress.TotalBytes = last.CopiedBytes, last.TotalBytes
+		progress.CopiedBytesUnknown, progress.SendsOnlyChanges = last.CopiedBytesUnknown, last.SendsOnlyChanges
+	} else if s.hasStartedInSession(record) {
+		progress.CopiedBytesUnknown = false
+	}
+	if !progress.CopiedBytesUnknown {
+		tracker.copyRate.observe(time.Now(), record.Move.Options, progress)
+	}
 	tracker.progress = progress
 	if tracker.reservationTime.IsZero() && progress.CopiedBytes > 0 {
 		tracker.reservationTime = time.Now()
 	}
+}
+
+// hasStartedInSession reports whether the session has seen all of the progress of the running move of record.
+func (s *session) hasStartedInSession(record *clusterpb.MoveRecord) bool {
+	return record.Move.StartedUnixMs >= s.loadTime.UnixMilli()
 }
 
 // endMove persists edit, which must end the move, unless the move has already ended.

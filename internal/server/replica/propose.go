@@ -107,6 +107,11 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 	if !leader.IsLeader {
 		return move.Result{}, r.NewNotLeaderError()
 	}
+	var isRestoring bool
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { isRestoring = r.isRestoring(current) })
+	if isRestoring && catalog.IsMoveCommand(command) {
+		return move.Result{}, r.newRestoringRefusal()
+	}
 	switch kind := command.Kind.(type) {
 	case *clusterpb.Command_CreatePartition:
 		kind.CreatePartition.MaxStoreCount = uint64(r.config.Resources.StoreCount)
@@ -115,6 +120,11 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 		kind.BeginIncoming.MaxStoreCount = uint64(r.config.Resources.StoreCount)
 	}
 	return r.propose(ctx, command, leader.Term, nil)
+}
+
+func (r *Replica) newRestoringRefusal() error {
+	return bulkmoverpb.NewUnavailable(
+		"group %d was restored from old disks, and has not fenced its stale epochs yet", r.config.Group)
 }
 
 // admitRequest returns the ownership of partition name if this replica should serve a request for it: as
@@ -128,8 +138,7 @@ func (r *Replica) admitRequest(
 	var err error
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 		if owned, err = resolve(current, name); r.isRestoring(current) {
-			err = bulkmoverpb.NewUnavailable(
-				"group %d was restored from old disks, and has not fenced its stale epochs yet", r.config.Group)
+			err = r.newRestoringRefusal()
 		}
 		local = r.moves.GetCopy(owned.StoreID)
 	})

@@ -28,8 +28,6 @@ type group struct {
 	membershipIndex uint64
 	// references holds every store that the group ever had.
 	references map[uint64]*referenceStore
-	// abandonments holds the commands that a member has proposed because its log was near its limit.
-	abandonments []*clusterpb.Command
 }
 
 type verdict struct {
@@ -185,7 +183,7 @@ func (g *group) checkDecision(command *clusterpb.Command) {
 			g.countEvent("move aborted: "+g.classifyAbort(move), move.spec.Id)
 		}
 	case *clusterpb.Command_ReleaseSource:
-		g.checkRelease(g.findMove(kind.ReleaseSource.MoveId), slices.Contains(g.abandonments, command))
+		g.checkRelease(g.findMove(kind.ReleaseSource.MoveId))
 	}
 }
 
@@ -238,9 +236,8 @@ func (n *node) canRecover(storeID, index uint64) bool {
 	return true
 }
 
-// checkRelease requires that every destination replica has held the partition, unless it has moved on. A majority
-// suffices if the source abandons a copy that a reverse move has changed, which is no longer what the move committed.
-func (g *group) checkRelease(move *moveRecord, isAbandoned bool) {
+// checkRelease requires that every destination replica has held the partition, unless it has moved on.
+func (g *group) checkRelease(move *moveRecord) {
 	if move.destination.reference.GetPartition(move.model.name).Incoming.GetId() != move.spec.Id {
 		return
 	}
@@ -248,11 +245,7 @@ func (g *group) checkRelease(move *moveRecord, isAbandoned bool) {
 	lacking := slices.DeleteFunc(slices.Clone(move.destination.nodes), func(n *node) bool {
 		return n.highestAppliedIndexes[move.destinationStoreID] >= move.prepareIndexes[released.Attempt]
 	})
-	maxLackingCount := 0
-	if isAbandoned && released.HasReverseCheckpoint {
-		maxLackingCount = groupSize / 2
-	}
-	if len(lacking) > maxLackingCount {
+	if len(lacking) > 0 {
 		g.failf("the source of move %d releases its copy before %v hold the partition", move.spec.Id, lacking)
 	}
 }

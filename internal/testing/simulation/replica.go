@@ -220,7 +220,6 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 func (n *node) abortIncomingMoves(storeIDs []uint64) {
 	for _, id := range storeIDs {
 		if command := n.catalog.NewAbandonCommand(id, abandonedFailure); command != nil {
-			n.group.abandonments = append(n.group.abandonments, command)
 			n.proposeCommand(command, func(proto.Message, error) {})
 		}
 	}
