@@ -3,6 +3,8 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -160,9 +162,27 @@ func (s *session) describePartitionOnce(
 	case refusal.GetReason() != bulkmoverpb.Refusal_REASON_MOVED:
 		return nil, convertReadError(owner.id, err)
 	case refusal.Route == nil && route.Group == owner.id:
-		return nil, bulkmoverpb.NewUnavailable("group %d does not have the partition", owner.id)
+		return nil, bulkmoverpb.NewUnavailable("group %d does not have the partition%s", owner.id, s.describeCopies(name))
 	}
 	return s.describePartition(ctx, name)
+}
+
+// describeCopies returns a clause for each copy of partition name that an ended move has left, which a drop deletes.
+func (s *session) describeCopies(name string) (clauses string) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, id := range slices.Sorted(maps.Keys(s.trackers)) {
+		record := s.moves[id]
+		if record.Move.Partition != name || !hasEnded(record) {
+			continue
+		}
+		holderID := record.Move.SourceGroup
+		if record.IsAbortPending {
+			holderID = record.Move.DestinationGroup
+		}
+		clauses += fmt.Sprintf("; 'node export' can save what move %d has left in group %d", id, holderID)
+	}
+	return clauses
 }
 
 func describeUnavailablePartition(entry *clusterpb.DirectoryEntry, cause error) *bulkmoverpb.Partition {

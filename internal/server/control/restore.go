@@ -18,7 +18,8 @@ import (
 const restoreTimeout = 20 * time.Second
 
 // AcceptRestore discards what the cluster knows of a group's logs, so that its nodes start from their old disks.
-// It returns once the group serves. A repeated call waits for the restore that is in progress.
+// It returns once the group serves. A repeated call waits for the restore that is in progress, and succeeds
+// without a change once that is complete.
 func (s *Service) AcceptRestore(
 	ctx context.Context, request *bulkmoverpb.AcceptRestoreRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
@@ -38,7 +39,13 @@ func (a *orderedAction) acceptRestore(
 	}
 	isNew := !isRestoreInProgress(a.recorder.getProgress(target.id))
 	if isNew {
-		if err := a.checkRestorable(ctx, target); err != nil {
+		switch poll := a.refreshGroup(ctx, target, time.Now()); {
+		case poll.isAnswered && poll.status.RestoreCount == 0:
+			return nil, bulkmoverpb.NewInvalid("group %d has a leader, so it needs no restore", target.id)
+		case poll.isAnswered:
+			isNew = false
+		}
+		if err := a.checkRecordsCurrent(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -64,14 +71,6 @@ func (a *orderedAction) acceptRestore(
 // isRestoreInProgress reports whether a restore is accepted, and the group has not reported its completion.
 func isRestoreInProgress(progress *clusterpb.GroupProgress) bool {
 	return progress.RestoreCount > 0 && progress.MembersIndex == 0
-}
-
-// checkRestorable refuses a group that needs no restore, and a directory that is too old to decide what it keeps.
-func (s *session) checkRestorable(ctx context.Context, target *group) error {
-	if s.refreshGroup(ctx, target, time.Now()).isAnswered {
-		return bulkmoverpb.NewInvalid("group %d has a leader, so it needs no restore", target.id)
-	}
-	return s.checkRecordsCurrent(ctx)
 }
 
 // findMoveOutOf returns a running move whose source is groupID, if possible one to an unavailable group, or nil. A

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"testing"
@@ -40,15 +41,21 @@ func (c *testCluster) rebuildGroup(groupID uint64) {
 	group.runLocked(func() { group.catalog = catalog.New(group.catalog.GetMembers()) })
 }
 
-// startRestore does what AcceptRestore and the group's nodes do before the group has a leader again.
+// startRestore returns once the restore is accepted and the group has a leader again.
 func (c *testCluster) startRestore(groupID uint64, restoreCatalog func()) {
 	c.groups[groupID].setLeader(0)
 	restoreCatalog()
 	current := c.waitForSession().session.Load()
-	current.recorder.recordFenceReport(&clusterpb.GetGroupProgressRequest{
+	report := &clusterpb.GetGroupProgressRequest{
 		Group: groupID, NodeId: c.groups[groupID].nodes[0].Id, Incarnation: groupID, FenceReason: "the disk is old",
+	}
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	go func() { _, _ = c.getLeader().AcceptRestore(ctx, &bulkmoverpb.AcceptRestoreRequest{Group: groupID}) }()
+	waitUntil(c.t, "the restore is accepted", func() bool {
+		current.recorder.recordFenceReport(report)
+		return isRestoreInProgress(current.recorder.getProgress(groupID))
 	})
-	requireNoError(c.t, current.beginRestore(groupID))
 	c.resumeGroup(groupID)
 }
 
@@ -139,9 +146,6 @@ func TestGroupsWithOppositeMovesCanBeRestored(t *testing.T) {
 	c.groups[1].setLeader(0)
 	c.groups[2].setLeader(0)
 	current := c.waitForSession().session.Load()
-	target, err := current.getGroup(1)
-	requireNoError(t, err)
-	requireNoError(t, current.checkRestorable(t.Context(), target))
 	c.startRestore(1, func() {})
 	requireEqual(t, "whether group 1 may serve before group 2 answers", current.newStaleEpochFence(1, 1) != nil, false)
 	c.restoreGroup(2, func() {})
