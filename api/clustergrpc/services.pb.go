@@ -26,12 +26,14 @@ var File_clustergrpc_services_proto protoreflect.FileDescriptor
 
 const file_clustergrpc_services_proto_rawDesc = "" +
 	"\n" +
-	"\x1aclustergrpc/services.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x14clusterpb/peer.proto\x1a\x1eclusterpb/group_progress.proto2]\n" +
+	"\x1aclustergrpc/services.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x14clusterpb/peer.proto\x1a clusterpb/replica_recovery.proto\x1a\x1eclusterpb/group_progress.proto2]\n" +
 	"\rRaftTransport\x12L\n" +
-	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x1f.bulkmover.cluster.v1.RaftBatch(\x010\x012\xc1\r\n" +
+	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x1f.bulkmover.cluster.v1.RaftBatch(\x010\x012\xa4\x0f\n" +
 	"\x04Peer\x12Z\n" +
 	"\x0eExchangeStatus\x12#.bulkmover.cluster.v1.ReplicaStatus\x1a#.bulkmover.cluster.v1.ReplicaStatus\x12>\n" +
-	"\x04Join\x12!.bulkmover.cluster.v1.JoinRequest\x1a\x13.bulkmover.v1.Empty\x12D\n" +
+	"\x04Join\x12!.bulkmover.cluster.v1.JoinRequest\x1a\x13.bulkmover.v1.Empty\x12k\n" +
+	"\x0eReadLogEntries\x12+.bulkmover.cluster.v1.ReadLogEntriesRequest\x1a,.bulkmover.cluster.v1.ReadLogEntriesResponse\x12t\n" +
+	"\x11ListRemovedStores\x12..bulkmover.cluster.v1.ListRemovedStoresRequest\x1a/.bulkmover.cluster.v1.ListRemovedStoresResponse\x12D\n" +
 	"\fRemoveMember\x12\x1f.bulkmover.v1.RemoveNodeRequest\x1a\x13.bulkmover.v1.Empty\x12J\n" +
 	"\x0eTransferLeader\x12#.bulkmover.v1.TransferLeaderRequest\x1a\x13.bulkmover.v1.Empty\x12K\n" +
 	"\x0fPrepareHandover\x12#.bulkmover.v1.TransferLeaderRequest\x1a\x13.bulkmover.v1.Empty\x12K\n" +
@@ -59,82 +61,90 @@ var file_clustergrpc_services_proto_goTypes = []any{
 	(*clusterpb.RaftBatch)(nil),                 // 0: bulkmover.cluster.v1.RaftBatch
 	(*clusterpb.ReplicaStatus)(nil),             // 1: bulkmover.cluster.v1.ReplicaStatus
 	(*clusterpb.JoinRequest)(nil),               // 2: bulkmover.cluster.v1.JoinRequest
-	(*messagepb.RemoveNodeRequest)(nil),         // 3: bulkmover.v1.RemoveNodeRequest
-	(*messagepb.TransferLeaderRequest)(nil),     // 4: bulkmover.v1.TransferLeaderRequest
-	(*clusterpb.WarmCacheRequest)(nil),          // 5: bulkmover.cluster.v1.WarmCacheRequest
-	(*clusterpb.Command)(nil),                   // 6: bulkmover.cluster.v1.Command
-	(*clusterpb.GetGroupStatusRequest)(nil),     // 7: bulkmover.cluster.v1.GetGroupStatusRequest
-	(*messagepb.Empty)(nil),                     // 8: bulkmover.v1.Empty
-	(*clusterpb.DescribePartitionsRequest)(nil), // 9: bulkmover.cluster.v1.DescribePartitionsRequest
-	(*clusterpb.GetOutgoingMoveRequest)(nil),    // 10: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*clusterpb.VerifyStoreRequest)(nil),        // 11: bulkmover.cluster.v1.VerifyStoreRequest
-	(*clusterpb.GetDigestSamplesRequest)(nil),   // 12: bulkmover.cluster.v1.GetDigestSamplesRequest
-	(*clusterpb.WatchStoreRequest)(nil),         // 13: bulkmover.cluster.v1.WatchStoreRequest
-	(*clusterpb.SplitRangeRequest)(nil),         // 14: bulkmover.cluster.v1.SplitRangeRequest
-	(*clusterpb.ExportRequest)(nil),             // 15: bulkmover.cluster.v1.ExportRequest
-	(*clusterpb.ReleaseExportRequest)(nil),      // 16: bulkmover.cluster.v1.ReleaseExportRequest
-	(*clusterpb.StageFileRequest)(nil),          // 17: bulkmover.cluster.v1.StageFileRequest
-	(*clusterpb.LimitStagingRateRequest)(nil),   // 18: bulkmover.cluster.v1.LimitStagingRateRequest
-	(*clusterpb.GetGroupProgressRequest)(nil),   // 19: bulkmover.cluster.v1.GetGroupProgressRequest
-	(*clusterpb.ProposeResponse)(nil),           // 20: bulkmover.cluster.v1.ProposeResponse
-	(*messagepb.GroupStatus)(nil),               // 21: bulkmover.v1.GroupStatus
-	(*messagepb.NodeStatus)(nil),                // 22: bulkmover.v1.NodeStatus
-	(*messagepb.ListPartitionsResponse)(nil),    // 23: bulkmover.v1.ListPartitionsResponse
-	(*clusterpb.GetOutgoingMoveResponse)(nil),   // 24: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*clusterpb.VerifyStoreResponse)(nil),       // 25: bulkmover.cluster.v1.VerifyStoreResponse
-	(*clusterpb.DigestSamples)(nil),             // 26: bulkmover.cluster.v1.DigestSamples
-	(*clusterpb.StoreReport)(nil),               // 27: bulkmover.cluster.v1.StoreReport
-	(*clusterpb.SplitRangeResponse)(nil),        // 28: bulkmover.cluster.v1.SplitRangeResponse
-	(*clusterpb.CallProgress)(nil),              // 29: bulkmover.cluster.v1.CallProgress
-	(*clusterpb.GroupProgress)(nil),             // 30: bulkmover.cluster.v1.GroupProgress
+	(*clusterpb.ReadLogEntriesRequest)(nil),     // 3: bulkmover.cluster.v1.ReadLogEntriesRequest
+	(*clusterpb.ListRemovedStoresRequest)(nil),  // 4: bulkmover.cluster.v1.ListRemovedStoresRequest
+	(*messagepb.RemoveNodeRequest)(nil),         // 5: bulkmover.v1.RemoveNodeRequest
+	(*messagepb.TransferLeaderRequest)(nil),     // 6: bulkmover.v1.TransferLeaderRequest
+	(*clusterpb.WarmCacheRequest)(nil),          // 7: bulkmover.cluster.v1.WarmCacheRequest
+	(*clusterpb.Command)(nil),                   // 8: bulkmover.cluster.v1.Command
+	(*clusterpb.GetGroupStatusRequest)(nil),     // 9: bulkmover.cluster.v1.GetGroupStatusRequest
+	(*messagepb.Empty)(nil),                     // 10: bulkmover.v1.Empty
+	(*clusterpb.DescribePartitionsRequest)(nil), // 11: bulkmover.cluster.v1.DescribePartitionsRequest
+	(*clusterpb.GetOutgoingMoveRequest)(nil),    // 12: bulkmover.cluster.v1.GetOutgoingMoveRequest
+	(*clusterpb.VerifyStoreRequest)(nil),        // 13: bulkmover.cluster.v1.VerifyStoreRequest
+	(*clusterpb.GetDigestSamplesRequest)(nil),   // 14: bulkmover.cluster.v1.GetDigestSamplesRequest
+	(*clusterpb.WatchStoreRequest)(nil),         // 15: bulkmover.cluster.v1.WatchStoreRequest
+	(*clusterpb.SplitRangeRequest)(nil),         // 16: bulkmover.cluster.v1.SplitRangeRequest
+	(*clusterpb.ExportRequest)(nil),             // 17: bulkmover.cluster.v1.ExportRequest
+	(*clusterpb.ReleaseExportRequest)(nil),      // 18: bulkmover.cluster.v1.ReleaseExportRequest
+	(*clusterpb.StageFileRequest)(nil),          // 19: bulkmover.cluster.v1.StageFileRequest
+	(*clusterpb.LimitStagingRateRequest)(nil),   // 20: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*clusterpb.GetGroupProgressRequest)(nil),   // 21: bulkmover.cluster.v1.GetGroupProgressRequest
+	(*clusterpb.ReadLogEntriesResponse)(nil),    // 22: bulkmover.cluster.v1.ReadLogEntriesResponse
+	(*clusterpb.ListRemovedStoresResponse)(nil), // 23: bulkmover.cluster.v1.ListRemovedStoresResponse
+	(*clusterpb.ProposeResponse)(nil),           // 24: bulkmover.cluster.v1.ProposeResponse
+	(*messagepb.GroupStatus)(nil),               // 25: bulkmover.v1.GroupStatus
+	(*messagepb.NodeStatus)(nil),                // 26: bulkmover.v1.NodeStatus
+	(*messagepb.ListPartitionsResponse)(nil),    // 27: bulkmover.v1.ListPartitionsResponse
+	(*clusterpb.GetOutgoingMoveResponse)(nil),   // 28: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*clusterpb.VerifyStoreResponse)(nil),       // 29: bulkmover.cluster.v1.VerifyStoreResponse
+	(*clusterpb.DigestSamples)(nil),             // 30: bulkmover.cluster.v1.DigestSamples
+	(*clusterpb.StoreReport)(nil),               // 31: bulkmover.cluster.v1.StoreReport
+	(*clusterpb.SplitRangeResponse)(nil),        // 32: bulkmover.cluster.v1.SplitRangeResponse
+	(*clusterpb.CallProgress)(nil),              // 33: bulkmover.cluster.v1.CallProgress
+	(*clusterpb.GroupProgress)(nil),             // 34: bulkmover.cluster.v1.GroupProgress
 }
 var file_clustergrpc_services_proto_depIdxs = []int32{
 	0,  // 0: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
 	1,  // 1: bulkmover.cluster.v1.Peer.ExchangeStatus:input_type -> bulkmover.cluster.v1.ReplicaStatus
 	2,  // 2: bulkmover.cluster.v1.Peer.Join:input_type -> bulkmover.cluster.v1.JoinRequest
-	3,  // 3: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
-	4,  // 4: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	4,  // 5: bulkmover.cluster.v1.Peer.PrepareHandover:input_type -> bulkmover.v1.TransferLeaderRequest
-	4,  // 6: bulkmover.cluster.v1.Peer.OfferLeadership:input_type -> bulkmover.v1.TransferLeaderRequest
-	5,  // 7: bulkmover.cluster.v1.Peer.WarmCache:input_type -> bulkmover.cluster.v1.WarmCacheRequest
-	6,  // 8: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
-	7,  // 9: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
-	8,  // 10: bulkmover.cluster.v1.Peer.GetNodeStatus:input_type -> bulkmover.v1.Empty
-	9,  // 11: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
-	10, // 12: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	11, // 13: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	12, // 14: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.cluster.v1.GetDigestSamplesRequest
-	13, // 15: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	14, // 16: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	15, // 17: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	16, // 18: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	17, // 19: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	18, // 20: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
-	19, // 21: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:input_type -> bulkmover.cluster.v1.GetGroupProgressRequest
-	0,  // 22: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
-	1,  // 23: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	8,  // 24: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	8,  // 25: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	8,  // 26: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	8,  // 27: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
-	8,  // 28: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
-	8,  // 29: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
-	20, // 30: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	21, // 31: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	22, // 32: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
-	23, // 33: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	24, // 34: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	25, // 35: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	26, // 36: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
-	27, // 37: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	28, // 38: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	29, // 39: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	8,  // 40: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	29, // 41: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	8,  // 42: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	30, // 43: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
-	22, // [22:44] is the sub-list for method output_type
-	0,  // [0:22] is the sub-list for method input_type
+	3,  // 3: bulkmover.cluster.v1.Peer.ReadLogEntries:input_type -> bulkmover.cluster.v1.ReadLogEntriesRequest
+	4,  // 4: bulkmover.cluster.v1.Peer.ListRemovedStores:input_type -> bulkmover.cluster.v1.ListRemovedStoresRequest
+	5,  // 5: bulkmover.cluster.v1.Peer.RemoveMember:input_type -> bulkmover.v1.RemoveNodeRequest
+	6,  // 6: bulkmover.cluster.v1.Peer.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	6,  // 7: bulkmover.cluster.v1.Peer.PrepareHandover:input_type -> bulkmover.v1.TransferLeaderRequest
+	6,  // 8: bulkmover.cluster.v1.Peer.OfferLeadership:input_type -> bulkmover.v1.TransferLeaderRequest
+	7,  // 9: bulkmover.cluster.v1.Peer.WarmCache:input_type -> bulkmover.cluster.v1.WarmCacheRequest
+	8,  // 10: bulkmover.cluster.v1.Peer.Propose:input_type -> bulkmover.cluster.v1.Command
+	9,  // 11: bulkmover.cluster.v1.Peer.GetGroupStatus:input_type -> bulkmover.cluster.v1.GetGroupStatusRequest
+	10, // 12: bulkmover.cluster.v1.Peer.GetNodeStatus:input_type -> bulkmover.v1.Empty
+	11, // 13: bulkmover.cluster.v1.Peer.DescribePartitions:input_type -> bulkmover.cluster.v1.DescribePartitionsRequest
+	12, // 14: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
+	13, // 15: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	14, // 16: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.cluster.v1.GetDigestSamplesRequest
+	15, // 17: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	16, // 18: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	17, // 19: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	18, // 20: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	19, // 21: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	20, // 22: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
+	21, // 23: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:input_type -> bulkmover.cluster.v1.GetGroupProgressRequest
+	0,  // 24: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
+	1,  // 25: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	10, // 26: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	22, // 27: bulkmover.cluster.v1.Peer.ReadLogEntries:output_type -> bulkmover.cluster.v1.ReadLogEntriesResponse
+	23, // 28: bulkmover.cluster.v1.Peer.ListRemovedStores:output_type -> bulkmover.cluster.v1.ListRemovedStoresResponse
+	10, // 29: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	10, // 30: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	10, // 31: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
+	10, // 32: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
+	10, // 33: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
+	24, // 34: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	25, // 35: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	26, // 36: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
+	27, // 37: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	28, // 38: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	29, // 39: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	30, // 40: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
+	31, // 41: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	32, // 42: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	33, // 43: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 44: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	33, // 45: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 46: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	34, // 47: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
+	24, // [24:48] is the sub-list for method output_type
+	0,  // [0:24] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -125,6 +125,8 @@ var RaftTransport_ServiceDesc = grpc.ServiceDesc{
 const (
 	Peer_ExchangeStatus_FullMethodName     = "/bulkmover.cluster.v1.Peer/ExchangeStatus"
 	Peer_Join_FullMethodName               = "/bulkmover.cluster.v1.Peer/Join"
+	Peer_ReadLogEntries_FullMethodName     = "/bulkmover.cluster.v1.Peer/ReadLogEntries"
+	Peer_ListRemovedStores_FullMethodName  = "/bulkmover.cluster.v1.Peer/ListRemovedStores"
 	Peer_RemoveMember_FullMethodName       = "/bulkmover.cluster.v1.Peer/RemoveMember"
 	Peer_TransferLeader_FullMethodName     = "/bulkmover.cluster.v1.Peer/TransferLeader"
 	Peer_PrepareHandover_FullMethodName    = "/bulkmover.cluster.v1.Peer/PrepareHandover"
@@ -156,6 +158,10 @@ type PeerClient interface {
 	ExchangeStatus(ctx context.Context, in *clusterpb.ReplicaStatus, opts ...grpc.CallOption) (*clusterpb.ReplicaStatus, error)
 	// Join (leader) returns once the replica is a member.
 	Join(ctx context.Context, in *clusterpb.JoinRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	// ReadLogEntries returns intact entries for the repair of another member's log, also from a damaged log.
+	ReadLogEntries(ctx context.Context, in *clusterpb.ReadLogEntriesRequest, opts ...grpc.CallOption) (*clusterpb.ReadLogEntriesResponse, error)
+	// ListRemovedStores (leader) returns those of a member's stores that later committed entries remove.
+	ListRemovedStores(ctx context.Context, in *clusterpb.ListRemovedStoresRequest, opts ...grpc.CallOption) (*clusterpb.ListRemovedStoresResponse, error)
 	// RemoveMember (leader) returns once the node is no member.
 	RemoveMember(ctx context.Context, in *bulkmoverpb.RemoveNodeRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// TransferLeader (leader) returns once another node, or the named one, leads.
@@ -217,6 +223,26 @@ func (c *peerClient) Join(ctx context.Context, in *clusterpb.JoinRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(bulkmoverpb.Empty)
 	err := c.cc.Invoke(ctx, Peer_Join_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) ReadLogEntries(ctx context.Context, in *clusterpb.ReadLogEntriesRequest, opts ...grpc.CallOption) (*clusterpb.ReadLogEntriesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(clusterpb.ReadLogEntriesResponse)
+	err := c.cc.Invoke(ctx, Peer_ReadLogEntries_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) ListRemovedStores(ctx context.Context, in *clusterpb.ListRemovedStoresRequest, opts ...grpc.CallOption) (*clusterpb.ListRemovedStoresResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(clusterpb.ListRemovedStoresResponse)
+	err := c.cc.Invoke(ctx, Peer_ListRemovedStores_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -432,6 +458,10 @@ type PeerServer interface {
 	ExchangeStatus(context.Context, *clusterpb.ReplicaStatus) (*clusterpb.ReplicaStatus, error)
 	// Join (leader) returns once the replica is a member.
 	Join(context.Context, *clusterpb.JoinRequest) (*bulkmoverpb.Empty, error)
+	// ReadLogEntries returns intact entries for the repair of another member's log, also from a damaged log.
+	ReadLogEntries(context.Context, *clusterpb.ReadLogEntriesRequest) (*clusterpb.ReadLogEntriesResponse, error)
+	// ListRemovedStores (leader) returns those of a member's stores that later committed entries remove.
+	ListRemovedStores(context.Context, *clusterpb.ListRemovedStoresRequest) (*clusterpb.ListRemovedStoresResponse, error)
 	// RemoveMember (leader) returns once the node is no member.
 	RemoveMember(context.Context, *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.Empty, error)
 	// TransferLeader (leader) returns once another node, or the named one, leads.
@@ -484,6 +514,12 @@ func (UnimplementedPeerServer) ExchangeStatus(context.Context, *clusterpb.Replic
 }
 func (UnimplementedPeerServer) Join(context.Context, *clusterpb.JoinRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedPeerServer) ReadLogEntries(context.Context, *clusterpb.ReadLogEntriesRequest) (*clusterpb.ReadLogEntriesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLogEntries not implemented")
+}
+func (UnimplementedPeerServer) ListRemovedStores(context.Context, *clusterpb.ListRemovedStoresRequest) (*clusterpb.ListRemovedStoresResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRemovedStores not implemented")
 }
 func (UnimplementedPeerServer) RemoveMember(context.Context, *bulkmoverpb.RemoveNodeRequest) (*bulkmoverpb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveMember not implemented")
@@ -592,6 +628,42 @@ func _Peer_Join_Handler(srv interface{}, ctx context.Context, dec func(interface
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).Join(ctx, req.(*clusterpb.JoinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_ReadLogEntries_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.ReadLogEntriesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ReadLogEntries(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ReadLogEntries_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ReadLogEntries(ctx, req.(*clusterpb.ReadLogEntriesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_ListRemovedStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.ListRemovedStoresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ListRemovedStores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ListRemovedStores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ListRemovedStores(ctx, req.(*clusterpb.ListRemovedStoresRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -920,6 +992,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Peer_Join_Handler,
+		},
+		{
+			MethodName: "ReadLogEntries",
+			Handler:    _Peer_ReadLogEntries_Handler,
+		},
+		{
+			MethodName: "ListRemovedStores",
+			Handler:    _Peer_ListRemovedStores_Handler,
 		},
 		{
 			MethodName: "RemoveMember",
