@@ -1713,8 +1713,10 @@ type ExportRequest struct {
 	InlineChunk bool `protobuf:"varint,7,opt,name=inline_chunk,json=inlineChunk,proto3" json:"inline_chunk,omitempty"`
 	// The rate that the transfer needs in order to gain on the store's writes; 0 if it needs none.
 	MinBytesPerSecond uint64 `protobuf:"varint,8,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Requests next_readable_key instead of an error if the start of the range is damaged.
+	ReportsDamage bool `protobuf:"varint,9,opt,name=reports_damage,json=reportsDamage,proto3" json:"reports_damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -1814,6 +1816,13 @@ func (x *ExportRequest) GetMinBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *ExportRequest) GetReportsDamage() bool {
+	if x != nil {
+		return x.ReportsDamage
+	}
+	return false
+}
+
 type isExportRequest_Kind interface {
 	isExportRequest_Kind()
 }
@@ -1836,9 +1845,11 @@ type ExportResponse struct {
 	// One chunk or one change batch. Absent if changes.from is below the change index's floor.
 	Transfer *Transfer `protobuf:"bytes,1,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	// The exporter's state at the snapshot.
-	State         *StoreState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State *StoreState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Set instead of transfer: no export that starts from range.start to before this key can succeed.
+	NextReadableKey []byte `protobuf:"bytes,3,opt,name=next_readable_key,json=nextReadableKey,proto3" json:"next_readable_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
@@ -1881,6 +1892,13 @@ func (x *ExportResponse) GetTransfer() *Transfer {
 func (x *ExportResponse) GetState() *StoreState {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *ExportResponse) GetNextReadableKey() []byte {
+	if x != nil {
+		return x.NextReadableKey
 	}
 	return nil
 }
@@ -2604,7 +2622,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x124\n" +
 	"\x05range\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\"L\n" +
 	"\x12SplitRangeResponse\x126\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\xba\x04\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\xe1\x04\n" +
 	"\rExportRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x126\n" +
@@ -2613,17 +2631,19 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpriority\x18\x05 \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12&\n" +
 	"\x0fmax_chunk_bytes\x18\x06 \x01(\x04R\rmaxChunkBytes\x12!\n" +
 	"\finline_chunk\x18\a \x01(\bR\vinlineChunk\x12/\n" +
-	"\x14min_bytes_per_second\x18\b \x01(\x04R\x11minBytesPerSecond\x1a\xaf\x01\n" +
+	"\x14min_bytes_per_second\x18\b \x01(\x04R\x11minBytesPerSecond\x12%\n" +
+	"\x0ereports_damage\x18\t \x01(\bR\rreportsDamage\x1a\xaf\x01\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1f\n" +
 	"\vmax_through\x18\x02 \x01(\x04R\n" +
 	"maxThrough\x12L\n" +
 	"\x0fsnapshot_bounds\x18\x03 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\x12!\n" +
 	"\fresults_from\x18\x04 \x01(\x04R\vresultsFromB\x06\n" +
-	"\x04kind\"\x84\x01\n" +
+	"\x04kind\"\xb0\x01\n" +
 	"\x0eExportResponse\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x126\n" +
-	"\x05state\x18\x02 \x01(\v2 .bulkmover.cluster.v1.StoreStateR\x05state\"F\n" +
+	"\x05state\x18\x02 \x01(\v2 .bulkmover.cluster.v1.StoreStateR\x05state\x12*\n" +
+	"\x11next_readable_key\x18\x03 \x01(\fR\x0fnextReadableKey\"F\n" +
 	"\x14ReleaseExportRequest\x12.\n" +
 	"\x04file\x18\x01 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"`\n" +
 	"\x12EncodedPeerAddress\x12\x14\n" +

@@ -219,6 +219,9 @@ func buildExport(
 			exported.Chunks[0].File.InlineData, buffer = buffer.TakeBytes(), nil
 		}
 	}
+	if unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable && request.ReportsDamage {
+		return &clusterpb.ExportResponse{State: state, NextReadableKey: unreadable.NextKey}, nil, nil
+	}
 	if errors.Is(err, storemachine.ErrBelowFloor) {
 		return &clusterpb.ExportResponse{State: state}, nil, nil
 	}

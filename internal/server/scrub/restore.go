@@ -1,19 +1,19 @@
 package scrub
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
-	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
@@ -35,6 +35,9 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 		backoff time.Duration
 	}
 	retries := map[uint64]retry{}
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	checks.Go(func() { s.runObsoleteChecks(ctx) })
 	for ; ctx.Err() == nil; _ = notify.WaitForWakeup(ctx, s.wakeRestores, restorePollInterval) {
 		previousRetries := retries
 		retries = map[uint64]retry{}
@@ -91,15 +94,15 @@ func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *par
 		}
 		if err := s.restoreRange(ctx, local, store, keyRange); err != nil {
 			errs = append(errs, fmt.Errorf("key range [%q, %q): %w", keyRange.Start, keyRange.End, err))
-			continue
 		}
-		s.restoredRangeCount.Add(1)
-		local.getLogger().Info("a damaged key range was replaced")
-		notify.Wake(s.wakeRestores) // The next piece follows at once.
 	}
 	_, err = store.ListDamage() // It forgets the tables that were replaced.
 	notify.Wake(s.wakeScrub)
-	return errors.Join(append(errs, err)...)
+	err = errors.Join(append(errs, err)...)
+	if _, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable {
+		s.requestObsoleteCheck(local)
+	}
+	return err
 }
 
 // restoreMetadata replaces the damaged tables that hold no records. Damaged write results need a repair. Without an
@@ -118,8 +121,30 @@ func (c storeCopy) restoreMetadata(ctx context.Context, store *partition.Store) 
 	})
 }
 
-// restoreRange replaces the first piece of keyRange. ListDamage then returns the rest.
+// restoreRange replaces the first piece of keyRange that some copy can export. ListDamage then returns the rest.
 func (s *Scrubber) restoreRange(
+	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
+) error {
+	var firstErr error
+	for start := keyRange.Start; bytes.Compare(start, keyRange.End) < 0; {
+		err := s.restorePiece(ctx, local, store, &clusterpb.KeyRange{Start: start, End: keyRange.End})
+		if err == nil {
+			s.restoredRangeCount.Add(1)
+			local.getLogger().Info("a damaged key range was replaced")
+			notify.Wake(s.wakeRestores) // The next piece follows at once.
+			return nil
+		}
+		unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err)
+		if !isUnreadable {
+			return err
+		}
+		start, firstErr = unreadable.NextKey, cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// restorePiece replaces the start of keyRange.
+func (s *Scrubber) restorePiece(
 	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
 ) error {
 	restore := store.NewRestore(keyRange)
@@ -142,153 +167,4 @@ func (s *Scrubber) restoreRange(
 		}
 		return nil
 	})
-}
-
-// exporter is a copy of the partition from which a restore can request chunks.
-type exporter struct {
-	address clusterpb.PeerAddress
-	storeID uint64
-	// isIntact is true for a peer that knows of no damage of its own.
-	isIntact bool
-	// activatedIndex is set for the copy that the source of a move has kept. The records that the source committed,
-	// which committedSummary describes, are those of this group's store at that index.
-	activatedIndex   uint64
-	committedSummary *clusterpb.Summary
-}
-
-// fetchMissingRanges adds chunks until restore lacks nothing. A chunk ends before its exporter's first damaged block,
-// so the range is complete if each block is intact in some copy.
-func (s *Scrubber) fetchMissingRanges(ctx context.Context, local storeCopy, restore *partition.Restore) error {
-	exporters := append(local.listPeerExporters(ctx), exporter{address: s.config.Address, storeID: local.GetID()})
-	for chunkCount := 1; len(restore.ListMissingRanges()) > 0; chunkCount++ {
-		if err := s.fetchNextChunk(ctx, local, restore, exporters); err != nil {
-			return err
-		}
-		if chunkCount >= maxRestoreChunkCount {
-			restore.TruncateRange()
-		}
-	}
-	return nil
-}
-
-// fetchNextChunk adds the first missing chunk from one of exporters, or else from the source of the last move.
-func (s *Scrubber) fetchNextChunk(
-	ctx context.Context, local storeCopy, restore *partition.Restore, exporters []exporter,
-) error {
-	missing := restore.ListMissingRanges()[0]
-	err := local.fetchChunk(ctx, restore, missing, exporters)
-	if err == nil {
-		return nil
-	}
-	sources := local.listSourceExporters(ctx, s.findPartition(local.GetID()))
-	if sourceErr := local.fetchChunk(ctx, restore, missing, sources); sourceErr != nil {
-		return fmt.Errorf("no replica has the records from key %q on: %w; the source of the last move: %w",
-			missing.Start, err, sourceErr)
-	}
-	local.getLogger().Warn("no replica has a key range intact; it was fetched from the source of the last move")
-	return nil
-}
-
-// listPeerExporters returns the other members that have a usable and undisputed copy, the intact ones first.
-func (c storeCopy) listPeerExporters(ctx context.Context) (peers []exporter) {
-	for _, address := range c.config.Copies.GetPeers().ListAddresses() {
-		report, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, address,
-			&clusterpb.WatchStoreRequest{StoreId: c.GetID()}, peerCallTimeout)
-		if err != nil || report.State == nil || report.IsDisputed {
-			continue
-		}
-		if peer := (exporter{address: address, storeID: c.GetID(), isIntact: !report.HasDamagedTable}); peer.isIntact {
-			peers = slices.Insert(peers, 0, peer)
-		} else {
-			peers = append(peers, peer)
-		}
-	}
-	return peers
-}
-
-// listSourceExporters returns the nodes that still keep the source's copy of the move that record names.
-func (c storeCopy) listSourceExporters(ctx context.Context, record *clusterpb.PartitionRecord) (sources []exporter) {
-	incoming := record.GetIncoming()
-	if incoming.GetActivatedIndex() == 0 {
-		return nil
-	}
-	for _, address := range incoming.Source.ListAddresses() {
-		request := &clusterpb.GetOutgoingMoveRequest{MoveId: incoming.Id}
-		response, _ := transfer.CallOnce[*clusterpb.GetOutgoingMoveResponse](ctx, c.config.CallPeer, address,
-			request, peerCallTimeout)
-		if move := response.GetMove(); move.GetSummary() != nil && !move.Finished {
-			sources = append(sources, exporter{
-				address:          address,
-				storeID:          move.StoreId,
-				activatedIndex:   incoming.ActivatedIndex,
-				committedSummary: move.Summary,
-			})
-		}
-	}
-	return sources
-}
-
-// fetchChunk adds the start of keyRange to restore, from the first of exporters that can read it.
-func (c storeCopy) fetchChunk(
-	ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, exporters []exporter,
-) error {
-	if len(exporters) == 0 {
-		return errors.New("no copy is reachable")
-	}
-	var errs []error
-	for _, from := range exporters {
-		err := c.fetchChunkFrom(ctx, restore, keyRange, from)
-		if err == nil {
-			return nil
-		}
-		errs = append(errs, fmt.Errorf("%v: %w", from.address, err))
-	}
-	return errors.Join(errs...)
-}
-
-func (c storeCopy) fetchChunkFrom(
-	ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, from exporter,
-) error {
-	request := &clusterpb.ExportRequest{
-		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Range{Range: keyRange},
-		Priority: clusterpb.Priority_PRIORITY_REPAIR, MaxChunkBytes: c.config.Mover.MaxChunkBytes,
-	}
-	if from.activatedIndex == 0 {
-		request.MinIndex = restore.GetMinIndex()
-	}
-	response, err := transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, from.address, request,
-		restoreExportTimeout)
-	if err != nil {
-		return err
-	}
-	chunk := response.Transfer.Chunks[0]
-	if chunk.File != nil {
-		defer c.releaseChunkFile(ctx, from.address, chunk.File)
-		staged := &clusterpb.StageFileRequest{
-			StoreId:  c.GetID(),
-			File:     chunk.File,
-			Holder:   from.address.Encode(),
-			Priority: request.Priority,
-		}
-		if err := c.config.Bulk.StageFile(ctx, staged, new(atomic.Uint64)); err != nil {
-			return err
-		}
-	}
-	state := response.State
-	if from.activatedIndex != 0 {
-		// A reverse move changes the kept copy in place, and a lagging source replica has not reached the commit.
-		if summary := response.State.Summary; !summary.HasSameRecords(from.committedSummary) {
-			return fmt.Errorf("the copy has digest %s, and the move committed %s",
-				summary.FormatDigest(), from.committedSummary.FormatDigest())
-		}
-		state = &clusterpb.StoreState{AppliedIndex: from.activatedIndex}
-	}
-	return c.UseStagedFiles(func(getPath move.PathFunc) error { return restore.AddChunk(chunk, state, getPath) })
-}
-
-// releaseChunkFile frees a restore's file in staging and at its exporter, which otherwise frees it after a timeout.
-func (c storeCopy) releaseChunkFile(ctx context.Context, address clusterpb.PeerAddress, file *clusterpb.File) {
-	c.config.Staging.MarkApplied(c.GetID(), file)
-	_, _ = transfer.CallOnce[*bulkmoverpb.Empty](ctx, c.config.CallPeer, address,
-		&clusterpb.ReleaseExportRequest{File: file}, peerCallTimeout)
 }

@@ -48,6 +48,8 @@ type Scrubber struct {
 	wakeScrub, wakeRestores chan struct{}
 	// retryTimes postpones each store whose pass has failed, so that it delays no other. Only RunScrub uses it.
 	retryTimes map[uint64]time.Time
+	// obsoleteChecks is unbuffered, and takes a copy that has keys which no copy can export.
+	obsoleteChecks chan storeCopy
 
 	checkedBytes, restoredRangeCount atomic.Uint64
 	// readBackPendingBytes and oldestCheckUnixMs are updated each time that the next store is selected.
@@ -71,12 +73,13 @@ func (c storeCopy) getLogger() *slog.Logger { return c.config.Logger.With("store
 // New returns a scrubber for copies, which were created with moveConfig and are in a partition.Directory. An
 // interval of 0 selects DefaultInterval.
 func New(copies *move.Replica, moveConfig move.Config, interval time.Duration) *Scrubber {
+	moveConfig.CallPeer = copies.CallPeer // It rejects the answers of a peer that has another history.
 	return &Scrubber{
 		config: &config{moveConfig, copies}, interval: cmp.Or(interval, DefaultInterval),
 		periodicLimit: rate.NewLimiter(periodicScrubBytesPerSecond, periodicScrubBytesPerSecond/16),
 		readBackLimit: rate.NewLimiter(readBackBytesPerSecond, periodicScrubBytesPerSecond/16),
 		wakeScrub:     make(chan struct{}, 1), wakeRestores: make(chan struct{}, 1),
-		retryTimes: map[uint64]time.Time{},
+		retryTimes: map[uint64]time.Time{}, obsoleteChecks: make(chan storeCopy),
 	}
 }
 
@@ -197,10 +200,7 @@ func getUnreadBytes(store *partition.Store, minIndex uint64) uint64 {
 
 // advanceJob reads tables of the job's store for about scrubPollInterval, or until its pass is complete.
 func (s *Scrubber) advanceJob(ctx context.Context, job *scrubJob) error {
-	pacer := scrubPacer{
-		scrubber: s,
-		budget:   s.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: job.local.GetID()}),
-	}
+	pacer := s.newReadPacer(job.local)
 	pacer.isPeriodic = !job.isReadBack
 	for startedAt := time.Now(); time.Since(startedAt) < scrubPollInterval; {
 		if err := job.store.ScrubNextTable(ctx, job.minIndex, pacer); err != nil {
@@ -221,13 +221,19 @@ type scrubPacer struct {
 	isPeriodic bool
 }
 
+func (s *Scrubber) newReadPacer(local storeCopy) scrubPacer {
+	return scrubPacer{scrubber: s, budget: s.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: local.GetID()})}
+}
+
 func (p scrubPacer) Wait(ctx context.Context, byteCount int) error {
 	limit := p.scrubber.readBackLimit
 	if p.isPeriodic {
 		limit = p.scrubber.periodicLimit
 	}
-	if err := limit.WaitN(ctx, byteCount); err != nil {
-		return err
+	for remainingBytes := byteCount; remainingBytes > 0; remainingBytes -= limit.Burst() {
+		if err := limit.WaitN(ctx, min(remainingBytes, limit.Burst())); err != nil {
+			return err
+		}
 	}
 	err := p.budget.Wait(ctx, byteCount)
 	if err == nil {

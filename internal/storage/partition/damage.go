@@ -117,12 +117,15 @@ func (s *Store) ListDamage() (Damage, error) {
 			damage.IncludesMetadata = true
 			continue
 		}
-		if runBytes == 0 || runBytes >= maxDamagedRunBytes {
+		// A restore has cut a virtual table, and may have replaced the keys on either side of it already.
+		if runBytes == 0 || runBytes >= maxDamagedRunBytes || table.Virtual {
 			runStart, runBytes = decodeDataKey(table.Smallest.UserKey), 0
 		}
-		runBytes += table.Size
+		if !table.Virtual {
+			runBytes += table.Size
+		}
 		damage.Ranges = keyrange.Add(damage.Ranges,
-			&clusterpb.KeyRange{Start: runStart, End: decodeDataKey(getTableUpperBound(table))})
+			&clusterpb.KeyRange{Start: runStart, End: decodeDataKey(getTableUpperBound(table.TableInfo))})
 	}
 	s.damagedTables.mutex.Lock()
 	defer s.damagedTables.mutex.Unlock()

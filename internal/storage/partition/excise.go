@@ -52,7 +52,7 @@ func (s *Store) findExciseEnd(end []byte) []byte {
 }
 
 // getTableUpperBound returns the lowest stored key above those that table can hold.
-func getTableUpperBound(table pebble.SSTableInfo) []byte {
+func getTableUpperBound(table pebble.TableInfo) []byte {
 	if table.Largest.IsExclusiveSentinel() {
 		return table.Largest.UserKey
 	}

@@ -3,7 +3,6 @@ package partition
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,8 +21,8 @@ import (
 const maxCompressionFactor = 8
 
 // ExportChunk builds the chunk that starts at keyRange.Start. It ends before keyRange.End if the
-// file would exceed about maxBytes, but holds at least one record if the range has any. The buffer
-// is nil if the range has no record; otherwise the caller must release it.
+// file would exceed about maxBytes, with at least one record, or else before a damaged block. The buffer
+// is nil if the chunk has no record; otherwise the caller must release it.
 func (v *View) ExportChunk(
 	ctx context.Context, keyRange *clusterpb.KeyRange, maxBytes int, pacer pacing.Pacer,
 ) (*clusterpb.Chunk, *move.Buffer, error) {
@@ -63,8 +62,8 @@ func (v *View) copyRecords(
 ) (recordCount int, err error) {
 	// sizeBound is an upper bound on the table's size, refreshed only when it reaches maxBytes.
 	sizeBound, logicalBytes := 0, 0
-	var lastKey []byte
-	err = v.scanUncached(newDataBounds(keyRange.Start, keyRange.End), meter, func(dataKey, value []byte) (bool, error) {
+	bounds, tolerance := newDataBounds(keyRange.Start, keyRange.End), &damageTolerance{omittedBlocks: v.obsoleteBlocks}
+	err = v.scanUncached(bounds, tolerance, meter, func(dataKey, value []byte) (bool, error) {
 		recordBytes := len(dataKey) + len(value)
 		if sizeBound += recordBytes + storemachine.RecordOverheadBytes; sizeBound > maxBytes {
 			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + storemachine.RecordOverheadBytes
@@ -78,11 +77,14 @@ func (v *View) copyRecords(
 			return false, err
 		}
 		recordCount++
-		lastKey = append(lastKey[:0], decodeDataKey(dataKey)...)
 		return true, builder.writer.Set(dataKey, value)
 	})
-	if errors.Is(err, ErrRangeDamaged) && recordCount > 0 {
-		keyRange.End, err = getNextKey(lastKey), nil
+	switch end := newDataBounds(nil, keyRange.End).UpperBound; {
+	case err != nil || tolerance.isBelowLimit(end):
+	case tolerance.isBelowLimit(bounds.LowerBound):
+		keyRange.End = bytes.Clone(decodeDataKey(tolerance.limit))
+	default:
+		recordCount, err = v.copyRecordAboveDamage(builder, keyRange, tolerance.failedBlocks, meter)
 	}
 	if err != nil {
 		return 0, err

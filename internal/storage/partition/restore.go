@@ -80,6 +80,27 @@ func (r *Restore) TruncateRange() {
 	r.keyRange.End = r.store.findExciseEnd(r.parts[len(r.parts)-1].keyRange.End)
 }
 
+// TruncateToFetchedRange is TruncateRange for a restore that can fetch no further key. It leaves nothing missing,
+// and reports whether any of the range remains.
+func (r *Restore) TruncateToFetchedRange() (hasRange bool, _ error) {
+	for ; len(r.parts) > 0; r.parts = r.parts[:len(r.parts)-1] {
+		last := r.parts[len(r.parts)-1]
+		if r.TruncateRange(); bytes.Equal(r.keyRange.End, last.keyRange.End) {
+			return true, nil
+		}
+		// The chunk can end directly after its last record instead.
+		var end []byte
+		if err := r.store.engine.scanTableFile(last.path, func(key, _ []byte, _ bool) { end = getNextKey(key) }); err != nil {
+			return false, err
+		}
+		if end != nil && bytes.Equal(r.store.findExciseEnd(end), end) {
+			last.keyRange, r.keyRange.End = &clusterpb.KeyRange{Start: last.keyRange.Start, End: end}, end
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // ListMissingRanges returns the parts of the range that the store covers and no added chunk holds.
 func (r *Restore) ListMissingRanges() keyrange.Set {
 	uncovered := keyrange.Subtract(keyrange.NewFull(), r.store.GetState().Coverage...)
@@ -214,6 +235,11 @@ func (r *Restore) collectChangedKeys() error {
 // the newest table that has the key, so it does not reach the damaged table that held the older value.
 func (r *Restore) updatePart(part *restorePart) error {
 	s := r.store
+	view, err := s.NewExportView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
 	path, file, err := r.createFile()
 	if err != nil {
 		return err
@@ -233,7 +259,10 @@ func (r *Restore) updatePart(part *restorePart) error {
 		for readErr == nil && len(changedKeys) > 0 && (end == nil || changedKeys[0] < string(end)) {
 			key := []byte(changedKeys[0])
 			changedKeys = changedKeys[1:]
-			readErr = visitValue(s.database, encodeDataKey(key), func(value []byte) { writeRecord(key, value) })
+			value, isFound, err := view.PeekValue(key)
+			if readErr = err; isFound {
+				writeRecord(key, value)
+			}
 		}
 	}
 	scanErr := s.engine.scanTableFile(part.path, func(key, value []byte, _ bool) {

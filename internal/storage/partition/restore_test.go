@@ -48,7 +48,8 @@ func (s *testStore) damageRecord(keyIndex int) *clusterpb.KeyRange {
 
 // addChunk adds the start of what restore lacks. It returns false if that is damaged at exporter.
 func (s *testStore) addChunk(restore *Restore, exporter *testStore) bool {
-	view := exporter.openView()
+	view, err := exporter.NewExportView()
+	requireNoError(s.t, err)
 	defer view.Close()
 	chunk, buffer, err := view.ExportChunk(s.t.Context(), restore.ListMissingRanges()[0], 48<<10, unpaced)
 	if errors.Is(err, ErrRangeDamaged) {

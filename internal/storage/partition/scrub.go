@@ -173,7 +173,11 @@ func (s *Store) listUnreadTables(progress *ScrubProgress) error {
 }
 
 func (s *Store) getTablePath(table pebble.SSTableInfo) string {
-	return s.engine.fs.PathJoin(s.directory, table.BackingSSTNum.String()+tableSuffix)
+	return s.getTableFilePath(table.BackingSSTNum)
+}
+
+func (s *Store) getTableFilePath(fileNumber fmt.Stringer) string {
+	return s.engine.fs.PathJoin(s.directory, fileNumber.String()+tableSuffix)
 }
 
 // readFirstUnreadTable advances progress past an intact table. After one that fails, it reads on while the next

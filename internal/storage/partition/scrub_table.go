@@ -11,7 +11,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -130,10 +129,7 @@ func hasValidChecksum(content []byte) bool {
 // listBlocks verifies the footer, the properties and the indexes of a table, and returns its other blocks in the
 // order of the file.
 func (e *Engine) listBlocks(input tableInput) ([]block.Handle, error) {
-	if err := input.checkFormat(e.writerOptions.TableFormat); err != nil {
-		return nil, err
-	}
-	reader, err := sstable.NewReader(context.Background(), input, e.readerOptions)
+	reader, err := e.openTableReader(input)
 	if err != nil {
 		return nil, err
 	}

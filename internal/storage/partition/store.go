@@ -37,6 +37,8 @@ type Store struct {
 	damagedTables  damagedTables
 	scrub          scrubState
 	cachedResults  cachedResults
+	// obsoleteBlocks is nil until CheckDamageIsObsolete has succeeded.
+	obsoleteBlocks atomic.Pointer[[]unreadableBlock]
 	unlistedFiles  *unlistedFileGuard
 
 	// Pebble removes the keys of a replaced span before it makes their replacements visible, and also from open

@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"context"
+	"fmt"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/digest"
@@ -17,14 +18,18 @@ func (v *View) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*cluster
 	return v.computeSummary(ctx, pacer, summaryScanBytes)
 }
 
-func (v *View) computeSummary(ctx context.Context, pacer pacing.Pacer, scanBytes uint64) (*clusterpb.Summary, error) {
+// computeSummary takes omittedBlocks as empty.
+func (v *View) computeSummary(
+	ctx context.Context, pacer pacing.Pacer, scanBytes uint64, omittedBlocks ...unreadableBlock,
+) (*clusterpb.Summary, error) {
 	summary := &clusterpb.Summary{Version: v.state.Summary.Version}
 	meter := pacingMeter{ctx: ctx, pacer: pacer}
 	var hasher digest.Hasher
 	for start := []byte{}; start != nil; {
 		bounds, endBytes := newDataBounds(start, nil), summary.LogicalBytes+scanBytes
 		start = nil
-		err := v.scanUncached(bounds, &meter, func(dataKey, value []byte) (bool, error) {
+		tolerance := &damageTolerance{omittedBlocks: omittedBlocks}
+		err := v.scanUncached(bounds, tolerance, &meter, func(dataKey, value []byte) (bool, error) {
 			if summary.LogicalBytes >= endBytes {
 				start = bytes.Clone(decodeDataKey(dataKey))
 				return false, nil
@@ -32,6 +37,12 @@ func (v *View) computeSummary(ctx context.Context, pacer pacing.Pacer, scanBytes
 			hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(summary)
 			return true, meter.addBytes(len(value))
 		})
+		if err == nil && len(tolerance.failedBlocks) > 0 {
+			err = fmt.Errorf("%w: %s cannot be read", ErrRangeDamaged, tolerance.failedBlocks[0].location.path)
+		}
+		if start == nil && tolerance.limit != nil {
+			start = decodeDataKey(tolerance.limit)
+		}
 		if err == nil {
 			err = v.releaseReplacedTables()
 		}

@@ -96,13 +96,16 @@ func (t tableInput) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHand
 	return &handle
 }
 
+func (e *Engine) openTableReader(input tableInput) (*sstable.Reader, error) {
+	if err := input.checkFormat(e.writerOptions.TableFormat); err != nil {
+		return nil, err
+	}
+	return sstable.NewReader(context.Background(), input, e.readerOptions)
+}
+
 // inspectTable calls inspect with an iterator over the table. It bypasses the block cache.
 func (e *Engine) inspectTable(source io.ReaderAt, size int64, inspect func(sstable.Iterator) error) error {
-	input := tableInput{source, size}
-	if err := input.checkFormat(e.writerOptions.TableFormat); err != nil {
-		return err
-	}
-	reader, err := sstable.NewReader(context.Background(), input, e.readerOptions)
+	reader, err := e.openTableReader(tableInput{source, size})
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (fs checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	}
 	table := &checkedTable{File: file, store: fs.store, path: path}
 	if err != nil {
-		return nil, table.recordFailure(err)
+		return nil, table.recordFailure(wholeFileOffset, err)
 	}
 	return table, nil
 }
@@ -53,12 +53,31 @@ type checkedTable struct {
 	path  string
 }
 
-// recordFailure makes err match ErrRangeDamaged, unless it is nil or a resource error.
-func (t *checkedTable) recordFailure(err error) error {
+// blockLocation identifies a block. Its offset is wholeFileOffset if the file cannot be opened.
+type blockLocation struct {
+	path   string
+	offset int64
+}
+
+const wholeFileOffset = -1
+
+// tableReadError is a failure to read a table that has been recorded as damage.
+type tableReadError struct {
+	error
+	location blockLocation
+}
+
+func (e *tableReadError) Unwrap() error { return e.error }
+
+// recordFailure makes err a *tableReadError that matches ErrRangeDamaged, unless it is nil or a resource error.
+func (t *checkedTable) recordFailure(offset int64, err error) error {
 	if err == nil || isResourceError(err) {
 		return err
 	}
-	return fmt.Errorf("%w: %s: %w", t.store.markFileDamaged(t.path, err), t.path, err)
+	return &tableReadError{
+		error:    fmt.Errorf("%w: %s: %w", t.store.markFileDamaged(t.path, err), t.path, err),
+		location: blockLocation{t.path, offset},
+	}
 }
 
 // ReadAt verifies what it reads, which is always one block or the footer. After a mismatch of its own, Pebble computes
@@ -68,7 +87,7 @@ func (t *checkedTable) ReadAt(output []byte, offset int64) (int, error) {
 	if err == nil && !isTableFooter(output) {
 		err = checkBlock(output, offset)
 	}
-	return byteCount, t.recordFailure(err)
+	return byteCount, t.recordFailure(offset, err)
 }
 
 func (t *checkedTable) Stat() (vfs.FileInfo, error) {
@@ -76,7 +95,7 @@ func (t *checkedTable) Stat() (vfs.FileInfo, error) {
 	if err == nil && info.Size() < minTableBytes {
 		err = fmt.Errorf("the file has only %d bytes", info.Size())
 	}
-	return info, t.recordFailure(err)
+	return info, t.recordFailure(wholeFileOffset, err)
 }
 
 // isTableFooter reports whether content ends with the magic number of a table. Pebble verifies the rest of a footer.

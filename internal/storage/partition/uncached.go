@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"cmp"
 	"reflect"
 
@@ -11,22 +12,36 @@ import (
 // scanBufferCount covers an index block, a data block and a compressed block in each level.
 const scanBufferCount = 3 * (bottomLevel + 1)
 
-// scanUncached is scanBounds for bulk work: it uses the blocks that are cached, and adds none.
-// The bounds must not be empty. It charges every key to meter, deleted ones too; visit must charge the values.
+// scanUncached is scanAdmitted that charges every key to meter, deleted ones too; visit must charge the values.
+func (v *View) scanUncached(
+	bounds *pebble.IterOptions, tolerance *damageTolerance, meter *pacingMeter,
+	visit func(storedKey, value []byte) (bool, error),
+) error {
+	var pacingError error
+	err := v.scanAdmitted(bounds, tolerance, func(storedKey []byte) bool {
+		pacingError = meter.addBytes(len(storedKey))
+		return pacingError == nil
+	}, visit)
+	return cmp.Or(err, pacingError)
+}
+
+// scanAdmitted is scanBounds for bulk work: it uses the blocks that are cached, and adds none. It ends before the first
+// key, live or deleted, that admit refuses. The bounds must not be empty. The caller must check tolerance.limit.
 //
 // Pebble reads that way if the ReadEnv has a BufferPool, but sets one only for compactions. This wraps
 // the private function with which an iterator opens tables. TestBulkScansDoNotFillBlockCache fails if
 // another version of Pebble changes it. journal/export-speed.md has the alternatives.
-func (v *View) scanUncached(
-	bounds *pebble.IterOptions, meter *pacingMeter, visit func(storedKey, value []byte) (bool, error),
+func (v *View) scanAdmitted(
+	bounds *pebble.IterOptions, tolerance *damageTolerance, admit func(storedKey []byte) bool,
+	visit func(storedKey, value []byte) (bool, error),
 ) error {
 	if v.iterator == nil {
 		return ErrClosed
 	}
-	var pacingError error
-	gate := newKeyGate(bounds, func(storedKey []byte) bool {
-		pacingError = meter.addBytes(len(storedKey))
-		return pacingError == nil
+	tolerance.position = bytes.Clone(bounds.LowerBound)
+	var gate keyGate
+	gate = newKeyGate(bounds, func(storedKey []byte) bool {
+		return gate.isOpen() && tolerance.admitKey(storedKey) && admit(storedKey)
 	})
 	var pool sstable.BufferPool
 	pool.Init(scanBufferCount)
@@ -38,7 +53,7 @@ func (v *View) scanUncached(
 		options.Set(arguments[optionsIndex])
 		getPrivateField(options, "readEnv").Addr().Interface().(*sstable.ReadEnv).Block.BufferPool = &pool
 		arguments[optionsIndex] = options
-		return openTable.Call(arguments)
+		return tolerance.openTable(v, openTable, arguments)
 	}))
 	// The clone copies the field.
 	iterator, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: bounds})
@@ -46,9 +61,10 @@ func (v *View) scanUncached(
 	if err != nil {
 		return err
 	}
+	tolerance.iterator = iterator
 	err = v.drainIterator(iterator, gate, visit)
 	pool.Release() // Not deferred: it panics unless the iterator is closed.
-	return cmp.Or(err, pacingError)
+	return err
 }
 
 // getPrivateField returns a settable value for a field of an addressable struct.

@@ -19,7 +19,8 @@ type View struct {
 	iterator *pebble.Iterator
 	// snapshot serves point reads instead, if the view is for an export.
 	snapshot *pebble.Snapshot
-	// replacementCount is the store's when the view was opened.
+	// replacementCount and obsoleteBlocks are the store's from just before the snapshot.
+	obsoleteBlocks   []unreadableBlock
 	replacementCount uint64
 	dataKey          []byte
 	value            []byte
@@ -53,6 +54,9 @@ func (s *Store) newView(hasSnapshot bool) (*View, error) {
 	sequence := s.sequence.Load()
 	view, reader := &View{store: s, state: s.GetState(), replacementCount: s.replacementCount.Load()},
 		pebble.Reader(s.database)
+	if blocks := s.obsoleteBlocks.Load(); blocks != nil {
+		view.obsoleteBlocks = *blocks
+	}
 	if hasSnapshot {
 		view.snapshot = s.database.NewSnapshot()
 		reader = view.snapshot
@@ -113,6 +117,9 @@ func (v *View) seekRecord(key []byte) (value []byte, found bool, err error) {
 			v.value = append(v.value[:0], stored...)
 			value, found = v.value, true
 		})
+		if errors.Is(err, ErrRangeDamaged) && v.isDeletedAboveDamage(v.dataKey) {
+			err = nil
+		}
 		if v.store.replacementCount.Load() != v.replacementCount {
 			return nil, false, errRangeReplaced
 		}

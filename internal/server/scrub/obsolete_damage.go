@@ -1,0 +1,49 @@
+package scrub
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+)
+
+// obsoleteCheckDelayFactor is the delay after a check, as a multiple of its duration. A check reads the whole store.
+const obsoleteCheckDelayFactor = 4
+
+// requestObsoleteCheck does nothing while another check runs. The next failed restore asks again.
+func (s *Scrubber) requestObsoleteCheck(local storeCopy) {
+	select {
+	case s.obsoleteChecks <- local:
+	default:
+	}
+}
+
+// runObsoleteChecks is the last resort for keys that no copy can export: it checks whether the local copy has all of its
+// records without its damaged blocks. If so, the next restore can fetch those keys from that copy.
+func (s *Scrubber) runObsoleteChecks(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case local := <-s.obsoleteChecks:
+			startedAt := time.Now()
+			s.checkDamageIsObsolete(ctx, local)
+			_ = notify.Sleep(ctx, obsoleteCheckDelayFactor*time.Since(startedAt))
+		}
+	}
+}
+
+func (s *Scrubber) checkDamageIsObsolete(ctx context.Context, local storeCopy) {
+	store := partition.GetUsable(local.StoreReplica)
+	if store == nil {
+		return
+	}
+	isObsolete, err := store.CheckDamageIsObsolete(ctx, s.newReadPacer(local))
+	if isObsolete {
+		local.getLogger().Info("the records match the digest without the damaged blocks")
+	} else if err != nil && ctx.Err() == nil && !errors.Is(err, partition.ErrClosed) {
+		local.getLogger().Error("checking whether the damaged blocks are obsolete failed", "error", err)
+	}
+}

@@ -1,0 +1,16 @@
+package move
+
+import "fmt"
+
+// UnreadableKeyError is an ErrRangeDamaged with which View.ExportChunk can say how far the damage reaches.
+type UnreadableKeyError struct {
+	// NextKey is above the start of the requested range. No export that starts between the two can succeed.
+	NextKey []byte
+}
+
+func (e *UnreadableKeyError) Error() string {
+	return fmt.Sprintf("%v before key %q", ErrRangeDamaged, e.NextKey)
+}
+
+// Unwrap returns ErrRangeDamaged.
+func (e *UnreadableKeyError) Unwrap() error { return ErrRangeDamaged }
