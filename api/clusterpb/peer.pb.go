@@ -138,6 +138,8 @@ type ReplicaStatus struct {
 	DurableIndex uint64 `protobuf:"varint,8,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	// The stores that are under repair or waiting for a file.
 	LaggingStoreIds []uint64 `protobuf:"varint,9,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
+	// Those of lagging_store_ids whose last command has been truncated from the sender's log.
+	TruncatedStoreIds []uint64 `protobuf:"varint,40,rep,packed,name=truncated_store_ids,json=truncatedStoreIds,proto3" json:"truncated_store_ids,omitempty"`
 	// By replica ID.
 	AcknowledgedStates map[uint64]*AcknowledgedState `protobuf:"bytes,10,rep,name=acknowledged_states,json=acknowledgedStates,proto3" json:"acknowledged_states,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Disk use and transfer counters.
@@ -256,6 +258,13 @@ func (x *ReplicaStatus) GetDurableIndex() uint64 {
 func (x *ReplicaStatus) GetLaggingStoreIds() []uint64 {
 	if x != nil {
 		return x.LaggingStoreIds
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetTruncatedStoreIds() []uint64 {
+	if x != nil {
+		return x.TruncatedStoreIds
 	}
 	return nil
 }
@@ -1240,8 +1249,10 @@ type WatchStoreRequest struct {
 	ChangesAfter uint64 `protobuf:"varint,5,opt,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
 	// Also estimates change_backlog.written_bytes, which reads some megabytes.
 	EstimateWrittenBytes bool `protobuf:"varint,6,opt,name=estimate_written_bytes,json=estimateWrittenBytes,proto3" json:"estimate_written_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Makes the receiver recompute its digest from its records, because a copy of them had another digest.
+	RequestsRescan bool `protobuf:"varint,20,opt,name=requests_rescan,json=requestsRescan,proto3" json:"requests_rescan,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchStoreRequest) Reset() {
@@ -1312,6 +1323,13 @@ func (x *WatchStoreRequest) GetChangesAfter() uint64 {
 func (x *WatchStoreRequest) GetEstimateWrittenBytes() bool {
 	if x != nil {
 		return x.EstimateWrittenBytes
+	}
+	return false
+}
+
+func (x *WatchStoreRequest) GetRequestsRescan() bool {
+	if x != nil {
+		return x.RequestsRescan
 	}
 	return false
 }
@@ -2245,6 +2263,7 @@ type ApplyRepairRequest struct {
 	//	*ApplyRepairRequest_RestartIndex
 	//	*ApplyRepairRequest_Transfer
 	//	*ApplyRepairRequest_Finish
+	//	*ApplyRepairRequest_RemoveSuperseded
 	Kind          isApplyRepairRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2314,12 +2333,21 @@ func (x *ApplyRepairRequest) GetFinish() *StoreState {
 	return nil
 }
 
+func (x *ApplyRepairRequest) GetRemoveSuperseded() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*ApplyRepairRequest_RemoveSuperseded); ok {
+			return x.RemoveSuperseded
+		}
+	}
+	return false
+}
+
 type isApplyRepairRequest_Kind interface {
 	isApplyRepairRequest_Kind()
 }
 
 type ApplyRepairRequest_RestartIndex struct {
-	// Deletes the copy and starts from no coverage, with changes_through at this index.
+	// Supersedes the copy and starts from no coverage, with changes_through at this index.
 	RestartIndex uint64 `protobuf:"varint,1,opt,name=restart_index,json=restartIndex,proto3,oneof"`
 }
 
@@ -2332,11 +2360,18 @@ type ApplyRepairRequest_Finish struct {
 	Finish *StoreState `protobuf:"bytes,3,opt,name=finish,proto3,oneof"`
 }
 
+type ApplyRepairRequest_RemoveSuperseded struct {
+	// Deletes the superseded copy, because its replacement needs the disk space.
+	RemoveSuperseded bool `protobuf:"varint,4,opt,name=remove_superseded,json=removeSuperseded,proto3,oneof"`
+}
+
 func (*ApplyRepairRequest_RestartIndex) isApplyRepairRequest_Kind() {}
 
 func (*ApplyRepairRequest_Transfer) isApplyRepairRequest_Kind() {}
 
 func (*ApplyRepairRequest_Finish) isApplyRepairRequest_Kind() {}
+
+func (*ApplyRepairRequest_RemoveSuperseded) isApplyRepairRequest_Kind() {}
 
 // The reads of one partition. The two lists have equal lengths.
 type WarmCacheRequest_Reads struct {
@@ -2477,7 +2512,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xbd\t\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xed\t\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2488,7 +2523,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\x06 \x01(\x04R\fleaderNodeId\x12#\n" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rdurable_index\x18\b \x01(\x04R\fdurableIndex\x12*\n" +
-	"\x11lagging_store_ids\x18\t \x03(\x04R\x0flaggingStoreIds\x12l\n" +
+	"\x11lagging_store_ids\x18\t \x03(\x04R\x0flaggingStoreIds\x12.\n" +
+	"\x13truncated_store_ids\x18( \x03(\x04R\x11truncatedStoreIds\x12l\n" +
 	"\x13acknowledged_states\x18\n" +
 	" \x03(\v2;.bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntryR\x12acknowledgedStates\x12,\n" +
 	"\x04node\x18\v \x01(\v2\x18.bulkmover.v1.NodeStatusR\x04node\x12:\n" +
@@ -2579,7 +2615,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"maintained\x18\x01 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\n" +
 	"maintained\x127\n" +
-	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\xe1\x01\n" +
+	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\x8a\x02\n" +
 	"\x11WatchStoreRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x1f\n" +
@@ -2587,7 +2623,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"afterIndex\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12#\n" +
 	"\rchanges_after\x18\x05 \x01(\x04R\fchangesAfter\x124\n" +
-	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\"\xc6\a\n" +
+	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\x12'\n" +
+	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescan\"\xc6\a\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2668,11 +2705,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fcompleted_bytes\x18\x01 \x01(\x04R\x0ecompletedBytes\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
 	"isFinished\x12<\n" +
-	"\x06export\x18\x03 \x01(\v2$.bulkmover.cluster.v1.ExportResponseR\x06export\"\xbd\x01\n" +
+	"\x06export\x18\x03 \x01(\v2$.bulkmover.cluster.v1.ExportResponseR\x06export\"\xec\x01\n" +
 	"\x12ApplyRepairRequest\x12%\n" +
 	"\rrestart_index\x18\x01 \x01(\x04H\x00R\frestartIndex\x12<\n" +
 	"\btransfer\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.TransferH\x00R\btransfer\x12:\n" +
-	"\x06finish\x18\x03 \x01(\v2 .bulkmover.cluster.v1.StoreStateH\x00R\x06finishB\x06\n" +
+	"\x06finish\x18\x03 \x01(\v2 .bulkmover.cluster.v1.StoreStateH\x00R\x06finish\x12-\n" +
+	"\x11remove_superseded\x18\x04 \x01(\bH\x00R\x10removeSupersededB\x06\n" +
 	"\x04kind*c\n" +
 	"\bPriority\x12\x11\n" +
 	"\rPRIORITY_MOVE\x10\x00\x12\x13\n" +
@@ -2817,6 +2855,7 @@ func file_clusterpb_peer_proto_init() {
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
+		(*ApplyRepairRequest_RemoveSuperseded)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
