@@ -15,6 +15,7 @@ import (
 
 func newNodeExportCommand() *cobra.Command {
 	var temporaryParent string
+	var keptMoveID uint64
 	cmd := &cobra.Command{
 		Use:   "export DATA_DIRECTORY [PARTITION]",
 		Short: "List or export the partitions of a stopped node, after its group lost its majority",
@@ -36,28 +37,36 @@ acknowledged without this node, and can hold writes that were never acknowledged
 			fmt.Fprintf(in.stderr, "The log ends at term %d, index %d, and is known to be committed through index %d. "+
 				"Later writes may be missing.\n", directory.LastTerm, directory.LastIndex, directory.CommitIndex)
 			if len(arguments) == 2 {
-				return exportSalvagedPartition(in, directory, arguments[1])
+				return exportSalvagedPartition(in, directory, arguments[1], keptMoveID)
 			}
 			partitions := directory.ListPartitions()
 			return in.printResult(map[string]any{
 				"last_term": directory.LastTerm, "last_index": directory.LastIndex, "partitions": partitions,
 			}, func(table *textTable) {
-				table.addRow("PARTITION", "IN CUTOVER", "CANCELLED MOVE")
+				table.addRow("PARTITION", "IN CUTOVER", "CANCELLED MOVE", "KEPT BY MOVE")
 				for _, listed := range partitions {
-					table.addRow(listed.Name, listed.InCutover, listed.IsRevoked)
+					keptBy := "-"
+					if listed.KeptMoveID != 0 {
+						keptBy = fmt.Sprint(listed.KeptMoveID)
+					}
+					table.addRow(listed.Name, listed.InCutover, listed.IsRevoked, keptBy)
 				}
 			})
 		},
 	}
 	cmd.Flags().StringVar(&temporaryParent, "temporary-directory", "",
 		"copy the log and the partition's files into `DIR` (default: the system's temporary directory)")
+	cmd.Flags().Uint64Var(&keptMoveID, "kept-by", 0,
+		"export the copy that move `ID` left at its source (default: the node's newest copy)")
 	addJSONFlag(cmd)
 	return cmd
 }
 
-func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name string) error {
+func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name string, keptMoveID uint64) error {
 	partitions := directory.ListPartitions()
-	index := slices.IndexFunc(partitions, func(listed salvage.Partition) bool { return listed.Name == name })
+	index := slices.IndexFunc(partitions, func(listed salvage.Partition) bool {
+		return listed.Name == name && (keptMoveID == 0 || listed.KeptMoveID == keptMoveID)
+	})
 	if index < 0 {
 		return fmt.Errorf("the node has no complete copy of partition %q", name)
 	}
@@ -68,6 +77,13 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name 
 	if partitions[index].IsRevoked {
 		fmt.Fprintf(in.stderr,
 			"Partition %q is the copy of a cancelled move. Each key may lack the source's latest writes.\n", name)
+	}
+	if id := partitions[index].KeptMoveID; id != 0 {
+		fmt.Fprintf(in.stderr, "Partition %q is the copy that move %d left here. It lacks the writes since that cutover.\n",
+			name, id)
+	}
+	if partitions[index].IsPartlyReversed {
+		fmt.Fprintln(in.stderr, "A reverse move may have applied some of those writes, to some of their keys.")
 	}
 	return directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
 		err := exportRecords(in.ctx, func(yield func(*bulkmoverpb.Record, error) bool) {

@@ -7,6 +7,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -120,7 +122,7 @@ func (d *Directory) replayLog() error {
 	return err
 }
 
-// Partition is a partition that the group owns, or may own.
+// Partition is a copy of a partition that the group owns, may own, or has kept after a move.
 type Partition struct {
 	Name string `json:"name"`
 	// InCutover means that the other group of a move may own the partition, and have later writes.
@@ -128,26 +130,42 @@ type Partition struct {
 	// IsRevoked marks the copy of a move that was cancelled while its source was unavailable. It lacks the
 	// source's latest writes.
 	IsRevoked bool `json:"revoked"`
+	// KeptMoveID is the completed move that left this copy at its source, or 0. The copy lacks the writes since.
+	KeptMoveID uint64 `json:"kept_move_id"`
+	// IsPartlyReversed marks a kept copy to which a reverse move may have applied some of those writes.
+	IsPartlyReversed bool `json:"partly_reversed"`
+
+	storeID uint64
 }
 
-// ListPartitions returns the partitions in order of name. It omits one that a running move is copying here.
+// ListPartitions returns the copies in order of name, the newest of each partition first. It omits one that a running
+// move is copying here.
 func (d *Directory) ListPartitions() []Partition {
 	partitions := []Partition{}
 	for _, name := range d.catalog.ListPartitions(catalog.Serving, catalog.Frozen, catalog.Incoming) {
 		switch record := d.catalog.GetPartition(name); {
 		case record.Incoming.GetIsRevoked():
-			partitions = append(partitions, Partition{Name: name, IsRevoked: true})
+			partitions = append(partitions, Partition{Name: name, IsRevoked: true, storeID: record.StoreId})
 		case record.State != catalog.Incoming || record.Incoming.PreparedAttempt != 0:
-			partitions = append(partitions, Partition{Name: name, InCutover: record.State != catalog.Serving})
+			partitions = append(partitions,
+				Partition{Name: name, InCutover: record.State != catalog.Serving, storeID: record.StoreId})
 		}
 	}
+	for _, id := range slices.Backward(d.catalog.ListUnfinishedMoves()) {
+		if move := d.catalog.GetMove(id); move.Decision == catalog.Committed && d.catalog.GetStore(move.StoreId) != nil {
+			partitions = append(partitions, Partition{
+				Name: move.Spec.Partition, KeptMoveID: id, IsPartlyReversed: move.HasReverseCheckpoint, storeID: move.StoreId,
+			})
+		}
+	}
+	slices.SortStableFunc(partitions, func(a, b Partition) int { return cmp.Compare(a.Name, b.Name) })
 	return partitions
 }
 
 // ReadPartition calls read with the partition as of LastIndex. It fails if the node's copy is incomplete.
 // It may be called once for each partition.
 func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read func(*partition.View) error) error {
-	storeID := d.catalog.GetPartition(selected.Name).GetStoreId()
+	storeID := selected.storeID
 	storeDirectory, err := d.copySubdirectory("stores", strconv.FormatUint(storeID, 10))
 	if err != nil {
 		return err
