@@ -56,6 +56,9 @@ func (r *Replica) checkLostState() error {
 	if metadata.Fence != nil {
 		return storedFenceError{metadata.Fence}
 	}
+	if r.logDamage != nil {
+		return fmt.Errorf("%w: %w", errLostState, r.logDamage)
+	}
 	state, err := r.getLogState()
 	if err != nil {
 		return err

@@ -1,13 +1,16 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -25,11 +28,11 @@ func (e storedFenceError) Unwrap() error {
 
 // saveFence makes the fence durable before it reports it, because its evidence can be gone after a restart.
 func (r *Replica) saveFence(cause error) error {
-	// Open reads the whole log, and so finds any lasting read failure again.
-	if !errors.As(cause, &logReadError{}) {
-		r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
-			metadata.Fence = &clusterpb.ReplicaFence{Reason: cause.Error(), Diverged: errors.Is(cause, errDiverged)}
-		})
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
+		metadata.Fence = &clusterpb.ReplicaFence{Reason: cause.Error(), Diverged: errors.Is(cause, errDiverged)}
+	})
+	// A damaged log is read-only, and is its own evidence.
+	if r.logDamage == nil {
 		if err := r.saveMetadata(); err != nil {
 			return fmt.Errorf("store the fence %q: %w", cause.Error(), err)
 		}
@@ -42,6 +45,10 @@ func (r *Replica) saveFence(cause error) error {
 // trusted, the replica neither votes nor answers until it has rejoined, or an operator has accepted a restore.
 func (r *Replica) runFenced(ctx context.Context, cause error) error {
 	switch {
+	case errors.As(cause, &logReadError{}):
+		// Open reads the whole log, and so tells damage from a transient failure.
+		r.logger.Error("restarting the replica after a failed read of its Raft log", "error", cause)
+		return ErrReopen
 	case errors.Is(cause, errLostState):
 		// A node that was removed is no member at all. Its disk is intact, and rejoin ends it.
 		if catalog.FindMember(r.peers.getMembers(), r.config.NodeID) != nil {
@@ -68,7 +75,7 @@ func (r *Replica) runFenced(ctx context.Context, cause error) error {
 // proves that a quorum exists without this log. The stores stay: each is exact at its applied
 // index, so their repair is incremental.
 func (r *Replica) rejoin(ctx context.Context) error {
-	oldReplicaID := r.peers.getReplicaID()
+	oldReplicaID, startedAt := r.peers.getReplicaID(), time.Now()
 	r.peers.updateMetadata(
 		func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = newReplicaID(r.config.NodeID) },
 	)
@@ -82,12 +89,17 @@ func (r *Replica) rejoin(ctx context.Context) error {
 				return ErrRemoved
 			}
 		}
-		if err := r.peers.checkRestoreCount(); err != nil {
+		if err := cmp.Or(r.repairLog(ctx), r.peers.checkRestoreCount()); err != nil {
 			r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = oldReplicaID })
 			return err
 		}
 		if err := notify.Sleep(ctx, joinInterval); err != nil {
 			return err
+		}
+		// A read error can be transient, and a log without a gap may open now.
+		if r.logDamage != nil && time.Since(startedAt) > joinTimeout &&
+			(!errors.Is(r.logDamage, raftlog.ErrCorrupt) || len(r.log.ListGaps()) == 0) {
+			return ErrReopen
 		}
 	}
 	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {

@@ -20,10 +20,8 @@ const (
 	heartbeatTicks = 2
 	// inboxLength is a count. The bytes are bounded by the leader's maxInflightBytes and by the
 	// proposal budget.
-	inboxLength     = 1024
-	maxMessageBytes = 1 << 20
-	// maxInflightBytes is low because one acknowledgement can make the loop read that much from the disk, and it
-	// sends no heartbeat meanwhile.
+	inboxLength       = 1024
+	maxMessageBytes   = 1 << 20
 	maxInflightBytes  = 16 << 20
 	maxInflightCount  = 4096
 	maxCommittedBytes = 8 << 20
@@ -35,6 +33,7 @@ type loop struct {
 	raw       *raft.RawNode
 	replicaID uint64
 	appender  *appender
+	backlog   *backlogReader
 
 	lastLeaderAt time.Time
 	// The messages of deposedNodeID are ignored until deposedUntil; see leaderRejection.
@@ -61,11 +60,11 @@ func newLoop(r *Replica) (*loop, error) {
 		Replica: r, replicaID: r.peers.getReplicaID(), lastID: rand.Uint64(), pending: map[uint64]*proposal{},
 		lastLeaderAt: time.Now(),
 	}
-	l.appender, l.flow = newAppender(r), newFlowControl()
+	l.appender, l.backlog, l.flow = newAppender(r), newBacklogReader(r), newFlowControl()
 	var err error
 	l.raw, err = raft.NewRawNode(&raft.Config{
 		ID: l.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
-		Storage: raftStorage{r.log, r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
+		Storage: raftStorage{l.backlog, r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxCommittedBytes,
 		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
 		CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
@@ -78,6 +77,7 @@ func newLoop(r *Replica) (*loop, error) {
 
 func (l *loop) run(ctx context.Context) (err error) {
 	defer recoverLogReadFailure(&err)
+	defer l.backlog.reads.Wait()
 	defer l.failPendingProposals(func(*proposal) bool { return true }, errStopped)
 	tickInterval := l.config.ElectionTimeout / electionTicks
 	ticker := time.NewTicker(tickInterval)
@@ -107,6 +107,8 @@ func (l *loop) run(ctx context.Context) (err error) {
 			err = l.receiveMessage(message)
 		case appended := <-l.appender.completed:
 			err = l.completeAppends(appended)
+		case chunk := <-l.backlog.completed:
+			err = l.completeBacklogRead(chunk)
 		case received := <-l.proposals:
 			l.unproposed = append(l.unproposed, received)
 		case request := <-l.requests:
@@ -166,6 +168,7 @@ func (l *loop) tick() {
 		l.lastLeaderAt = now
 	}
 	l.expireProposals(now)
+	l.backlog.expireChunks(now)
 	l.expireReadBatches(now)
 	if status := l.raw.BasicStatus(); status.RaftState == raft.StateLeader {
 		l.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

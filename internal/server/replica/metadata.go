@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,12 +16,13 @@ const metadataFormatVersion = 1
 
 func (r *Replica) getLogDirectory() string { return r.config.FS.PathJoin(r.config.Directory, "log") }
 
-// openLog opens the log and returns its metadata. An empty or corrupt log gets a new replica ID.
+// openLog opens the log and returns its metadata. An empty log, or one without a manifest, gets a new replica ID.
 func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
 	var err error
-	if r.log, err = raftlog.Open(r.config.FS, r.getLogDirectory()); errors.Is(err, raftlog.ErrCorrupt) {
-		r.logger.Error("the Raft log is corrupt; the node will join its group as a new replica", "error", err)
-		err = r.replaceLog()
+	r.log, err = raftlog.Open(r.config.FS, r.getLogDirectory())
+	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+		r.logger.Error("the Raft log is corrupt; the node will repair it, or join its group as a new replica", "error", err)
+		err = r.openDamagedLog(err)
 	}
 	if err != nil {
 		return nil, err
@@ -38,13 +40,26 @@ func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
 	} else if err = proto.Unmarshal(data, metadata); err == nil && metadata.FormatVersion != metadataFormatVersion {
 		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d",
 			metadata.FormatVersion, metadataFormatVersion)
-	} else if err == nil {
+	} else if err == nil && r.logDamage == nil {
 		err = r.compareWithSyncMarker(metadata.LogGeneration)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.log.Close())
 	}
 	return metadata, nil
+}
+
+// openDamagedLog opens the log read-only, or replaces it if not even its replica ID is left.
+func (r *Replica) openDamagedLog(cause error) (err error) {
+	r.log, err = raftlog.OpenDamaged(r.config.FS, r.getLogDirectory())
+	switch {
+	case errors.Is(err, raftlog.ErrCorrupt):
+		return r.replaceLog()
+	case err == nil && r.log.GetMetadata() == nil:
+		return errors.Join(r.log.Close(), r.replaceLog())
+	}
+	r.logDamage = cause
+	return err
 }
 
 // replaceLog renames the closed log to log.discarded, for inspection, and opens an empty one.

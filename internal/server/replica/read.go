@@ -186,8 +186,13 @@ func (l *loop) expireReadBatches(now time.Time) {
 
 // ConfirmLeader returns nil once this replica leads and its catalog has every earlier command.
 func (r *Replica) ConfirmLeader(ctx context.Context) error {
-	if !r.GetLeadership().IsLeader {
+	leader := r.GetLeadership()
+	if !leader.IsLeader {
 		return r.NewNotLeaderError()
 	}
-	return r.WaitForReadIndex(ctx)
+	// A replica that steps down before the round starts gets its read index from the next leader.
+	if err := r.WaitForReadIndex(ctx); err != nil || r.GetLeadership() == leader {
+		return err
+	}
+	return r.NewNotLeaderError()
 }

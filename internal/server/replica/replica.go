@@ -99,6 +99,8 @@ type Replica struct {
 	config Config
 	logger *slog.Logger
 	log    *raftlog.Log
+	// logDamage is the error for which the log was opened read-only, or nil.
+	logDamage error
 	// isLogObsolete is set once the group has admitted a new replica ID. Close then discards the log.
 	isLogObsolete bool
 	// moves holds the catalog and the stores.
@@ -250,6 +252,7 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return r.scrubber.RunScrub(ctx) })
 	workers.Go(func() error { return r.scrubber.RunRestores(ctx) })
 	workers.Go(func() error { return r.runDiskMeasurement(ctx) })
+	workers.Go(func() error { return r.runEarlyStoreRemoval(ctx) })
 	return workers.Wait()
 }
 

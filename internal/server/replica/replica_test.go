@@ -186,7 +186,7 @@ func (unreadableStorage) Entries(_, _, _ uint64) ([]*raftpb.Entry, error) {
 	return nil, raftlog.ErrCorrupt
 }
 
-func TestUnreadableLogIsLostState(t *testing.T) {
+func TestUnreadableLogReopensTheReplica(t *testing.T) {
 	r, _ := newTestReplica(t, newVoters(3))
 	requireNoError(t, r.log.Append(&raftpb.HardState{Term: new(uint64(2)), Commit: new(uint64(2))},
 		[]*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(2))}}))
@@ -198,8 +198,10 @@ func TestUnreadableLogIsLostState(t *testing.T) {
 		AsyncStorageWrites: true, Applied: 1, Storage: raftStorage{unreadableStorage{r.log}, r},
 	})
 	requireNoError(t, err)
-	if err := <-startLoop(t, raftLoop); !errors.Is(err, errLostState) || !errors.Is(err, raftlog.ErrCorrupt) {
-		t.Errorf("the loop returns %v; expected %v", err, errLostState)
+	err = <-startLoop(t, raftLoop)
+	if !errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, errLostState) ||
+		!errors.Is(r.runFenced(t.Context(), err), ErrReopen) {
+		t.Errorf("the loop returns %v; expected a read error that reopens the replica", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -56,6 +57,10 @@ func (p *peerSet) getObservedRestore() (restoreCount uint64, accepted *clusterpb
 // adoptRestore stores the highest restore count without the knowledge that it voids, and returns ErrReopen. The log is
 // unproven afterwards, because it can belong to the abandoned history.
 func (r *Replica) adoptRestore() (err error) {
+	if r.logDamage != nil {
+		r.logger.Warn("discarding the Raft log from its first damage on", "cause", errRestoreAccepted)
+		return cmp.Or(r.log.DiscardDamagedSuffix(), ErrReopen)
+	}
 	// The exchanges of status go on meanwhile, so the stored metadata is a copy.
 	metadata := r.peers.getMetadata()
 	metadata.RestoreCount, metadata.AcceptedRestore = r.peers.getObservedRestore()

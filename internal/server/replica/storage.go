@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,12 +32,12 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	return entries, err
 }
 
-// recoverLogReadFailure, when deferred, turns a logReadError into errLostState.
+// recoverLogReadFailure, when deferred, turns the panic of a logReadError into that error.
 func recoverLogReadFailure(err *error) {
 	switch value := recover().(type) {
 	case nil:
 	case logReadError:
-		*err = fmt.Errorf("%w: %w", errLostState, value)
+		*err = value
 	default:
 		panic(value)
 	}

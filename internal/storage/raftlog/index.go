@@ -33,6 +33,14 @@ func (x *entryIndex) findSpan(index uint64) int {
 	return sort.Search(len(x.spans), func(i int) bool { return x.spans[i].endIndex > index })
 }
 
+// findTerm returns the term of the entry at index, or 0 if there is none.
+func (x *entryIndex) findTerm(index uint64) uint64 {
+	if position := x.findSpan(index); position < len(x.spans) && x.spans[position].firstIndex <= index {
+		return x.spans[position].term
+	}
+	return 0
+}
+
 // addEntry records that the entry at index <= lastIndex+1 is now the last one.
 func (x *entryIndex) addEntry(index, term, offset, sizeBytes uint64) {
 	x.dropSuffix(index)

@@ -32,6 +32,8 @@ var (
 type Log struct {
 	segments *segmentSet
 	writer   *writer
+	// damage is nil unless the log is from OpenDamaged.
+	damage *damage
 
 	// manifestMutex serializes Reset, Truncate and Close, and guards isClosed.
 	manifestMutex sync.Mutex
@@ -181,6 +183,9 @@ func (l *Log) Close() error {
 		return nil
 	}
 	l.isClosed = true
+	if l.damage != nil {
+		return l.segments.closeSegments()
+	}
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	err := l.writer.syncAll()

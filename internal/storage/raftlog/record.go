@@ -32,7 +32,7 @@ const (
 	kindEntry     recordKind = 1 // raftpb.Entry
 	kindHardState recordKind = 2 // raftpb.HardState
 	kindMetadata  recordKind = 3 // the argument of SetMetadata
-	kindClose     recordKind = 4 // empty; its header proves that all earlier records were synced
+	kindClose     recordKind = 4 // ignored; Close writes one to prove the last sync, and RepairGap pads with one
 )
 
 var (

@@ -33,22 +33,29 @@ func openWithLimits(fs vfs.FS, directory string, limits limits) (*Log, error) {
 	return l, nil
 }
 
-func (l *Log) recoverState() error {
+// startRecovery gives the log the state of its manifest.
+func (l *Log) startRecovery() (manifest, *recovery, error) {
 	m, err := loadManifest(l.segments.fs, l.segments.directory)
+	if err == nil {
+		// The previous process may have exited between a rename and its directory sync.
+		err = l.segments.syncDirectory()
+	}
+	if err == nil {
+		err = l.segments.openSegments(m.replayOffset)
+	}
 	if err != nil {
-		return err
-	}
-	// The previous process may have exited between a rename and its directory sync.
-	if err := l.segments.syncDirectory(); err != nil {
-		return err
-	}
-	if err := l.segments.openSegments(m.replayOffset); err != nil {
-		return err
+		return manifest{}, nil, err
 	}
 	l.snapshot, l.hardState, l.metadata = m.snapshot, m.hardState, m.metadata
 	l.dropAllEntries()
+	return m, &recovery{log: l, seed: m.seed, tailOffset: m.replayOffset, syncedOffset: m.syncedOffset}, nil
+}
 
-	r := recovery{log: l, seed: m.seed, tailOffset: m.replayOffset, syncedOffset: m.syncedOffset}
+func (l *Log) recoverState() error {
+	m, r, err := l.startRecovery()
+	if err != nil {
+		return err
+	}
 	if err := r.replayRecords(); err != nil {
 		return err
 	}

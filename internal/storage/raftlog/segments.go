@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -54,6 +55,8 @@ type segmentSet struct {
 	fs        vfs.FS
 	directory string
 	limits    limits
+	// isDamaged makes missing segments and unreadable blocks read as zeros, which OpenDamaged reports as gaps.
+	isDamaged bool
 	// failure is the first write or sync error, or ErrClosed. It is never cleared.
 	failure atomic.Pointer[error]
 
@@ -87,6 +90,12 @@ func (s *segmentSet) openSegments(startOffset uint64) error {
 		}
 		if !isSegment {
 			continue
+		}
+		if missingStart := s.endOffset - s.endOffset%blockBytes; start > s.endOffset && s.isDamaged {
+			s.endOffset = missingStart
+			if err := s.addSegment(start-missingStart, s.createEmptyFile); err != nil {
+				return err
+			}
 		}
 		if start > s.endOffset || start < s.endOffset && len(s.segments) > 0 {
 			return fmt.Errorf("%w: found segment %s, expected one at offset %#x", ErrCorrupt, name, s.endOffset)
@@ -185,6 +194,23 @@ func (s *segmentSet) getWritableFile(current *segment) (vfs.File, error) {
 
 // readAt fills data from offset. Offsets past the end of a segment's file read as zeros.
 func (s *segmentSet) readAt(data []byte, offset uint64) error {
+	err := s.readFiles(data, offset)
+	if !s.isDamaged || !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	for len(data) > 0 {
+		block := data[:min(uint64(len(data)), blockBytes-offset%blockBytes)]
+		if err := s.readFiles(block, offset); errors.Is(err, syscall.EIO) {
+			clear(block)
+		} else if err != nil {
+			return err
+		}
+		data, offset = data[len(block):], offset+uint64(len(block))
+	}
+	return nil
+}
+
+func (s *segmentSet) readFiles(data []byte, offset uint64) error {
 	return s.visitRange(offset, offset+uint64(len(data)), func(current *segment, from, to uint64) error {
 		file, err := s.fs.Open(s.getPath(current.start, current.end))
 		if err != nil {
@@ -210,14 +236,7 @@ func (s *segmentSet) writeAt(data []byte, offset uint64) error {
 		if uint64(len(data)) > sizeBytes {
 			sizeBytes = s.limits.maxSegmentBytes
 		}
-		err := s.addSegment(sizeBytes, func(path string) error {
-			file, err := s.fs.Create(path, writeCategory)
-			if err != nil {
-				return err
-			}
-			return file.Close()
-		})
-		if err != nil {
+		if err := s.addSegment(sizeBytes, s.createEmptyFile); err != nil {
 			return err
 		}
 	}
@@ -228,6 +247,14 @@ func (s *segmentSet) writeAt(data []byte, offset uint64) error {
 		}
 		return err
 	})
+}
+
+func (s *segmentSet) createEmptyFile(path string) error {
+	file, err := s.fs.Create(path, writeCategory)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // syncRange syncs the segments concurrently, because a burst can span many of a new log's small ones.

@@ -9,6 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// maxReadBytes bounds one read from the disk, unless it is of one entry.
+const maxReadBytes = 1 << 20
+
 var _ raft.Storage = (*Log)(nil)
 
 // getSnapshotIndex needs mutex.
@@ -53,7 +56,7 @@ func (l *Log) getTerm(index uint64) uint64 {
 	if index == l.getSnapshotIndex() {
 		return l.snapshot.GetMetadata().GetTerm()
 	}
-	return l.index.spans[l.index.findSpan(index)].term
+	return l.index.findTerm(index)
 }
 
 // Snapshot returns a copy of the snapshot of the last Reset or Truncate.
@@ -115,18 +118,24 @@ func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 		return nil, err
 	}
 	collector := entryCollector{maxBytes: maxBytes}
-	for _, current := range spans {
-		if err := l.readSpan(current, &collector); errors.Is(err, errReleased) {
+	for len(spans) > 0 {
+		// Adjacent spans share one read, because a disk's latency is per read.
+		count, readBytes := 1, min(maxBytes-min(maxBytes, collector.sizeBytes), maxReadBytes)
+		for count < len(spans) && spans[count].endOffset-spans[0].startOffset <= readBytes {
+			count++
+		}
+		if err := l.readSpans(spans[:count], &collector); errors.Is(err, errReleased) {
 			if errors.Is(l.segments.getFailure(), ErrClosed) {
 				return nil, ErrClosed
 			}
 			return nil, raft.ErrCompacted // raft compares this error with ==
 		} else if err != nil {
-			return nil, fmt.Errorf("read entries [%d, %d): %w", current.firstIndex, current.endIndex, err)
+			return nil, fmt.Errorf("read entries [%d, %d): %w", spans[0].firstIndex, spans[count-1].endIndex, err)
 		}
 		if collector.isFull {
 			return collector.entries, nil
 		}
+		spans = spans[count:]
 	}
 	for _, current := range cached {
 		if !collector.reserveBytes(current.payloadBytes) {
@@ -176,12 +185,26 @@ func (l *Log) locateEntries(low, high, maxBytes uint64) (spans []span, cached []
 	return spans, cached, nil
 }
 
-// readSpan collects the entries of s, which are all in files although its later records may not be.
-func (l *Log) readSpan(s span, collector *entryCollector) error {
-	data := make([]byte, min(s.endOffset, l.writer.writtenOffset.Load())-s.startOffset)
-	if err := l.segments.readAt(data, s.startOffset); err != nil {
-		return err
+// NeedsDiskRead reports whether the log has the entry at index, and not in its cache.
+func (l *Log) NeedsDiskRead(index uint64) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return index > l.getSnapshotIndex() && index+uint64(len(l.cache.entries)) <= l.index.lastIndex
+}
+
+// readSpans collects the entries of spans, which are all in files although their later records may not be.
+func (l *Log) readSpans(spans []span, collector *entryCollector) error {
+	startOffset := spans[0].startOffset
+	data := make([]byte, min(spans[len(spans)-1].endOffset, l.writer.writtenOffset.Load())-startOffset)
+	err := l.segments.readAt(data, startOffset)
+	for ; len(spans) > 0 && err == nil && !collector.isFull; spans = spans[1:] {
+		err = l.decodeSpan(spans[0], data[spans[0].startOffset-startOffset:], collector)
 	}
+	return err
+}
+
+// decodeSpan collects the entries of s from data, which starts at its first record.
+func (l *Log) decodeSpan(s span, data []byte, collector *entryCollector) error {
 	for offset, index := s.startOffset, s.firstIndex; index < s.endIndex; {
 		header, payload, err := decodeRecord(data[offset-s.startOffset:], l.writer.seed, offset)
 		entry := &raftpb.Entry{}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+)
+
+// A damaged log is an old disk: its replica is fenced, and discards nothing until its group has granted it a new
+// replica ID or an operator has accepted a restore. Meanwhile it repairs the log from its peers, which needs no quorum.
+
+// ReadLogEntries answers another member's repairLog.
+func (r *Replica) ReadLogEntries(request *clusterpb.ReadLogEntriesRequest) (*clusterpb.ReadLogEntriesResponse, error) {
+	var neighbors []raftlog.Position
+	for _, neighbor := range request.Neighbors {
+		neighbors = append(neighbors, raftlog.Position{Index: neighbor.Index, Term: neighbor.Term})
+	}
+	entries, err := r.log.ReadIntactEntries(request.FirstIndex, request.EndIndex, maxMessageBytes, neighbors)
+	if err != nil {
+		return nil, bulkmoverpb.NewUnavailable("node %d cannot read log index %d: %v",
+			r.config.NodeID, request.FirstIndex, err)
+	}
+	response := &clusterpb.ReadLogEntriesResponse{Entries: make([][]byte, len(entries))}
+	for index, entry := range entries {
+		if response.Entries[index], err = proto.Marshal(entry); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// repairLog returns ErrReopen if it has repaired any gap of the log, and otherwise nil.
+func (r *Replica) repairLog(ctx context.Context) (result error) {
+	for _, gap := range r.log.ListGaps() {
+		for _, node := range r.peers.listOtherNodes() {
+			// A node of another incarnation, whose indexes and terms mean other entries, is not live.
+			if !r.peers.getPeer(node.Id).isLive {
+				continue
+			}
+			err := r.log.RepairGap(gap, func(low, high uint64, neighbors []raftlog.Position) ([]*raftpb.Entry, error) {
+				return r.fetchLogEntries(ctx, node.Id, low, high, neighbors)
+			})
+			if err == nil {
+				r.logger.Warn("repaired a damaged part of the Raft log", "peer", node.Id)
+				result = ErrReopen
+				break
+			}
+			r.logger.Debug("cannot repair a damaged part of the Raft log", "peer", node.Id, "error", err)
+		}
+	}
+	return result
+}
+
+func (r *Replica) fetchLogEntries(
+	ctx context.Context, nodeID, low, high uint64, neighbors []raftlog.Position,
+) ([]*raftpb.Entry, error) {
+	request := &clusterpb.ReadLogEntriesRequest{FirstIndex: low, EndIndex: high}
+	for _, neighbor := range neighbors {
+		request.Neighbors = append(request.Neighbors, &clusterpb.LogPosition{Index: neighbor.Index, Term: neighbor.Term})
+	}
+	connection, err := r.config.Pool.Get(r.peers.getAddress(nodeID), transport.ClassControl)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	response, err := clustergrpc.NewPeerClient(connection).ReadLogEntries(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]*raftpb.Entry, len(response.Entries))
+	for index, data := range response.Entries {
+		entries[index] = &raftpb.Entry{}
+		if err := proto.Unmarshal(data, entries[index]); err != nil {
+			return nil, fmt.Errorf("decode a log entry of node %d: %w", nodeID, err)
+		}
+	}
+	return entries, nil
+}

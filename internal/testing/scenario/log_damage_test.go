@@ -1,0 +1,82 @@
+package scenario
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+)
+
+// damageLogEntry changes the first byte of value in the log of a node that is down.
+func (c *testCluster) damageLogEntry(id uint64, value string) {
+	c.t.Helper()
+	for _, path := range c.listFiles(id, "log/*.segment") {
+		content, err := os.ReadFile(path)
+		c.requireNoError(err)
+		if offset := bytes.Index(content, []byte(value)); offset >= 0 {
+			content[offset]++
+			c.requireNoError(os.WriteFile(path, content, 0o600))
+			return
+		}
+	}
+	c.t.Fatalf("the log of node %d lacks %q", id, value)
+}
+
+func TestDamagedLogsAreRepairedOrCutByTheOperator(t *testing.T) {
+	c := startCluster(t)
+	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)
+	formatValue := func(index uint64) string { return fmt.Sprintf("value-%03d", index) }
+	for index := range uint64(40) {
+		records.putRecord(fmt.Sprint(index), formatValue(index))
+	}
+	// A start stores the metadata, so the damage is before its last copy.
+	c.applyToNodes(c.KillNode, nodes...)
+	c.applyToNodes(c.StartNode, nodes...)
+	c.waitUntilCurrent(sourceGroup)
+	c.applyToNodes(c.KillNode, nodes...)
+	for _, id := range nodes {
+		c.damageLogEntry(id, formatValue(5*id))
+	}
+	c.applyToNodes(c.StartNode, nodes...)
+	records.checkRecords(sourceGroup)
+	c.checkReplicas(records.partition, sourceGroup)
+
+	// No replica has this entry intact.
+	c.newRecordSet("lost", sourceGroup).putRecord("key", formatValue(99))
+	c.checkReplicas("lost", sourceGroup)
+	c.applyToNodes(c.KillNode, nodes...)
+	for _, id := range nodes {
+		c.damageLogEntry(id, formatValue(99))
+	}
+	c.applyToNodes(c.StartNode, nodes...)
+	c.waitUntilFenced("old or damaged", nodes...)
+	c.runCommand("group accept-restore %d --yes", sourceGroup)
+	records.checkRecords(sourceGroup)
+}
+
+func TestFullFollowerDeletesADroppedPartition(t *testing.T) {
+	c := startCluster(t)
+	records := c.newRecordSet("dropped", sourceGroup)
+	records.putRecord("key", "value")
+	c.checkReplicas(records.partition, sourceGroup)
+	full := c.getFollower(sourceGroup)
+	c.runCommand("leader transfer %d --to %d", sourceGroup, listPeers(full)[0])
+	c.setFaults(faultinject.Faults{
+		DiskCapacityBytes: faultinject.MeasureDirectory(c.getNode(full).DataDirectory) + 16<<20,
+	}, full)
+	c.waitUntil(func() error {
+		freeBytes := c.getReplicaStatus(full).Node.FreeDiskBytes
+		return checkCondition(freeBytes < 32<<20, "node %d has %d bytes free", full, freeBytes)
+	})
+	// The follower cannot append this write, and so receives no later entry.
+	records.putRecord("key", "later")
+	c.runCommand("partition drop %s --yes", records.partition)
+	c.waitUntil(func() error {
+		stores := c.listFiles(full, "stores/*")
+		return checkCondition(len(stores) == 0, "node %d has the stores %v", full, stores)
+	})
+	c.setFaults(faultinject.Faults{}, full)
+	c.waitUntilCurrent(sourceGroup)
+}
