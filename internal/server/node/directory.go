@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	identityFile          = "node.json"
-	identityFormatVersion = 1
+	identityFile = "node.json"
+	// identityFormatVersion rises whenever an earlier release would misread anything in the directory. A node stores it
+	// before it changes any other file, so that such a release refuses the directory.
+	identityFormatVersion = 2
 )
 
 // identity binds a data directory to one node.
@@ -59,15 +61,17 @@ func checkIdentity(fs vfs.FS, directory string, expected identity) error {
 	switch err := json.NewDecoder(file).Decode(&stored); {
 	case err != nil:
 		return fmt.Errorf("decode %s: %w", path, err)
-	case stored.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("%s has format version %d; this binary reads version %d",
+	case stored.FormatVersion < 1 || stored.FormatVersion > expected.FormatVersion:
+		return fmt.Errorf("%s has format version %d; this binary reads versions 1 to %d",
 			path, stored.FormatVersion, expected.FormatVersion)
 	case stored.ClusterID != expected.ClusterID:
 		return fmt.Errorf("data directory %s belongs to cluster %q, not %q",
 			directory, stored.ClusterID, expected.ClusterID)
-	case stored != expected:
+	case stored.NodeID != expected.NodeID || stored.Group != expected.Group:
 		return fmt.Errorf("data directory %s belongs to node %d of group %d, not node %d of group %d",
 			directory, stored.NodeID, stored.Group, expected.NodeID, expected.Group)
+	case stored.FormatVersion < expected.FormatVersion:
+		return durablefs.WriteJSON(fs, path, expected)
 	}
 	return nil
 }
