@@ -112,6 +112,11 @@ func (r *Replica) checkControlRecord() error {
 func checkStart(metadata *clusterpb.ReplicaMetadata, progress *clusterpb.GroupProgress) error {
 	start, incarnation := metadata.UncheckedStart, getIncarnation(metadata.InitialMembers)
 	acknowledged, isMember := progress.AcknowledgedStates[metadata.ReplicaId]
+	// A replica that the record lacks must have joined since. An abandoned history can be longer, but has earlier terms.
+	isLaterThanRecord := start.MembersIndex > progress.MembersIndex
+	for _, recorded := range progress.AcknowledgedStates {
+		isLaterThanRecord = isLaterThanRecord && start.Term >= recorded.Term
+	}
 	switch {
 	case slices.Contains(progress.SupersededIncarnations, incarnation):
 		return fmt.Errorf("%w: group %d has since been rebuilt on empty disks", errLostState, progress.Group)
@@ -120,7 +125,7 @@ func checkStart(metadata *clusterpb.ReplicaMetadata, progress *clusterpb.GroupPr
 		return nil
 	case isMember:
 		return checkLogState(start, acknowledged, "the control group")
-	case progress.Incarnation == incarnation && start.MembersIndex > 0 && start.MembersIndex <= progress.MembersIndex:
+	case progress.Incarnation == incarnation && start.MembersIndex > 0 && !isLaterThanRecord:
 		return fmt.Errorf("%w: the control group knows that replica %x is no longer a member",
 			errLostState, metadata.ReplicaId)
 	}

@@ -33,6 +33,9 @@ func TestStartIsCheckedAgainstControlRecord(t *testing.T) {
 		"a later index":                 {setState(5, 21), true},
 		"a retired replica ID":          {func(p *clusterpb.GroupProgress) { p.MembersIndex = 10 }, true},
 		"a record from before the join": {func(p *clusterpb.GroupProgress) { p.MembersIndex = 9 }, false},
+		"a shorter history with a later term": {func(p *clusterpb.GroupProgress) {
+			p.MembersIndex, p.AcknowledgedStates[incarnation] = 9, &clusterpb.AcknowledgedState{Term: 6}
+		}, true},
 		"an earlier incarnation": {
 			func(p *clusterpb.GroupProgress) { p.Incarnation, p.MembersIndex = 7, 99 }, false,
 		},
