@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,10 +37,21 @@ type appender struct {
 
 	// term and vote are the last ones written.
 	term, vote uint64
+	// synced has the last term and vote that are durable.
+	synced atomic.Pointer[raftpb.HardState]
 }
 
 func newAppender(r *Replica) *appender {
-	return &appender{replica: r, wake: make(chan struct{}, 1), completed: make(chan []*raftpb.Message, 16)}
+	a := &appender{replica: r, wake: make(chan struct{}, 1), completed: make(chan []*raftpb.Message, 16)}
+	hardState, _, _ := r.log.InitialState() // It cannot fail, and admission has synced it.
+	a.term, a.vote = hardState.GetTerm(), hardState.GetVote()
+	a.synced.Store(hardState)
+	return a
+}
+
+func (a *appender) isVoteDurable(term, vote uint64) bool {
+	synced := a.synced.Load()
+	return synced.GetTerm() == term && synced.GetVote() == vote
 }
 
 func (a *appender) enqueue(message *raftpb.Message) {
@@ -128,12 +140,15 @@ func (a *appender) write(messages []*raftpb.Message, isSyncRequested bool) error
 			return err
 		}
 	}
-	if isSyncRequested {
-		return a.replica.saveMetadata()
-	}
 	// A new commit index alone needs no sync: the next leader commits those entries again.
-	if !needsSync {
-		return nil
+	var err error
+	if isSyncRequested {
+		err = a.replica.saveMetadata()
+	} else if needsSync {
+		err = log.Sync()
 	}
-	return log.Sync()
+	if err == nil && !a.isVoteDurable(a.term, a.vote) {
+		a.synced.Store(&raftpb.HardState{Term: new(a.term), Vote: new(a.vote)})
+	}
+	return err
 }

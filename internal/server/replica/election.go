@@ -16,7 +16,15 @@ const (
 	// A follower grants a PreVote after minSilentTicks. It is lower, because the followers' ticks are not aligned
 	// and their last messages can be a heartbeat apart.
 	minSilentTicks = firstCampaignTicks - heartbeatTicks - 1
+	// maxBackoffDoublings limits the election timeout to 32 times the configured one.
+	maxBackoffDoublings = 5
 )
+
+// getBackoffFactor doubles the election timeout for each election in a row that has failed, so that it comes to exceed
+// the syncs of any voter. Only a majority can start an election, so an outage does not raise it.
+func (l *loop) getBackoffFactor() int {
+	return 1 << min(max(l.electionCount-1, 0), maxBackoffDoublings)
+}
 
 // leaderSilence counts raft's ticks since the latest message from the leader of term.
 type leaderSilence struct {
@@ -55,8 +63,8 @@ func (l *loop) isInSilentTerm() bool {
 // responses starts one at once. That tells its followers, and if it was only slow, it leads again with its warm cache.
 func (l *loop) tickRaft() {
 	status := l.raw.BasicStatus()
-	// An election's timeout starts when its vote requests are sent, or a slow disk would use it up.
-	if status.RaftState == raft.StateCandidate && l.ownVoteTerm < status.GetTerm() {
+	// An election's timeout starts when this replica's vote or vote requests are sent, or a slow disk would use it up.
+	if status.Lead == raft.None && !l.appender.isVoteDurable(status.GetTerm(), status.GetVote()) {
 		return
 	}
 	wasLeader := status.RaftState == raft.StateLeader

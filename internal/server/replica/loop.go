@@ -42,8 +42,8 @@ type loop struct {
 	// pendingTickCount counts the ticks since raft's latest.
 	pendingTickCount int
 	silence          leaderSilence
-	// ownVoteTerm is the latest term in which this replica's vote for itself has become durable.
-	ownVoteTerm uint64
+	// electionCount counts the terms that this replica has entered since it last knew a leader.
+	electionCount int
 	// lastID is the last ID given to a proposal or a read. It starts at a random value, so that the
 	// results of other processes do not match.
 	lastID uint64
@@ -160,7 +160,7 @@ func (l *loop) tick() {
 	now := time.Now()
 	l.tickFlowControl(now)
 	l.pendingTickCount++
-	if l.pendingTickCount >= l.getTimeoutFactor() {
+	if l.pendingTickCount >= max(l.getTimeoutFactor(), l.getBackoffFactor()) {
 		l.pendingTickCount = 0
 		l.tickRaft()
 	}
@@ -276,6 +276,11 @@ func (l *loop) updateLeadership() {
 		return
 	}
 	l.leadership.Store(&current)
+	if current.NodeID != 0 {
+		l.electionCount = 0
+	} else if current.Term > previous.Term {
+		l.electionCount++
+	}
 	l.failReadBatches(func(*readBatch) bool { return true })
 	l.moves.NotifyChange()
 	if current.NodeID != previous.NodeID {
@@ -301,12 +306,8 @@ func (l *loop) completeAppends(appended []*raftpb.Message) error {
 // stepResponses delivers the responses of a storage message that are addressed to this replica.
 func (l *loop) stepResponses(message *raftpb.Message) {
 	for _, response := range message.GetResponses() {
-		if response.GetTo() != l.replicaID {
-			continue
+		if response.GetTo() == l.replicaID {
+			_ = l.raw.Step(response)
 		}
-		if response.GetType() == raftpb.MsgVoteResp {
-			l.ownVoteTerm = response.GetTerm()
-		}
-		_ = l.raw.Step(response)
 	}
 }

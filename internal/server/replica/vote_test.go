@@ -60,3 +60,26 @@ func TestElectionTimeoutExcludesSyncOfOwnVote(t *testing.T) {
 		s.runUntilIdle()
 	}
 }
+
+func TestElectionTimeoutGrowsUntilALeaderIsKnown(t *testing.T) {
+	r, _ := newTestReplica(t, newVoters(3))
+	s := newSteppedLoop(t, r)
+	countTicksAfter := func(kind raftpb.MessageType, term uint64) (tickCount int) {
+		requireNoError(t, s.receiveMessage(&raftpb.Message{
+			Type: kind.Enum(), From: new(getTestReplicaID(2)), To: &s.replicaID, Term: &term,
+			LogTerm: new(uint64(1)), Index: new(uint64(1)),
+		}))
+		for s.runUntilIdle(); s.raw.BasicStatus().RaftState == raft.StateFollower; tickCount++ {
+			s.tick()
+		}
+		return tickCount
+	}
+	for failedCount := range 4 {
+		if tickCount := countTicksAfter(raftpb.MsgVote, uint64(2+failedCount)); tickCount < electionTicks<<failedCount {
+			t.Errorf("after %d failed elections, the timeout is %d ticks", failedCount, tickCount)
+		}
+	}
+	if tickCount := countTicksAfter(raftpb.MsgHeartbeat, 5); tickCount >= 2*electionTicks {
+		t.Errorf("after a leader's heartbeat, the timeout is %d ticks", tickCount)
+	}
+}
