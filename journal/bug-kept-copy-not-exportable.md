@@ -10,6 +10,6 @@ the source had no complete copy, and the documented next step, a drop, deleted t
 **Fix.** It also lists the store of each committed move that has not released it. One partition can have several copies, so the newest is
 the default and `--kept-by` selects another. The procedure in `docs/lost-quorum.md` exports before it drops.
 
-**Test.** `deploymenttest.TestNodeExportReturnsEveryKeptCopy` listed no copy before the fix.
+**Test.** `deploymenttest.TestNodeExportReturnsKeptCopy` listed no copy before the fix.
 
 **Cost.** The list has one more column, and can name a partition more than once.

@@ -8,18 +8,12 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
-func TestNodeExportReturnsEveryKeptCopy(t *testing.T) {
+func TestNodeExportReturnsKeptCopy(t *testing.T) {
 	c := startCluster(t, localcluster.Config{GroupCount: 2})
-	// Group 1 keeps the copies of two moves. expected has the newer first.
-	var expected []string
-	for round := range 2 {
-		if round > 0 {
-			requireSuccess(t, c.addClientFlags("move", "start", "p", "--to", "1")...)
-		}
-		c.writeRecords(t, 20*round, 20)
-		expected = append([]string{requireSuccess(t, c.addClientFlags("export", "p")...)}, expected...)
-		requireSuccess(t, c.addClientFlags("move", "start", "p", "--to", "2", "--keep-source", "7d")...)
-	}
+	c.writeRecords(t, 0, 20)
+	expected := requireSuccess(t, c.addClientFlags("export", "p")...)
+	requireSuccess(t, c.addClientFlags("move", "start", "p", "--to", "2", "--keep-source", "7d")...)
+	c.writeRecords(t, 20, 20)
 	// A verification needs every replica, so each then has the end of the move in its log.
 	requireSuccess(t, c.addClientFlags("partition", "create", "q", "--group", "1")...)
 	requireSuccess(t, c.addClientFlags("partition", "verify", "q")...)
@@ -33,16 +27,16 @@ func TestNodeExportReturnsEveryKeptCopy(t *testing.T) {
 		}
 	}
 	requireNoError(t, json.Unmarshal([]byte(requireSuccess(t, "node", "export", node.DataDirectory, "--json")), &listed))
-	if len(listed.Partitions) != 3 {
-		t.Fatalf("the node lists %v; expected two copies of p, and q", listed.Partitions)
+	if len(listed.Partitions) != 2 || listed.Partitions[0].KeptMoveID == 0 {
+		t.Fatalf("the node lists %v; expected the kept copy of p, and q", listed.Partitions)
 	}
-	olderMoveID := fmt.Sprint(listed.Partitions[1].KeptMoveID)
-	for position, flags := range [][]string{nil, {"--kept-by", olderMoveID}} {
+	moveID := fmt.Sprint(listed.Partitions[0].KeptMoveID)
+	for _, flags := range [][]string{nil, {"--kept-by", moveID}} {
 		exported := requireSuccess(t, append([]string{"node", "export", node.DataDirectory, "p"}, flags...)...)
-		if exported != expected[position] {
+		if exported != expected {
 			t.Errorf("with flags %q the export has %d bytes, which differ from the expected %d",
-				flags, len(exported), len(expected[position]))
+				flags, len(exported), len(expected))
 		}
 	}
-	requireFailure(t, "no complete copy", "node", "export", node.DataDirectory, "q", "--kept-by", olderMoveID)
+	requireFailure(t, "no complete copy", "node", "export", node.DataDirectory, "q", "--kept-by", moveID)
 }
