@@ -110,7 +110,15 @@ func (r *Replica) runResolver(ctx context.Context, name string, id uint64) {
 	resolver := mover.NewResolver(calls, r.config.Address, name, id)
 	_ = transfer.Run(ctx, calls, r.CallPeer, func() bool {
 		var record *clusterpb.PartitionRecord
-		r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { record = current.GetPartition(name) })
-		return resolver.Step(record, r.GetCopy(record.GetStoreId()).getState())
+		var store *clusterpb.StoreRecord
+		isCatalogCurrent := r.config.Group.IsCatalogCurrent()
+		r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+			record = current.GetPartition(name)
+			store = current.GetStore(record.GetStoreId())
+		})
+		if !isCatalogCurrent {
+			return resolver.Step(record, store, nil) // The log may have more chunks than the catalog shows.
+		}
+		return resolver.Step(record, store, r.GetCopy(record.GetStoreId()).getState())
 	})
 }

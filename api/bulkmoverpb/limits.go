@@ -19,6 +19,10 @@ const (
 	MaxControlRequestBytes = 8 << 10
 )
 
+// MinFreeBytesForWrites is the free disk space below which a node takes no writes. It leaves room to flush the stores
+// and to cancel a move.
+const MinFreeBytesForWrites = 128 << 20
+
 // ValidatePartitionName returns a final refusal unless name is 1 to 255 bytes of UTF-8.
 func ValidatePartitionName(name string) error {
 	if len(name) == 0 || len(name) > MaxPartitionNameBytes {

@@ -94,7 +94,7 @@ func newGroupRemoveCommand() *cobra.Command {
 	cmd := newIDCommand("group", &cobra.Command{
 		Use:   "remove GROUP",
 		Short: "Unregister a drained group",
-		Long: `Unregister a group that owns no partition, takes part in no move and retains no source copy.
+		Long: `Unregister a group that owns no partition, takes part in no move and confirms that it holds no copy.
 Its nodes can then be stopped and deleted. The group's ID cannot be used again.`,
 		Example: "  bulkmover group drain 3 && bulkmover group remove 3",
 		Args:    requireArguments("GROUP"),
@@ -108,7 +108,7 @@ Its nodes can then be stopped and deleted. The group's ID cannot be used again.`
 		})
 	})
 	cmd.Flags().BoolVar(&force, "force", false,
-		"if the group is unavailable, give up the source copies that it retains")
+		"remove a group that is unavailable, and give up the copies that it retains")
 	return cmd
 }
 

@@ -19,34 +19,35 @@ const (
 )
 
 type moveView struct {
-	ID                uint64            `json:"id"`
-	Partition         string            `json:"partition"`
-	SourceGroup       uint64            `json:"source_group"`
-	DestinationGroup  uint64            `json:"destination_group"`
-	State             string            `json:"state"`
-	CopiedBytes       uint64            `json:"copied_bytes"`
-	TotalBytes        uint64            `json:"total_bytes"`
-	SendsOnlyChanges  bool              `json:"sends_only_changes"`
-	Rate              float64           `json:"rate"`
-	TimeLeftMs        uint64            `json:"time_left_ms"` // 0 if unknown
-	LagWrites         uint64            `json:"lag_writes"`
-	LimitedBy         string            `json:"limited_by"`
-	CutoverMs         float64           `json:"cutover_ms"`
-	SourceDigest      string            `json:"source_digest"`
-	DestinationDigest string            `json:"destination_digest"`
-	AbortReason       string            `json:"abort_reason"`
-	Replicas          []moveReplicaView `json:"replicas"`
-	LeftBehindNodeIDs []uint64          `json:"left_behind_node_ids"`
-	Paused            bool              `json:"paused"`
-	PauseAllowanceMs  uint64            `json:"pause_allowance_ms"`
-	MaxRate           uint64            `json:"max_rate"`
-	Cutover           string            `json:"cutover"`
-	KeepSourceMs      uint64            `json:"keep_source_ms"`
-	SourceRetained    bool              `json:"source_retained"`
-	ReversesMoveID    uint64            `json:"reverses_move_id"`
-	CreatedUnixMs     int64             `json:"created_unix_ms"`
-	StartedUnixMs     int64             `json:"started_unix_ms"`
-	EndedUnixMs       int64             `json:"ended_unix_ms"`
+	ID                 uint64            `json:"id"`
+	Partition          string            `json:"partition"`
+	SourceGroup        uint64            `json:"source_group"`
+	DestinationGroup   uint64            `json:"destination_group"`
+	State              string            `json:"state"`
+	CopiedBytes        uint64            `json:"copied_bytes"`
+	CopiedBytesUnknown bool              `json:"copied_bytes_unknown,omitempty"`
+	TotalBytes         uint64            `json:"total_bytes"`
+	SendsOnlyChanges   bool              `json:"sends_only_changes"`
+	Rate               float64           `json:"rate"`
+	TimeLeftMs         uint64            `json:"time_left_ms"` // 0 if unknown
+	LagWrites          uint64            `json:"lag_writes"`
+	LimitedBy          string            `json:"limited_by"`
+	CutoverMs          float64           `json:"cutover_ms"`
+	SourceDigest       string            `json:"source_digest"`
+	DestinationDigest  string            `json:"destination_digest"`
+	AbortReason        string            `json:"abort_reason"`
+	Replicas           []moveReplicaView `json:"replicas"`
+	LeftBehindNodeIDs  []uint64          `json:"left_behind_node_ids"`
+	Paused             bool              `json:"paused"`
+	PauseAllowanceMs   uint64            `json:"pause_allowance_ms"`
+	MaxRate            uint64            `json:"max_rate"`
+	Cutover            string            `json:"cutover"`
+	KeepSourceMs       uint64            `json:"keep_source_ms"`
+	SourceRetained     bool              `json:"source_retained"`
+	ReversesMoveID     uint64            `json:"reverses_move_id"`
+	CreatedUnixMs      int64             `json:"created_unix_ms"`
+	StartedUnixMs      int64             `json:"started_unix_ms"`
+	EndedUnixMs        int64             `json:"ended_unix_ms"`
 
 	RequiredDiskBytes  uint64 `json:"required_disk_bytes"`
 	AvailableDiskBytes uint64 `json:"available_disk_bytes"`
@@ -73,7 +74,8 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 		CopiedBytes: progress.GetCopiedBytes(), TotalBytes: progress.GetTotalBytes(), Rate: progress.GetRate(),
 		LagWrites: progress.GetLagWrites(), LimitedBy: progress.GetLimitedBy(), CutoverMs: progress.GetCutoverMs(),
 		SourceDigest: progress.GetSourceDigest(), DestinationDigest: progress.GetDestinationDigest(),
-		AbortReason: progress.GetAbortReason(), SendsOnlyChanges: progress.GetSendsOnlyChanges(),
+		CopiedBytesUnknown: progress.GetCopiedBytesUnknown(),
+		AbortReason:        progress.GetAbortReason(), SendsOnlyChanges: progress.GetSendsOnlyChanges(),
 		Replicas: mapSlice(progress.GetReplicas(), func(replica *bulkmoverpb.MoveProgress_Replica) moveReplicaView {
 			return moveReplicaView{
 				NodeID: replica.NodeId, Live: replica.Live, Current: replica.Current, CopiedBytes: replica.CopiedBytes,
@@ -97,6 +99,9 @@ func (v moveView) formatCopied(copiedBytes uint64) string {
 	total := formatByteCount(v.TotalBytes)
 	if v.SendsOnlyChanges {
 		total += " of changes"
+	}
+	if v.CopiedBytesUnknown {
+		return "unknown, of " + total
 	}
 	return fmt.Sprintf("%d%% (%s of %s)",
 		int(100*v.progress.GetFraction(copiedBytes)), formatByteCount(copiedBytes), total)

@@ -168,7 +168,7 @@ func writeGroupTable(table *textTable, groups []groupView) {
 			continue
 		}
 		table.addRow(name, group.LeaderNodeID, group.PartitionCount, formatByteCount(group.LogicalBytes),
-			uint64(load.ReadsPerSecond), uint64(load.WritesPerSecond),
+			textformat.FormatRequestRate(load.ReadsPerSecond), textformat.FormatRequestRate(load.WritesPerSecond),
 			textformat.FormatLatency(load.ReadP99Ms), textformat.FormatLatency(load.WriteP99Ms))
 	}
 }

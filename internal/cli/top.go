@@ -127,7 +127,8 @@ func selectMostLoaded[Subject rebalance.Subject](subjects []Subject, metric reba
 func (v topView) writeTables(table *textTable) {
 	addRow := func(load loadView, logicalBytes uint64, share float64, first any, last ...any) {
 		table.addRow(append([]any{
-			first, fmt.Sprintf("%.0f%%", 100*share), uint64(load.ReadsPerSecond), uint64(load.WritesPerSecond),
+			first, fmt.Sprintf("%.0f%%", 100*share),
+			textformat.FormatRequestRate(load.ReadsPerSecond), textformat.FormatRequestRate(load.WritesPerSecond),
 			textformat.FormatByteRate(load.ReadBytesPerSecond + load.WriteBytesPerSecond),
 			textformat.FormatLatency(load.ReadP99Ms), textformat.FormatLatency(load.WriteP99Ms),
 			formatByteCount(logicalBytes),

@@ -18,7 +18,8 @@ type destination struct {
 	watcher  *transfer.Watcher
 	proposer proposer
 
-	// latest is the report with the highest catalog index so far; nil until there is one.
+	// latest is the report with the highest catalog index so far or, once the move has completed, among the live
+	// replicas; nil until there is one.
 	latest *clusterpb.StoreReport
 	// state is the most advanced state of the incoming store that any replica has reported. Every
 	// replica reaches it, so it is the move's checkpoint.
@@ -35,7 +36,12 @@ func newDestination(calls *transfer.Calls, spec *clusterpb.MoveSpec) destination
 }
 
 // step absorbs new reports, and watches the members that they list as well as the nodes of group.
-func (d *destination) step(group *clusterpb.GroupAddress) {
+func (d *destination) step(group *clusterpb.GroupAddress, isCompleted bool) {
+	// A kept copy can outlast a rebuild or a restore of the destination, whose indexes are then lower.
+	isReporting := func(replica *transfer.WatchedReplica) bool { return replica.IsLive && len(replica.Report.Members) > 0 }
+	if isCompleted && slices.ContainsFunc(d.watcher.Replicas, isReporting) {
+		d.latest = nil
+	}
 	for _, replica := range d.watcher.Replicas {
 		if replica.IsLive && len(replica.Report.Members) > 0 && replica.Report.CatalogIndex >= d.latest.GetCatalogIndex() {
 			d.latest = replica.Report

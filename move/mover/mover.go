@@ -95,7 +95,7 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 		return true
 	}
 	m.move, m.sourceGroup, m.waitReason = move, sourceGroup, ""
-	m.destination.step(move.Spec.Destination)
+	m.destination.step(move.Spec.Destination, move.Delivered)
 	m.leaderRequests.sendIfDue(m.calls, &m.destination, move, m.isBlockedByLeader())
 	if move.Decision != catalog.Undecided {
 		m.stepDecided()

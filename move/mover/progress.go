@@ -86,6 +86,11 @@ func (t *meter) appendSample(last sample) {
 	}
 }
 
+// hasRecentWrites reports whether the source has applied a write between the oldest and the latest sample.
+func (t *meter) hasRecentWrites() bool {
+	return len(t.samples) > 1 && t.samples[len(t.samples)-1].sourceVersion > t.samples[0].sourceVersion
+}
+
 func getIncrease(from, to uint64) uint64 { return to - min(from, to) }
 
 // estimateLagWrites is exact if the latest change batch reached its snapshot. Otherwise the destination has
@@ -104,24 +109,29 @@ func (m *Mover) getCopiedAndTotalBytes() (copiedBytes, totalBytes uint64) {
 	state := m.destination.state
 	copiedBytes = state.GetSummary().GetLogicalBytes()
 	totalBytes = m.sources.GetNewestReport().GetState().GetSummary().GetLogicalBytes()
-	getArrivedBytes := func(address clusterpb.PeerAddress) uint64 {
-		return m.session.GetArrivedBytes(address, state.GetCoverage())
-	}
 	if m.sendsOnlyChanges() {
 		copiedBytes, totalBytes = m.getAppliedChangeBytes(state), m.copy.changeEstimate.totalBytes
-		getArrivedBytes = func(address clusterpb.PeerAddress) uint64 {
-			return m.session.GetArrivedChangeBytes(address, state.GetMove().GetChangesThrough())
-		}
 	}
-	if replicas := m.destination.watcher.Replicas; m.session != nil && len(replicas) > 0 {
+	if replicas := m.destination.watcher.Replicas; len(replicas) > 0 {
 		var arrivedBytes []uint64
 		for _, replica := range replicas {
-			arrivedBytes = append(arrivedBytes, getArrivedBytes(replica.Address))
+			arrivedBytes = append(arrivedBytes, m.getArrivedBytes(replica.Address, state))
 		}
 		slices.Sort(arrivedBytes)
 		copiedBytes += arrivedBytes[(len(arrivedBytes)-1)/2]
 	}
 	return copiedBytes, max(totalBytes, copiedBytes)
+}
+
+// getArrivedBytes returns the logical bytes that the replica at address has downloaded beyond state.
+func (m *Mover) getArrivedBytes(address clusterpb.PeerAddress, state *clusterpb.StoreState) uint64 {
+	switch {
+	case m.session == nil:
+		return 0
+	case m.sendsOnlyChanges():
+		return m.session.GetArrivedChangeBytes(address, state.GetMove().GetChangesThrough())
+	}
+	return m.session.GetArrivedBytes(address, state.GetCoverage())
 }
 
 // GetProgress reports the state of the copy. DescribeMove adds what the catalog has decided.
@@ -159,6 +169,9 @@ func (m *Mover) GetProgress() *messagepb.MoveProgress {
 		copiedBytes := replica.Report.GetCopiedBytes()
 		if progress.SendsOnlyChanges {
 			copiedBytes = m.getAppliedChangeBytes(replica.Report.GetState())
+		}
+		if own := m.destination.getState(replica); own != nil {
+			copiedBytes += m.getArrivedBytes(replica.Address, own)
 		}
 		progress.Replicas = append(progress.Replicas, &messagepb.MoveProgress_Replica{
 			NodeId: member.NodeId, Live: replica.IsLive, CopiedBytes: copiedBytes,

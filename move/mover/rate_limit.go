@@ -84,7 +84,7 @@ func (m *Mover) describeRateLimit() string {
 	switch {
 	case maxRate == 0:
 		return ""
-	case m.isRateLimitBelowWriteRate():
+	case m.isRateLimitBelowWriteRate() && m.meter.hasRecentWrites(): // writeRate is an average that outlasts a burst.
 		return fmt.Sprintf("%s, which is below the partition's write rate of %s", rateLimitReason, textformat.FormatByteRate(float64(writeRate)))
 	case m.hasInlineDebt() || m.meter.getRates().copied+float64(writeRate) >= limitedRateShare*float64(maxRate):
 		return rateLimitReason

@@ -43,10 +43,11 @@ func NewResolver(calls *transfer.Calls, address clusterpb.PeerAddress, partition
 	}, callIDs: map[clusterpb.PeerAddress]uint64{}}
 }
 
-// Step takes the local catalog's record of the partition, and the state of its copy, or nil if that is not usable.
-// It returns true once the move has ended.
-func (r *Resolver) Step(record *clusterpb.PartitionRecord, state *clusterpb.StoreState) (isDone bool) {
-	r.isIncomplete = state.GetAppliedIndex() > 0 && state.Repair == nil && !keyrange.IsFull(state.Coverage)
+// Step takes the local catalog's records of the partition and of its store, and the state of its copy, or nil if that
+// is not usable. It returns true once the move has ended.
+func (r *Resolver) Step(record *clusterpb.PartitionRecord, store *clusterpb.StoreRecord, state *clusterpb.StoreState) (isDone bool) {
+	// A copy that has commands left to apply says nothing about the other replicas.
+	r.isIncomplete = state.GetAppliedIndex() >= max(store.GetLastIndex(), 1) && state.Repair == nil && !keyrange.IsFull(state.Coverage)
 	if record.GetState() != catalog.Incoming || record.Incoming.Id != r.moveID {
 		return true
 	}

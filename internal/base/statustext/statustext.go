@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
@@ -64,6 +66,9 @@ func ListProblems(groups []*bulkmoverpb.GroupStatus) []string {
 		if group.LeaderNodeId == 0 {
 			outages = append(outages, describeOutage(group))
 		}
+		if isOutOfSpace(group) {
+			outages = append(outages, fmt.Sprintf("Group %d refuses writes for lack of disk space.", group.Id))
+		}
 		risks = append(risks, group.Conflicts...)
 		var voterAddresses []string
 		for _, node := range group.Nodes {
@@ -72,6 +77,10 @@ func ListProblems(groups []*bulkmoverpb.GroupStatus) []string {
 			} else if !node.Live && group.LeaderNodeId != 0 {
 				risks = append(risks,
 					fmt.Sprintf("Node %d of group %d does not answer at %s.", node.Id, group.Id, node.Address))
+			}
+			if hasFullDisk(node) {
+				risks = append(risks, fmt.Sprintf("Node %d has %s of free disk space, and writes need %s.",
+					node.Id, humanize.IBytes(node.FreeDiskBytes), humanize.IBytes(bulkmoverpb.MinFreeBytesForWrites)))
 			}
 			if node.Voter {
 				voterAddresses = append(voterAddresses, node.Address)
@@ -82,6 +91,28 @@ func ListProblems(groups []*bulkmoverpb.GroupStatus) []string {
 		}
 	}
 	return append(outages, risks...)
+}
+
+// hasFullDisk is false for a node without a version, which has not reported its figures.
+func hasFullDisk(node *bulkmoverpb.NodeStatus) bool {
+	return node.Live && node.Version != "" && node.FreeDiskBytes < bulkmoverpb.MinFreeBytesForWrites
+}
+
+// isOutOfSpace reports whether the group's leader has a full disk, or a voter that its majority needs.
+func isOutOfSpace(group *bulkmoverpb.GroupStatus) bool {
+	voterCount, writableCount := 0, 0
+	for _, node := range group.Nodes {
+		if hasFullDisk(node) && node.Id == group.LeaderNodeId {
+			return true
+		}
+		if node.Voter {
+			voterCount++
+			if node.Live && !hasFullDisk(node) {
+				writableCount++
+			}
+		}
+	}
+	return 2*writableCount <= voterCount && slices.ContainsFunc(group.Nodes, hasFullDisk)
 }
 
 func describeOutage(group *bulkmoverpb.GroupStatus) string {
@@ -99,7 +130,8 @@ func describeOutage(group *bulkmoverpb.GroupStatus) string {
 		return fmt.Sprintf("Group %d has no leader, although %d of its %d nodes are up. "+
 			"If that lasts, check their logs and the network between them.", group.Id, liveCount, len(group.Nodes))
 	}
-	return fmt.Sprintf("Group %d is unavailable: the control group reaches %d of its %d nodes, and a leader needs %d.",
+	return fmt.Sprintf("Group %d is unavailable: the control group reaches %d of its %d nodes, and a leader needs %d. "+
+		"If only the links from the control leader have failed, the group still serves its clients.",
 		group.Id, liveCount, len(group.Nodes), len(group.Nodes)/2+1)
 }
 

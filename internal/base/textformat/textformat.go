@@ -27,6 +27,14 @@ func FormatByteRate(bytesPerSecond float64) string {
 	return humanize.Bytes(uint64(max(bytesPerSecond, 0))) + "/s"
 }
 
+// FormatRequestRate returns a whole number, or tenths below 1, so that only an idle partition or group shows 0.
+func FormatRequestRate(requestsPerSecond float64) string {
+	if requestsPerSecond > 0 && requestsPerSecond < 1 {
+		return fmt.Sprintf("%.1f", max(requestsPerSecond, 0.1))
+	}
+	return fmt.Sprintf("%.0f", requestsPerSecond)
+}
+
 // FormatMilliseconds rounds to tenths of a second below 10 s, to seconds below 3 days, and then to days.
 func FormatMilliseconds(milliseconds uint64) string {
 	if dayCount := milliseconds / (24 * 60 * 60 * 1000); dayCount > 365 {

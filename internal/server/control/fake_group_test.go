@@ -36,6 +36,8 @@ func newFakeSummary() *clusterpb.Summary {
 type fakeGroup struct {
 	// beforeNextStatus runs once, when the next GetGroupStatus call arrives.
 	beforeNextStatus atomic.Pointer[func()]
+	// beforeDescription runs when a DescribePartitions call arrives.
+	beforeDescription atomic.Pointer[func(name string)]
 
 	id  uint64
 	log *memoryLog
@@ -55,6 +57,7 @@ type fakeGroup struct {
 	deadNodeID      uint64
 	corruptNodeID   uint64
 	copiedBytes     uint64
+	isMoverNew      bool
 	statusPollCount int
 	// hiddenPollCount is the number of next GetOutgoingMove answers that omit the move.
 	hiddenPollCount int
@@ -198,6 +201,9 @@ func (n *fakeNode) GetGroupStatus(
 func (n *fakeNode) DescribePartitions(
 	_ context.Context, request *clusterpb.DescribePartitionsRequest,
 ) (*bulkmoverpb.ListPartitionsResponse, error) {
+	if action := n.beforeDescription.Load(); action != nil {
+		(*action)(request.Partition)
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if err := n.checkLeader(); err != nil {
@@ -239,6 +245,7 @@ func (n *fakeNode) GetOutgoingMove(
 	}
 	progress := &bulkmoverpb.MoveProgress{
 		State: stateCopying, CopiedBytes: n.copiedBytes, TotalBytes: fakeLogicalBytes, Rate: 1,
+		CopiedBytesUnknown: n.isMoverNew,
 	}
 	switch {
 	case move.Decision == catalog.Aborted:

@@ -85,6 +85,8 @@ func (s memoryStore) GetLeaderTerm() (uint64, bool) {
 	return s.term, s.term%2 == s.nodeIndex
 }
 
+func (s memoryStore) GetJoinedMembers() *clusterpb.GroupAddress { return s.GetMembers() }
+
 func (s memoryStore) GetMembers() (members *clusterpb.GroupAddress) {
 	s.runLocked(func() { members = s.members })
 	return members

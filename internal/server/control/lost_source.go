@@ -120,6 +120,7 @@ func (s *session) completeActivatedMove(tracker *moveTracker, held *clusterpb.Pa
 func (s *session) abortWithoutSource(tracker *moveTracker) error {
 	return s.endMove(tracker, func(_ *changeSet, record *clusterpb.MoveRecord) {
 		record.Move.Progress.CopiedBytes = tracker.progress.GetCopiedBytes()
+		record.Move.Progress.CopiedBytesUnknown = tracker.progress == nil || tracker.progress.CopiedBytesUnknown
 		markAborted(record, record.AbortReason)
 		record.IsAbortPending = true
 	})

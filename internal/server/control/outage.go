@@ -31,7 +31,7 @@ func (o outages) describeGroup(groupID uint64) string {
 	if !o.includes(groupID) {
 		return ""
 	}
-	return fmt.Sprintf("group %d is unavailable: no leader has answered for %s",
+	return fmt.Sprintf("group %d is unavailable: no leader has answered the control group for at least %s",
 		groupID, time.Since(o[groupID]).Round(time.Second))
 }
 

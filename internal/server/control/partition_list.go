@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// listConcurrency bounds the groups that ListPartitions reads at once.
+	// listConcurrency bounds the groups that ListPartitions reads at once, and its calls to each.
 	listConcurrency = 32
 	// ownerTimeout is how long a list that allows unavailable groups waits for a group's leader. It is two elections.
 	ownerTimeout = 1500 * time.Millisecond
@@ -112,25 +112,31 @@ func (s *session) describeGroupPartitions(
 			owned[partition.Name] = partition
 		}
 	}
-	partitions := make([]*bulkmoverpb.Partition, 0, len(entries))
-	for _, entry := range entries {
-		partition := owned[entry.Name]
-		if partition == nil {
-			var err error
-			partition, err = describe(ctx, entry.Name)
-			if getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
-				continue
+	partitions := make([]*bulkmoverpb.Partition, len(entries))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(listConcurrency)
+	for index, entry := range entries {
+		calls.Go(func() (err error) {
+			partition := owned[entry.Name]
+			if partition == nil {
+				partition, err = describe(ctx, entry.Name)
 			}
-			if err != nil && !request.GetAllowUnavailable() {
-				return nil, err
-			} else if err != nil {
+			switch {
+			case getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND:
+				return nil
+			case err != nil && !request.GetAllowUnavailable():
+				return err
+			case err != nil:
 				partition = describeUnavailablePartition(entry, err)
 			}
-		}
-		partition.CreationId = entry.OperationId
-		partitions = append(partitions, partition)
+			partition.CreationId, partitions[index] = entry.OperationId, partition
+			return nil
+		})
 	}
-	return partitions, nil
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(partitions, func(partition *bulkmoverpb.Partition) bool { return partition == nil }), nil
 }
 
 // hasLeader reports whether target has answered a recent poll. It waits for one, unless the group has an outage.

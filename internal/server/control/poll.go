@@ -145,7 +145,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
-	status, err := target.fetchStatus(ctx, s.Store.GetMembers())
+	status, err := target.fetchStatus(ctx, s.Store.GetJoinedMembers())
 	if err != nil {
 		return nil, err
 	}

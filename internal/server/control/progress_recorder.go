@@ -235,5 +235,5 @@ func (w RecorderServer) GetGroupProgress(
 
 // GetControlRoute gives a data node the node IDs that its calls to the control group must name.
 func (s *Service) GetControlRoute(context.Context, *bulkmoverpb.Empty) (*bulkmoverpb.Route, error) {
-	return s.config.Store.GetMembers().NewRoute(), nil
+	return s.config.Store.GetJoinedMembers().NewRoute(), nil
 }

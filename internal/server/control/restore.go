@@ -37,7 +37,7 @@ func (a *orderedAction) acceptRestore(
 	if err != nil {
 		return nil, err
 	}
-	isNew := !isRestoreInProgress(a.recorder.getProgress(target.id))
+	isNew := a.needsNewRestore(target.id)
 	if isNew {
 		switch poll := a.refreshGroup(ctx, target, time.Now()); {
 		case poll.isAnswered && poll.status.RestoreCount == 0:
@@ -71,6 +71,17 @@ func (a *orderedAction) acceptRestore(
 // isRestoreInProgress reports whether a restore is accepted, and the group has not reported its completion.
 func isRestoreInProgress(progress *clusterpb.GroupProgress) bool {
 	return progress.RestoreCount > 0 && progress.MembersIndex == 0
+}
+
+// needsNewRestore is false while a restore of the group is in progress, unless a node is fenced in spite of it.
+func (s *session) needsNewRestore(groupID uint64) bool {
+	progress := s.recorder.getProgress(groupID)
+	for _, report := range s.recorder.listFenceReports(groupID) {
+		if report.RestoreCount == progress.RestoreCount {
+			return true
+		}
+	}
+	return !isRestoreInProgress(progress)
 }
 
 // findMoveOutOf returns a running move whose source is groupID, if possible one to an unavailable group, or nil. A

@@ -48,6 +48,8 @@ type Store interface {
 	GetLeaderTerm() (term uint64, isLeader bool)
 	// GetMembers returns the control group's membership.
 	GetMembers() *clusterpb.GroupAddress
+	// GetJoinedMembers omits the nodes that are announced and have not joined, to which no caller may be sent.
+	GetJoinedMembers() *clusterpb.GroupAddress
 	// NewNotLeaderError returns a refusal with the control group's route.
 	NewNotLeaderError() error
 	// Confirm returns nil if this node led in term at some time during the call.

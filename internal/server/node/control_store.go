@@ -27,6 +27,8 @@ func (s controlStore) GetLeaderTerm() (term uint64, isLeader bool) {
 
 func (s controlStore) GetMembers() *clusterpb.GroupAddress { return s.replica.GetGroupAddress() }
 
+func (s controlStore) GetJoinedMembers() *clusterpb.GroupAddress { return s.replica.GetJoinedAddress() }
+
 func (s controlStore) NewNotLeaderError() error { return s.replica.NewNotLeaderError() }
 
 func (s controlStore) Confirm(ctx context.Context, term uint64) error {

@@ -21,8 +21,8 @@ const (
 	marginDivisor  = 100
 	minMarginBytes = 512 << 20
 	maxMarginBytes = 16 << 30
-	// Writes are refused below this, which leaves room to flush the stores and to cancel a move.
-	minFreeBytesForWrites = 128 << 20
+
+	minFreeBytesForWrites = bulkmoverpb.MinFreeBytesForWrites
 	// A follower appends no data below this, because a failed write to its log would end the process.
 	minFreeBytesForAppends = 32 << 20
 )

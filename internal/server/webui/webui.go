@@ -50,12 +50,28 @@ var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMa
 	"formatByteRate":     textformat.FormatByteRate,
 	"formatLatency":      textformat.FormatLatency,
 	"formatMilliseconds": textformat.FormatMilliseconds,
-	"formatCount":        func(value float64) string { return humanize.Comma(int64(value)) },
+	"formatCount":        formatCount,
+	"formatName":         formatName,
 	"formatPercent":      func(fraction float64) string { return fmt.Sprintf("%d%%", int(100*fraction)) },
 	"formatTime": func(unixMs int64) string {
 		return time.UnixMilli(unixMs).UTC().Format("2006-01-02 15:04:05 UTC")
 	},
 }).ParseFS(files, "page.html"))
+
+func formatCount(perSecond float64) string {
+	if perSecond < 1 {
+		return textformat.FormatRequestRate(perSecond)
+	}
+	return humanize.Comma(int64(perSecond))
+}
+
+// formatName quotes a name whose spaces a browser would hide, and keeps those from collapsing.
+func formatName(name string) string {
+	if name != strings.Trim(name, " ") || strings.Contains(name, "  ") {
+		return strings.ReplaceAll(strconv.Quote(name), " ", "\u00a0")
+	}
+	return textformat.EscapeText(name)
+}
 
 type page struct {
 	// Error is set in place of the other fields if the control group did not answer.
@@ -68,8 +84,9 @@ type page struct {
 	StartName, NextStartName string
 	PartitionError           error
 	// Chart is nil until the group has two samples.
-	ChartGroupID uint64
-	Chart        *chart
+	ChartGroupID  uint64
+	Chart         *chart
+	HasChartGroup bool
 }
 
 // Register adds the page and its files to mux.
@@ -130,6 +147,8 @@ func fetchPage(ctx context.Context, admin bulkmoverpb.AdminClient, groupID uint6
 		&bulkmoverpb.GetStatusRequest{HistoryGroup: content.ChartGroupID}); err != nil {
 		return nil, err
 	}
+	content.HasChartGroup = slices.ContainsFunc(content.Cluster.Groups,
+		func(group *bulkmoverpb.GroupStatus) bool { return group.Id == content.ChartGroupID })
 	content.Chart = newChart(content.Cluster.LoadHistory)
 	return content, nil
 }

@@ -145,7 +145,7 @@ func (n *node) superviseMachines() {
 			resolver := mover.NewResolver(calls, n.getPeerAddress(), name, incoming.Id)
 			n.resolvers[incoming.Id] = n.startMachine("resolver", calls, func() bool {
 				record := n.catalog.GetPartition(name)
-				return resolver.Step(record, n.copies[record.GetStoreId()].getState())
+				return resolver.Step(record, n.catalog.GetStore(record.GetStoreId()), n.copies[record.GetStoreId()].getState())
 			})
 		}
 	}
