@@ -42,8 +42,9 @@ type loop struct {
 	// pendingTickCount counts the ticks since raft's latest.
 	pendingTickCount int
 	silence          leaderSilence
-	// electionCount counts the terms that this replica has entered since it last knew a leader.
+	// electionCount counts the terms that this replica has entered since it last knew a leader, or since initialTerm.
 	electionCount int
+	initialTerm   uint64
 	// lastID is the last ID given to a proposal or a read. It starts at a random value, so that the
 	// results of other processes do not match.
 	lastID uint64
@@ -61,6 +62,7 @@ func newLoop(r *Replica) (*loop, error) {
 		lastLeaderAt: time.Now(),
 	}
 	l.appender, l.backlog, l.flow = newAppender(r), newBacklogReader(r), newFlowControl()
+	l.initialTerm = l.appender.term
 	var err error
 	l.raw, err = raft.NewRawNode(&raft.Config{
 		ID: l.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
@@ -278,7 +280,7 @@ func (l *loop) updateLeadership() {
 	l.leadership.Store(&current)
 	if current.NodeID != 0 {
 		l.electionCount = 0
-	} else if current.Term > previous.Term {
+	} else if current.Term > max(previous.Term, l.initialTerm) {
 		l.electionCount++
 	}
 	l.failReadBatches(func(*readBatch) bool { return true })
