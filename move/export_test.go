@@ -3,6 +3,8 @@ package move
 import (
 	"context"
 	"fmt"
+	"math"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -37,12 +39,11 @@ func (r *Replica) RestoreCopies(lastIndexes map[uint64]uint64) {
 	r.restoreCopies(lastIndexes, true)
 }
 
-func (r *Replica) MarkRunning()                                 { r.isRunning.Store(true) }
-func (r *Replica) RequestSamples(lastIndexes map[uint64]uint64) { r.requestSamples(lastIndexes) }
-func (r *Replica) GetSamples() *clusterpb.DigestSamples         { return r.getSamples() }
-func (r *Replica) GetConfig() *Config                           { return &r.config }
-func (r *Replica) GetOpenSlots() *semaphore.Weighted            { return r.openSlots }
-func (r *Replica) CollectFiles(ctx context.Context) error       { return r.collectFiles(ctx, true) }
+func (r *Replica) MarkRunning()                           { r.isRunning.Store(true) }
+func (r *Replica) GetSamples() *clusterpb.DigestSamples   { return r.getSamples() }
+func (r *Replica) GetConfig() *Config                     { return &r.config }
+func (r *Replica) GetOpenSlots() *semaphore.Weighted      { return r.openSlots }
+func (r *Replica) CollectFiles(ctx context.Context) error { return r.collectFiles(ctx, true) }
 
 func (r *Replica) CompareSamples(members []*clusterpb.DigestSamples, voterCount int) {
 	r.compareSamples(members, voterCount)
@@ -61,4 +62,12 @@ func (c *StoreReplica) OpenView(ctx context.Context, index uint64) (View, error)
 func (r *Replica) GetRequiredReadIndex(name string, readIndex uint64) (uint64, error) {
 	owned, err := r.catalog.ResolveRead(name)
 	return r.getRequiredIndexLocked(owned, readIndex), err
+}
+
+func (r *Replica) RequestSamples(lastIndexes map[uint64]uint64) {
+	r.requestSamples(&clusterpb.LogPosition{Index: math.MaxUint64}, lastIndexes)
+}
+
+func (r *Replica) ReleaseBlockedCopies(ctx context.Context, now time.Time) {
+	r.releaseBlockedCopies(ctx, now)
 }

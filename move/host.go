@@ -55,6 +55,19 @@ type Storage interface {
 	CheckSpaceForStaging(priority clusterpb.Priority) error
 }
 
+// SupersedingStorage is a Storage that can keep a store while a repair copies it again in full. Each ID has at most
+// one superseded store, which OpenStore and RemoveStore ignore, and ListStores includes.
+//
+// With any other Storage such a repair must delete the store first, so it waits until two peers have intact copies.
+type SupersedingStorage interface {
+	// SupersedeStore makes store id, which is closed and may not exist, the superseded one, atomically and durably.
+	SupersedeStore(id uint64) error
+	// HasSupersededStore reports whether the superseded store id occupies space.
+	HasSupersededStore(id uint64) (bool, error)
+	// RemoveSupersededStore is RemoveStore for the superseded store id.
+	RemoveSupersededStore(ctx context.Context, id uint64, pacer pacing.Pacer) error
+}
+
 // Store holds records in key order, a clusterpb.StoreState, and a change index, which lists the keys written at
 // each log index in (ChangeIndexFloor, AppliedIndex]. Its implementation must be a pointer.
 //
@@ -95,7 +108,7 @@ type Store interface {
 	// and ReadBackIndex: its source deletes its copy once every destination member reports a ReadBackIndex at or
 	// past the activation. WrittenBytesPerSecond and ChangeBacklog improve its catch-up. request may be nil.
 	FillReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport)
-	// IsDamaged reports whether the store has found itself corrupt. It is then removed and copied from a peer.
+	// IsDamaged reports whether the store has found itself corrupt. It is then replaced by a copy from a peer.
 	IsDamaged() bool
 	// Close releases the store. Reads and views that are in progress must finish or fail.
 	Close() error

@@ -127,6 +127,9 @@ func (s peerService) WatchStore(
 	}
 	changed := s.changed.GetChannel()
 	report, local := s.buildStoreReport(request)
+	if request.RequestsRescan && local != nil {
+		local.isRescanRequested.Store(true)
+	}
 	if request.WaitMs == 0 || report.State.GetAppliedIndex() > request.AfterIndex {
 		return report, nil
 	}
@@ -159,7 +162,7 @@ func (s peerService) buildStoreReport(
 	}
 	s.config.Storage.FillDiskReport(report)
 	s.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
-		report.CatalogIndex, report.Members = appliedIndex, current.GetMembers()
+		report.CatalogIndex, report.CatalogTerm, report.Members = appliedIndex, current.GetLastTerm(), current.GetMembers()
 		report.Partition = current.GetPartition(request.Partition)
 		storeID := cmp.Or(request.StoreId, report.Partition.GetStoreId())
 		report.Store, local = current.GetStore(storeID), s.GetCopy(storeID)
@@ -188,6 +191,10 @@ func (s peerService) Export(
 	local, err := s.waitForCopy(ctx, request.StoreId)
 	if err != nil {
 		return nil, err
+	}
+	if request.Priority == clusterpb.Priority_PRIORITY_REPAIR {
+		now := time.Now()
+		local.repairExportedAt.Store(&now)
 	}
 	openView := func() (View, error) {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)

@@ -129,6 +129,8 @@ func (r *Replica) Run(ctx context.Context) {
 	workers.Go(func() { r.runMovers(ctx) })
 	workers.Go(func() { r.runDigestSampling(ctx) })
 	workers.Go(func() { r.runDigestComparison(ctx) })
+	workers.Go(func() { r.runRescans(ctx) })
+	workers.Go(func() { r.runBlockedCopyReleases(ctx) })
 	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, cleanUpInterval) {
 		isCatalogCurrent := r.config.Group.IsCatalogCurrent()
 		if isCatalogCurrent {
@@ -214,7 +216,7 @@ func (r *Replica) applyCommand(entry Entry, now time.Time) {
 		r.removeStore(effect.RemovedStoreID)
 	}
 	if entry.Command.GetSampleDigests() != nil {
-		r.requestSamples(r.catalog.GetOwnedLastIndexes())
+		r.requestSamples(&clusterpb.LogPosition{Index: entry.Index, Term: entry.Term}, r.catalog.GetOwnedLastIndexes())
 	}
 	isWrite := entry.Command.GetWrite() != nil
 	queued := storemachine.Entry{

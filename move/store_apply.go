@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/repair"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
@@ -43,12 +44,19 @@ func (c *StoreReplica) loadCommands(entries []storemachine.Entry) {
 	}
 }
 
+// isExportingRepair reports whether a peer's repair may be using the change index, and would start over if it were
+// trimmed. A repair that is running exports before it stalls.
+func (c *StoreReplica) isExportingRepair() bool {
+	exportedAt := c.repairExportedAt.Load()
+	return exportedAt != nil && time.Since(*exportedAt) < repair.StallTimeout
+}
+
 func (c *StoreReplica) applyWrites(store Store, entries []storemachine.Entry) error {
 	writes := make([]IndexedWrite, len(entries))
 	for position, entry := range entries {
 		writes[position] = IndexedWrite{Index: entry.Index, Write: entry.Command.GetWrite()}
 	}
-	store.SetRetainChanges(entries[len(entries)-1].RetainChanges)
+	store.SetRetainChanges(entries[len(entries)-1].RetainChanges || c.isExportingRepair())
 	results, err := store.ApplyWrites(writes)
 	if err == nil {
 		c.withMachine(func(machine *storemachine.Machine) { machine.CompleteWrites(entries, results) })
@@ -57,7 +65,7 @@ func (c *StoreReplica) applyWrites(store Store, entries []storemachine.Entry) er
 }
 
 func (c *StoreReplica) applyCommand(store Store, entry storemachine.Entry) error {
-	store.SetRetainChanges(entry.RetainChanges)
+	store.SetRetainChanges(entry.RetainChanges || c.isExportingRepair())
 	switch kind := entry.Command.Kind.(type) {
 	case *clusterpb.Command_Ingest:
 		return c.applyIngest(store, entry.Index, kind.Ingest)

@@ -50,15 +50,17 @@ func (r *Replica) runDigestComparison(ctx context.Context) {
 	}
 }
 
-// requestSamples makes each store in lastIndexes record its summary at the given index, which must be that
-// of its last command.
-func (r *Replica) requestSamples(lastIndexes map[uint64]uint64) {
-	for id, lastIndex := range lastIndexes {
-		if existing := r.GetCopy(id); existing != nil {
-			existing.withMachine(func(machine *storemachine.Machine) {
-				machine.RequestSample(lastIndex, existing.getState())
-			})
-		}
+// requestSamples makes each store in lastIndexes record the summary that it has at entry, given the index of its last
+// command before that.
+func (r *Replica) requestSamples(entry *clusterpb.LogPosition, lastIndexes map[uint64]uint64) {
+	for _, existing := range r.ListCopies() {
+		existing.withMachine(func(machine *storemachine.Machine) {
+			if lastIndex, isOwned := lastIndexes[existing.id]; isOwned {
+				machine.RequestSample(entry, lastIndex, existing.getState())
+			} else {
+				machine.EndDispute()
+			}
+		})
 	}
 }
 
@@ -79,9 +81,15 @@ func (r *Replica) getSamples() *clusterpb.DigestSamples {
 func (r *Replica) compareSamples(members []*clusterpb.DigestSamples, voterCount int) {
 	others := make([]*clusterpb.DigestSample, len(members))
 	for _, existing := range r.ListCopies() {
-		for position, member := range members {
-			others[position] = member.GetByStoreId()[existing.id]
-		}
+		r.InspectCatalog(func(current *catalog.Catalog, catalogIndex uint64) {
+			for position, member := range members {
+				others[position] = member.GetByStoreId()[existing.id]
+				entry := others[position].GetEntry()
+				if current.ClassifyPosition(entry.GetIndex(), entry.GetTerm(), catalogIndex) == catalog.PositionForeign {
+					others[position] = nil
+				}
+			}
+		})
 		existing.compareSample(others, voterCount)
 	}
 }
@@ -99,12 +107,12 @@ func (c *StoreReplica) compareSample(others []*clusterpb.DigestSample, voterCoun
 	switch verdict {
 	case storemachine.Divergent:
 		logger.Error("a majority has another digest; the copy serves nothing and will be repaired")
-		notify.Wake(c.wake)
 	case storemachine.Disputed:
 		logger.Error("a replica has another digest; the copy serves nothing until a majority agrees on one")
 	default:
 		logger.Info("a majority has confirmed the copy's digest")
 	}
+	notify.Wake(c.wake)
 	c.changed.Broadcast()
 }
 

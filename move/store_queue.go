@@ -56,6 +56,12 @@ func (c *StoreReplica) getRequiredIndex() (index uint64) {
 	return index
 }
 
+// areCommandsTruncated reports whether the log holds none of the store's commands.
+func (c *StoreReplica) areCommandsTruncated() (areTruncated bool) {
+	c.withMachine(func(machine *storemachine.Machine) { areTruncated = machine.GetLastIndex() <= c.truncatedIndex.Load() })
+	return areTruncated
+}
+
 // isIdle reports whether no known command can need an old staged file. A repair replaces the queued
 // commands, and could not stage its own files if theirs filled the staging area.
 func (c *StoreReplica) isIdle() (isIdle bool) {

@@ -30,29 +30,53 @@ func (c *StoreReplica) runRepair() error {
 	c.changed.Broadcast()
 	c.withMachine((*storemachine.Machine).StartRepair)
 
+	queuedAt := time.Now()
 	if err := c.replica.repairSlots.Acquire(c.ctx, 1); err != nil {
 		return err
 	}
 	defer c.replica.repairSlots.Release(1)
-	getLocal := func() repair.Local {
-		local := repair.Local{Peers: c.replica.GetPeers(), RequiredIndex: c.getRequiredIndex()}
-		if store := c.getOpenStore(); store != nil && !c.isDamaged.Load() && !store.IsDamaged() {
-			local.State = store.GetState()
-		}
-		return local
-	}
-	startedAt := time.Now()
-	c.logger.Info("repair started", "applied_index", getLocal().State.GetAppliedIndex(),
+	startedAt, config := time.Now(), c.getRepairConfig()
+	config.QueuedDuration = startedAt.Sub(queuedAt)
+	c.logger.Info("repair started", "applied_index", c.describeLocal().State.GetAppliedIndex(),
 		"required_index", c.getRequiredIndex())
 	calls := transfer.NewCalls(startedAt)
-	running := repair.New(calls, c.getRepairConfig())
-	_ = transfer.Run(c.ctx, calls, c.executeRepairCall, func() bool { return running.Step(getLocal()) })
+	running := repair.New(calls, config)
+	var loggedReason string
+	_ = transfer.Run(c.ctx, calls, c.executeRepairCall, func() bool {
+		if reason := running.WaitReason; reason != "" && reason != loggedReason {
+			loggedReason = reason
+			c.logger.Warn("the repair is waiting", "reason", reason)
+		}
+		return running.Step(c.describeLocal())
+	})
 	if !running.IsFinished {
 		return fmt.Errorf("the repair made no progress for %s", repair.StallTimeout)
 	}
-	c.logger.Info("repair finished", "applied_index", getLocal().State.GetAppliedIndex(),
+	c.logger.Info("repair finished", "applied_index", c.describeLocal().State.GetAppliedIndex(),
 		"duration", time.Since(startedAt))
 	return nil
+}
+
+// describeLocal returns the input of a repair's next step.
+func (c *StoreReplica) describeLocal() repair.Local {
+	storage := c.replica.config.Storage
+	_, canSupersede := storage.(SupersedingStorage)
+	local := repair.Local{
+		Peers: c.replica.GetPeers(), IsReplacedInPlace: !canSupersede, HasSuperseded: c.hasSuperseded.Load(),
+	}
+	c.withMachine(func(machine *storemachine.Machine) {
+		local.RequiredIndex, local.IsDigestRefuted = machine.GetRequiredIndex(), machine.IsDigestRefuted()
+	})
+	if store := c.getOpenStore(); store != nil && !c.isDamaged.Load() && !store.IsDamaged() {
+		local.State = store.GetState()
+	}
+	if local.HasSuperseded {
+		report := &clusterpb.StoreReport{}
+		storage.FillDiskReport(report)
+		c.FillReport(nil, report)
+		local.AvailableBytes = report.AvailableDiskBytes + report.StoredBytes
+	}
+	return local
 }
 
 func (c *StoreReplica) getRepairConfig() repair.Config {
@@ -62,6 +86,9 @@ func (c *StoreReplica) getRepairConfig() repair.Config {
 
 // fetchMissingFile tries once to get a file that ingest, the command at index, needs.
 func (c *StoreReplica) fetchMissingFile(index uint64, ingest *clusterpb.Ingest, file *clusterpb.File) error {
+	if latest := c.latestFileWait.Load(); latest == nil || latest.index != index {
+		c.latestFileWait.Store(&fileWait{index, time.Now()})
+	}
 	c.isWaitingForFile.Store(true)
 	c.changed.Broadcast()
 	fetch := &repair.Fetch{
@@ -91,7 +118,7 @@ func (c *StoreReplica) executeRepairCall(ctx context.Context, call transfer.Call
 		return c.replica.CallPeer(ctx, call)
 	}
 	err := c.applyRepair(ctx, request)
-	if errors.Is(err, ErrDamaged) || errors.Is(err, storemachine.ErrDigestMismatch) {
+	if errors.Is(err, ErrDamaged) {
 		c.isDamaged.Store(true)
 	}
 	if err != nil {
@@ -103,6 +130,9 @@ func (c *StoreReplica) executeRepairCall(ctx context.Context, call transfer.Call
 func (c *StoreReplica) applyRepair(ctx context.Context, request *clusterpb.ApplyRepairRequest) error {
 	if index := request.GetRestartIndex(); index != 0 {
 		return c.restartRepair(ctx, index)
+	}
+	if request.GetRemoveSuperseded() {
+		return c.removeSuperseded()
 	}
 	store := c.getOpenStore()
 	if store == nil {
@@ -142,29 +172,4 @@ func beginRepair(store Store, changesThrough uint64) error {
 		storemachine.BeginRepair(state, changesThrough)
 		return nil
 	})
-}
-
-// restartRepair replaces the store with an empty one whose repair starts at index.
-func (c *StoreReplica) restartRepair(ctx context.Context, index uint64) error {
-	if err := c.replica.waitForHistory(ctx, &clusterpb.StoreState{AppliedIndex: index}); err != nil {
-		return err
-	}
-	c.isDamaged.Store(true)
-	c.closeStore()
-	config := &c.replica.config
-	if err := config.Storage.RemoveStore(c.ctx, c.id, config.Budget.NewDeletionPacer()); err != nil {
-		return err
-	}
-	if err := c.openStore(); err != nil {
-		return err
-	}
-	c.isHistoryChecked = true
-	if err := c.recordTerm(c.getOpenStore()); err != nil {
-		return err
-	}
-	if err := beginRepair(c.getOpenStore(), index); err != nil {
-		return err
-	}
-	c.isDamaged.Store(false)
-	return nil
 }

@@ -56,6 +56,22 @@ type StoreReplica struct {
 	isDisputed atomic.Bool
 	// pendingTask is nil unless RunTask is waiting for run's goroutine.
 	pendingTask atomic.Pointer[task]
+	// taskMutex serializes the calls of RunTask.
+	taskMutex sync.Mutex
+	// isRescanRequested is true from a peer's request until a rescan has succeeded. storeWithWrongRecords is the
+	// latest store whose records a scan has found to differ from its digest, or nil.
+	isRescanRequested     atomic.Bool
+	storeWithWrongRecords atomic.Pointer[Store]
+	// hasSuperseded is true while the storage keeps a store that a repair has superseded. supersededMutex is held
+	// while that store is created or deleted.
+	hasSuperseded   atomic.Bool
+	supersededMutex sync.Mutex
+	// truncatedIndex is the index of a command of the store through which the log has been truncated, or 0.
+	truncatedIndex atomic.Uint64
+	// latestFileWait is nil until a file has been missing.
+	latestFileWait atomic.Pointer[fileWait]
+	// repairExportedAt is the time of the latest export for a peer's repair, or nil.
+	repairExportedAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// machine decides every step. Only withMachine uses it.
@@ -123,7 +139,7 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 	if c.GetStore() == store && !c.isFoundDamaged(store) && state.Repair == nil && state.AppliedIndex > 0 {
 		report.State = state
 	}
-	if store.FillReport(request, report); report.State == nil {
+	if store.FillReport(request, report); report.State == nil || state.PendingRescanCount > 0 {
 		report.ReadBackIndex = 0
 	}
 	// A copy that the damage stops waits for the file that replaces the table.
@@ -171,10 +187,13 @@ func (c *StoreReplica) newUnavailableError() error {
 // Read calls read with the store once it has applied index. The caller must discard what it read
 // unless Read returns nil.
 func (c *StoreReplica) Read(ctx context.Context, index uint64, read func(Store) error) error {
-	if c.isDisputed.Load() {
-		return messagepb.NewUnavailable("this replica's copy of store %d differs from another replica's", c.id)
-	}
-	return c.useStore(ctx, index, read)
+	return c.useStore(ctx, index, func(store Store) error {
+		// A stored dispute is known only once the store is usable.
+		if c.isDisputed.Load() {
+			return messagepb.NewUnavailable("this replica's copy of store %d differs from another replica's", c.id)
+		}
+		return read(store)
+	})
 }
 
 // useStore is Read without the refusal of a disputed copy. It is for exports and flushes, which answer no client.
@@ -249,6 +268,9 @@ func (c *StoreReplica) run() {
 	c.usable.Store(nil)
 	c.dropCommands(math.MaxUint64)
 	c.changed.Broadcast()
+	// The lock waits for a deletion that collectSuperseded has started.
+	c.supersededMutex.Lock()
+	defer c.supersededMutex.Unlock()
 	c.closeStore()
 }
 
@@ -260,6 +282,8 @@ func (c *StoreReplica) step() error {
 	}
 	if store != nil && c.isFoundDamaged(store) {
 		c.isDamaged.Store(true)
+	} else if store != nil {
+		c.checkRecords(store)
 	}
 	if c.isDamaged.Load() {
 		return c.runRepair()
@@ -275,6 +299,11 @@ func (c *StoreReplica) step() error {
 		return c.beginDivergenceRepair(store)
 	case storemachine.Repair:
 		return c.runRepair()
+	}
+	if isDisputed := c.isDisputed.Load(); isDisputed != store.GetState().IsDisputed {
+		if err := updateDurably(store, func(state *clusterpb.StoreState) { state.IsDisputed = isDisputed }); err != nil {
+			return err
+		}
 	}
 	if c.usable.Load() == nil {
 		c.usable.Store(&usablePeriod{store: store})
@@ -305,6 +334,9 @@ func (c *StoreReplica) openStore() error {
 		return err
 	}
 	defer c.replica.openSlots.Release(1)
+	if err := c.findSuperseded(); err != nil {
+		return err
+	}
 	store, err := c.replica.config.Storage.OpenStore(c.id)
 	if err == nil {
 		// The log replay decides the limit; until then nothing that a move needs may be trimmed.

@@ -22,12 +22,14 @@ type task struct {
 	result chan error
 }
 
-// RunTask runs mutate on the copy's goroutine, provided that store is still its usable store. One goroutine at a
-// time may call it. mutate has either returned or will never run when RunTask returns.
+// RunTask runs mutate on the copy's goroutine, provided that store is still its usable store. mutate has either
+// returned or will never run when RunTask returns.
 //
 // It lets a host restore damaged records. mutate must call stopServing before it changes what a read would return.
 // The copy serves again if the store is then not under repair, and otherwise once a repair has ended.
 func (c *StoreReplica) RunTask(ctx context.Context, store Store, mutate func(stopServing func()) error) error {
+	c.taskMutex.Lock()
+	defer c.taskMutex.Unlock()
 	pending := &task{store: store, mutate: mutate, result: make(chan error, 1)}
 	c.pendingTask.Store(pending)
 	notify.Wake(c.wake)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
-	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
 const (
@@ -66,7 +65,8 @@ func (c *StoreReplica) closeSnapshots() {
 
 // verifySnapshot rescans the snapshot that the VerifyPartition command at index took.
 func (c *StoreReplica) verifySnapshot(ctx context.Context, index uint64) (*clusterpb.VerifyStoreResponse, error) {
-	if _, err := c.waitForIndex(ctx, index); err != nil {
+	period, err := c.waitForIndex(ctx, index)
+	if err != nil {
 		return nil, err
 	}
 	view := c.removeSnapshot(index)
@@ -74,20 +74,9 @@ func (c *StoreReplica) verifySnapshot(ctx context.Context, index uint64) (*clust
 		return nil, messagepb.NewUnavailable("this replica holds no snapshot of store %d at index %d", c.id, index)
 	}
 	defer view.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(c.ctx, cancel)()
-	scanned, err := view.ComputeSummary(ctx,
-		c.replica.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
+	scanned, err := c.scanView(ctx, period, view)
 	if err != nil {
 		return nil, err
-	}
-	if maintained := view.GetState().Summary; !scanned.HasSameRecords(maintained) {
-		// The replicas compare only maintained digests, and an incremental repair would keep these records.
-		c.logger.Error("the records differ from the store's digest, and will be copied again",
-			"digest", scanned.FormatDigest(), "expected_digest", maintained.FormatDigest())
-		c.isDamaged.Store(true)
-		notify.Wake(c.wake)
 	}
 	return &clusterpb.VerifyStoreResponse{Maintained: view.GetState().Summary, Scanned: scanned}, nil
 }

@@ -82,6 +82,7 @@ func (r *Replica) restoreCopies(lastIndexes map[uint64]uint64, isSameHistory boo
 		} else {
 			r.startCopy(id, lastIndex)
 		}
+		r.GetCopy(id).truncatedIndex.Store(lastIndex)
 	}
 }
 
@@ -119,6 +120,9 @@ func (r *Replica) deleteFiles(id uint64) error {
 	if err := r.config.Staging.RemoveStore(r.ctx, id, pacer); err != nil {
 		return err
 	}
+	if err := r.deleteSupersededFiles(r.ctx, id); err != nil {
+		return err
+	}
 	return r.config.Storage.RemoveStore(r.ctx, id, pacer)
 }
 
@@ -144,6 +148,7 @@ func (r *Replica) collectFiles(ctx context.Context, isCatalogCurrent bool) error
 			notify.Wake(existing.wake)
 		} else {
 			existing.flushAppliedFiles(store, storemachine.UnflushedFileTimeout)
+			existing.collectSuperseded()
 		}
 	}
 	isIdle := func(id uint64) bool {
@@ -159,6 +164,8 @@ type Status struct {
 	// flushed them through DurableIndex.
 	AppliedIndex, DurableIndex uint64
 	LaggingIDs                 []uint64
+	// TruncatedIDs holds those of LaggingIDs whose last command has been truncated from the log.
+	TruncatedIDs []uint64
 }
 
 // GetStatus returns the status, given an index through which Apply has received every entry.
@@ -169,6 +176,9 @@ func (r *Replica) GetStatus(enqueuedIndex uint64) Status {
 		status.AppliedIndex = min(status.AppliedIndex, appliedIndex)
 		if existing.IsLagging() {
 			status.LaggingIDs = append(status.LaggingIDs, existing.id)
+			if existing.areCommandsTruncated() {
+				status.TruncatedIDs = append(status.TruncatedIDs, existing.id)
+			}
 		} else {
 			status.DurableIndex = min(status.DurableIndex, durableIndex)
 		}
@@ -195,7 +205,11 @@ func (r *Replica) Flush(ctx context.Context, index uint64, lastIndexes map[uint6
 // their commands, so that their queues stay as bounded as the log.
 func (r *Replica) SkipTruncatedCommands(lastIndexes map[uint64]uint64) {
 	for id, lastIndex := range lastIndexes {
-		if existing := r.GetCopy(id); existing != nil && !existing.HasApplied(lastIndex) {
+		existing := r.GetCopy(id)
+		if existing == nil {
+			continue
+		}
+		if existing.truncatedIndex.Store(lastIndex); !existing.HasApplied(lastIndex) {
 			existing.dropCommands(lastIndex)
 		}
 	}

@@ -17,7 +17,7 @@ func IsMajorityDurable(members []*clusterpb.Member, getStatus StatusGetter, inde
 }
 
 // ListUnderReplicatedStores returns the stores that lag somewhere and that no majority holds through
-// index.
+// index. A member whose log has none of a store's commands counts as holding it, since no truncation can lose one.
 func ListUnderReplicatedStores(members []*clusterpb.Member, getStatus StatusGetter, index uint64) []uint64 {
 	var ids []uint64
 	for _, member := range members {
@@ -27,7 +27,8 @@ func ListUnderReplicatedStores(members []*clusterpb.Member, getStatus StatusGett
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
 		return HasMajority(members, func(member *clusterpb.Member) bool {
 			status := getStatus(member)
-			return status != nil && status.DurableIndex >= index && !slices.Contains(status.LaggingStoreIds, id)
+			return status != nil && status.DurableIndex >= index &&
+				(!slices.Contains(status.LaggingStoreIds, id) || slices.Contains(status.TruncatedStoreIds, id))
 		})
 	})
 }

@@ -57,6 +57,7 @@ func (m *Member) getOwnStatus() *clusterpb.ReplicaStatus {
 	defer m.mutex.Unlock()
 	status.DurableIndex, status.LaggingStoreIds, status.FlushIndex =
 		stores.DurableIndex, stores.LaggingIDs, m.flushIndex
+	status.TruncatedStoreIds = stores.TruncatedIDs
 	return status
 }
 

@@ -49,6 +49,8 @@ func hasFullChangeIndex(replica *transfer.WatchedReplica) bool {
 }
 
 func (m *Mover) recoverFromMismatch(source, destination *clusterpb.Summary) {
+	// An exporter whose records differ from its own digest would make every later move end the same way.
+	m.sources.RequestRescans()
 	if source.HasSameRecords(destination) {
 		m.abandonStore("digest mismatch: the source has the write results {%v} and the destination has {%v}",
 			source.Results, destination.Results)

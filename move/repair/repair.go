@@ -7,6 +7,8 @@
 package repair
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,6 +35,8 @@ type Config struct {
 	StoreID uint64
 	// MaxChunkBytes lowers the size limit of a chunk's file; 0 leaves it.
 	MaxChunkBytes uint64
+	// QueuedDuration is how long the repair has waited for others. It shortens the wait for a peer that is down.
+	QueuedDuration time.Duration
 }
 
 // Local is the local replica's state at a Step.
@@ -43,6 +47,14 @@ type Local struct {
 	State *clusterpb.StoreState
 	// RequiredIndex is the index from which the replica's log can continue.
 	RequiredIndex uint64
+	// IsDigestRefuted is as in storemachine.Machine.
+	IsDigestRefuted bool
+	// IsReplacedInPlace is true if the host must delete the copy before it can receive a full one.
+	IsReplacedInPlace bool
+	// HasSuperseded is true while the host keeps the copy that this one replaces. AvailableBytes is then the disk
+	// space that this one has and can get.
+	HasSuperseded  bool
+	AvailableBytes uint64
 }
 
 // Repair repairs one copy.
@@ -59,7 +71,16 @@ type Repair struct {
 	peerState *clusterpb.StoreState
 	// finishState is the snapshot of the change batch that was applied last; nil if chunks followed.
 	finishState              *clusterpb.StoreState
+	finishExporter           clusterpb.PeerAddress
 	startedAt, lastChangesAt time.Time
+	// differingPeers had another digest than the copy, and export no more. isOutvoted is true from when that shows
+	// the copy to be wrong until it is superseded.
+	differingPeers []clusterpb.PeerAddress
+	isOutvoted     bool
+	// changesLostAt is since when no exporter has listed the changes that the copy lacks; zero if one may.
+	changesLostAt time.Time
+	// WaitReason says why the latest Step did not use the peers' copies; it is empty if nothing prevented that.
+	WaitReason string
 	// IsFinished is true once the copy has adopted a peer's snapshot.
 	IsFinished bool
 }
@@ -100,6 +121,7 @@ func (r *Repair) Step(local Local) (isDone bool) {
 		r.calls.Now.Sub(r.calls.GetLatestProgressTime())) > StallTimeout {
 		return true
 	}
+	r.WaitReason = ""
 	r.peers.Step(local.Peers.ListAddresses())
 	position := getPosition(local)
 	exporters := r.listExporters(local.RequiredIndex, position.MinIndex)
@@ -116,18 +138,14 @@ func (r *Repair) Step(local Local) (isDone bool) {
 		r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Finish{Finish: r.finishState}},
 			func(err error) {
 				r.IsFinished, r.finishState = err == nil, nil
+				if errors.Is(err, storemachine.ErrDigestMismatch) {
+					r.recordMismatch(local, r.finishExporter)
+				}
 			})
+	case len(exporters) == 0 && len(r.differingPeers) > 0:
+		r.WaitReason = "the only usable peer has another digest, and either copy can be the wrong one"
 	case len(exporters) == 0:
-	case r.needsRestart(local, exporters):
-		// The old copy is deleted only now that a peer is known to have a usable one.
-		r.session.AbandonAll()
-		if !isApplying {
-			r.startApply(&clusterpb.ApplyRepairRequest{
-				Kind: &clusterpb.ApplyRepairRequest_RestartIndex{RestartIndex: r.peerState.AppliedIndex},
-			}, func(error) {
-				r.session = transfer.NewSession(r.calls, r.session.GetConfig())
-			})
-		}
+	case r.stepReplacement(local, exporters):
 	default:
 		if !isApplying {
 			r.applyStagedItems()
@@ -144,7 +162,7 @@ func (r *Repair) listExporters(requiredIndex, minIndex uint64) []clusterpb.PeerA
 	var followers, leaders []clusterpb.PeerAddress
 	for _, peer := range r.peers.Replicas {
 		state := peer.GetState()
-		if state == nil || state.AppliedIndex < max(requiredIndex, 1) {
+		if state == nil || state.AppliedIndex < max(requiredIndex, 1) || slices.Contains(r.differingPeers, peer.Address) {
 			continue
 		}
 		if state.AppliedIndex < minIndex && (peer.Report.WaitingForFile || peer.Report.LeaderNodeId == 0) {
@@ -164,14 +182,6 @@ func (r *Repair) observePeerState(state *clusterpb.StoreState) {
 	if state.GetAppliedIndex() > r.peerState.GetAppliedIndex() {
 		r.peerState = state
 	}
-}
-
-// needsRestart reports whether the copy is no basis for an incremental repair.
-func (r *Repair) needsRestart(local Local, exporters []clusterpb.PeerAddress) bool {
-	if local.State.GetAppliedIndex() == 0 && local.State.GetRepair() == nil {
-		return true
-	}
-	return r.session.AreAllBelowFloor(exporters)
 }
 
 func (r *Repair) canFinish(local Local) bool {
@@ -218,7 +228,7 @@ func (r *Repair) applyStagedItems() {
 			for _, item := range items {
 				item.Phase = transfer.Done
 				if err == nil && !item.IsChunk() {
-					r.finishState = item.ExporterState
+					r.finishState, r.finishExporter = item.ExporterState, item.GetExporter()
 				}
 			}
 		})

@@ -18,7 +18,7 @@ func isSameSummary(a, b *clusterpb.Summary) bool {
 type Verdict int
 
 const (
-	// Undecided means that too few replicas have a sample at the same index. The previous verdict stays.
+	// Undecided means that too few replicas have a comparable sample. The previous verdict stays.
 	Undecided Verdict = iota
 	// Confirmed means that a majority has the copy's digest.
 	Confirmed
@@ -29,17 +29,26 @@ const (
 	Divergent
 )
 
-// RequestSample asks for a sample at lastIndex, which must be the index of the store's last command. state is
-// the store's, or nil if it is not usable.
-func (m *Machine) RequestSample(lastIndex uint64, state *clusterpb.StoreState) {
-	m.sampleIndex = lastIndex
+// RequestSample asks for a sample at entry, a SampleDigests command. lastIndex is that of the store's last command
+// before it. state is the store's, or nil if it is not usable.
+func (m *Machine) RequestSample(entry *clusterpb.LogPosition, lastIndex uint64, state *clusterpb.StoreState) {
+	m.sampleEntry, m.sampleIndex = entry, lastIndex
 	m.takeSample(state)
 }
 
+// takeSample also samples a store that claims a command between sampleIndex and the entry, which no correct one does.
 func (m *Machine) takeSample(state *clusterpb.StoreState) {
-	if m.sampleIndex != 0 && state.GetAppliedIndex() == m.sampleIndex && state.Repair == nil {
-		m.sample, m.sampleIndex = &clusterpb.DigestSample{AppliedIndex: state.AppliedIndex, Summary: state.Summary}, 0
+	index := state.GetAppliedIndex()
+	if m.sampleIndex != 0 && m.sampleIndex <= index && index < m.sampleEntry.Index && state.Repair == nil {
+		m.sample = &clusterpb.DigestSample{AppliedIndex: index, Summary: state.Summary, Entry: m.sampleEntry}
+		m.sampleIndex = 0
 	}
+}
+
+// areComparable reports whether correct replicas have the same summary in both samples. other may be nil.
+func areComparable(own, other *clusterpb.DigestSample) bool {
+	return other.GetAppliedIndex() == own.AppliedIndex ||
+		own.Entry != nil && other.GetEntry().GetIndex() == own.Entry.Index
 }
 
 // GetSample returns the latest sample, or nil.
@@ -62,15 +71,27 @@ func (m *Machine) CompareSample(others []*clusterpb.DigestSample, voterCount int
 // IsDisputed reports whether the copy must serve nothing because of its digest.
 func (m *Machine) IsDisputed() bool { return m.verdict == Disputed || m.verdict == Divergent }
 
+// EndDispute ends the dispute of a store that is no longer sampled, because the group does not own its partition. An
+// activation compares its digest again.
+func (m *Machine) EndDispute() {
+	if m.verdict == Disputed {
+		m.sample, m.verdict = nil, Confirmed
+	}
+}
+
+// IsDigestRefuted reports whether the repair in progress began because a majority, or the source of a move, had
+// another digest than the copy.
+func (m *Machine) IsDigestRefuted() bool { return m.isDigestRefuted }
+
 // compareSamples returns the verdict on a copy's own sample, given the other members' samples of the same
-// store. Those at another applied index, and nil ones, do not count.
+// store. Those that are not comparable do not count.
 //
 // A learner's sample counts like a voter's, so that a replacement node can end a dispute in a group that has
 // lost a member. Two digests can then each have a majority of voterCount, which is a dispute too.
 func compareSamples(own *clusterpb.DigestSample, others []*clusterpb.DigestSample, voterCount int) Verdict {
 	countMatches := func(summary *clusterpb.Summary) (matchCount int) {
 		for _, other := range others {
-			if other.GetAppliedIndex() == own.AppliedIndex && isSameSummary(other.GetSummary(), summary) {
+			if areComparable(own, other) && isSameSummary(other.GetSummary(), summary) {
 				matchCount++
 			}
 		}

@@ -27,11 +27,14 @@ type Machine struct {
 	// unflushedFiles holds, in order of index, the staged files that a replay of the log would need.
 	unflushedFiles []appliedFile
 
-	// sampleIndex is the applied index at which to take the next sample; 0 if none. sample is the latest, or nil.
+	// sampleIndex is the applied index at which to take the next sample; 0 if none. sampleEntry has requested it.
+	// sample is the latest, or nil.
 	sampleIndex uint64
+	sampleEntry *clusterpb.LogPosition
 	sample      *clusterpb.DigestSample
 	// verdict is the latest one other than Undecided since the last repair.
-	verdict Verdict
+	verdict         Verdict
+	isDigestRefuted bool
 }
 
 // New returns the machine of a copy that needs no command up to lastIndex from the log.
@@ -73,9 +76,13 @@ type Step struct {
 func (m *Machine) GetNextStep(state *clusterpb.StoreState) Step {
 	switch {
 	case m.verdict == Divergent:
+		m.isDigestRefuted = true
 		return Step{Action: MarkDivergent}
 	case state.Repair != nil || state.AppliedIndex < m.requiredIndex:
 		return Step{Action: Repair}
+	}
+	if m.isDigestRefuted = false; m.verdict == Undecided && state.IsDisputed {
+		m.verdict = Disputed // The dispute began before the last start.
 	}
 	m.RemoveAppliedCommands(state.AppliedIndex)
 	m.takeSample(state)
@@ -92,6 +99,7 @@ func (m *Machine) GetNextStep(state *clusterpb.StoreState) Step {
 	if activate != nil && !hasCommittedSummary(state, activate.Summary) {
 		// Reads and writes wait for this index, and the repair accepts only a peer that has applied it.
 		m.DropCommands(batch[0].Index)
+		m.isDigestRefuted = true
 		return Step{RejectActivation, batch}
 	}
 	return Step{ApplyCommand, batch}

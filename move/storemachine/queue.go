@@ -128,5 +128,8 @@ func (m *Machine) ReleaseWriters() {
 // GetRequiredIndex returns the applied index from which the queue can continue.
 func (m *Machine) GetRequiredIndex() uint64 { return m.requiredIndex }
 
+// GetLastIndex returns the index of the store's last known command.
+func (m *Machine) GetLastIndex() uint64 { return m.lastIndex }
+
 // GetQueuedBytes returns the memory of the queued commands.
 func (m *Machine) GetQueuedBytes() int64 { return m.queuedBytes }

@@ -151,9 +151,10 @@ func FinishRepair(state, peer *clusterpb.StoreState) error {
 	}
 	if state.IsSummaryUnknown {
 		state.Summary, state.IsSummaryUnknown = proto.CloneOf(peer.GetSummary()), false
+		state.PendingRescanCount++
 	}
 	state.AppliedIndex, state.Summary.Version = peer.GetAppliedIndex(), peer.GetSummary().GetVersion()
-	state.Move, state.Repair = peer.GetMove(), nil
+	state.Move, state.Repair, state.IsDisputed = peer.GetMove(), nil, peer.GetIsDisputed()
 	state.ChangeIndexFloor, state.ChangeIndexTrimmedBytes = state.AppliedIndex, state.ChangeIndexAddedBytes
 	return nil
 }

@@ -81,6 +81,9 @@ type Item struct {
 // IsChunk reports whether the item is a chunk.
 func (i *Item) IsChunk() bool { return i.keyRange != nil }
 
+// GetExporter returns the replica that exports the item.
+func (i *Item) GetExporter() clusterpb.PeerAddress { return i.exporter }
+
 func (i *Item) isPending() bool { return !i.isDelivered && i.Phase != Done }
 
 // SessionConfig names the two ends of a transfer.

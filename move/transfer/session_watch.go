@@ -38,9 +38,10 @@ func (w *WatchedReplica) GetState() *clusterpb.StoreState {
 // Watcher keeps one WatchStore call outstanding to each of a set of nodes. It is the failure
 // detector of a transfer: bulk calls have no timeout, and end when their node stops being live.
 type Watcher struct {
-	calls     *Calls
-	partition string
-	storeID   uint64
+	calls               *Calls
+	partition           string
+	storeID             uint64
+	hasRequestedRescans bool
 	// Replicas is in the order of the latest Step's nodes.
 	Replicas []*WatchedReplica
 	// Interval is the least time between two calls to one node.
@@ -103,4 +104,16 @@ func (w *Watcher) GetNewestReport() *clusterpb.StoreReport {
 		}
 	}
 	return newest
+}
+
+// RequestRescans asks each replica to recompute its digest from its records. Only the first call has an effect.
+func (w *Watcher) RequestRescans() {
+	if w.hasRequestedRescans {
+		return
+	}
+	w.hasRequestedRescans = true
+	request := &clusterpb.WatchStoreRequest{Partition: w.partition, StoreId: w.storeID, RequestsRescan: true}
+	for _, replica := range w.Replicas {
+		StartCall(w.calls, replica.Address, request, watchTimeout, func(*clusterpb.StoreReport, error) {})
+	}
 }

@@ -2,17 +2,25 @@ package partition
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"strconv"
 	"strings"
 
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
-const minFreeBytesForOpen = 1 << 20
+const (
+	minFreeBytesForOpen = 1 << 20
+	// supersededSuffix ends the name of a store directory that a repair is replacing.
+	supersededSuffix = ".superseded"
+)
 
-// Directory has one subdirectory for each store, named after its ID. Its methods are those of move.Storage.
+// Directory has one subdirectory for each store, named after its ID. Its methods are those of move.Storage and
+// move.SupersedingStorage.
 type Directory struct {
 	Engine *Engine
 	Path   string
@@ -37,11 +45,36 @@ func (d Directory) RemoveStore(ctx context.Context, id uint64, pacer pacing.Pace
 	return d.Engine.Remove(ctx, d.getStorePath(id), pacer)
 }
 
+// SupersedeStore renames the subdirectory of store id.
+func (d Directory) SupersedeStore(id uint64) error {
+	path := d.getStorePath(id)
+	if err := ignoreNotExist(d.Engine.fs.Rename(path, path+supersededSuffix)); err != nil {
+		return err
+	}
+	return durablefs.SyncDirectory(d.Engine.fs, d.Path)
+}
+
+// HasSupersededStore reports whether the renamed subdirectory of store id exists, whole or partly removed.
+func (d Directory) HasSupersededStore(id uint64) (bool, error) {
+	for _, suffix := range []string{supersededSuffix, supersededSuffix + RemovedSuffix} {
+		if _, err := d.Engine.fs.Stat(d.getStorePath(id) + suffix); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// RemoveSupersededStore deletes the renamed subdirectory of store id.
+func (d Directory) RemoveSupersededStore(ctx context.Context, id uint64, pacer pacing.Pacer) error {
+	return d.Engine.Remove(ctx, d.getStorePath(id)+supersededSuffix, pacer)
+}
+
 // ListStores returns the stores that have a subdirectory.
 func (d Directory) ListStores() (ids []uint64, _ error) {
 	names, err := d.Engine.fs.List(d.Path)
 	for _, name := range names {
-		if id, err := strconv.ParseUint(strings.TrimSuffix(name, RemovedSuffix), 10, 64); err == nil {
+		name = strings.TrimSuffix(strings.TrimSuffix(name, RemovedSuffix), supersededSuffix)
+		if id, err := strconv.ParseUint(name, 10, 64); err == nil {
 			ids = append(ids, id)
 		}
 	}

@@ -33,7 +33,7 @@ func (n *node) requestSamples() {
 		if local := n.copies[id]; local.isUsable {
 			state = local.store.state
 		}
-		n.copies[id].machine.RequestSample(lastIndex, state)
+		n.copies[id].machine.RequestSample(&clusterpb.LogPosition{Index: n.appliedIndex, Term: n.appliedTerm}, lastIndex, state)
 	}
 }
 

@@ -264,7 +264,9 @@ func (c *storeCopy) startRepair() {
 	calls, peers := transfer.NewCalls(n.getTime()), n.getPeers()
 	running := repair.New(calls, repair.Config{Address: n.getPeerAddress(), StoreID: c.id})
 	c.repair = n.startMachine("repair", calls, func() bool {
-		local := repair.Local{Peers: peers, RequiredIndex: c.machine.GetRequiredIndex()}
+		local := repair.Local{
+			Peers: peers, RequiredIndex: c.machine.GetRequiredIndex(), IsDigestRefuted: c.machine.IsDigestRefuted(),
+		}
 		if !c.isDamaged {
 			local.State = c.store.state
 		}

@@ -1,0 +1,112 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/transfer"
+)
+
+// A copy that is no basis for an incremental repair is superseded by an empty store. It can hold the only intact
+// instance of a record, so the host keeps it until the repair has finished. Only a host that cannot hold both deletes
+// it earlier, and only while witnessCount peers have usable copies without known damage.
+
+const (
+	// witnessCount is the number of peers whose copies outweigh the local one, if the group has that many.
+	witnessCount = 2
+	// restartDelay is how long a full copy waits for a peer that is down, whose change index may make it unnecessary.
+	// It is below StallTimeout.
+	restartDelay = 20 * time.Second
+)
+
+func (r *Repair) getWitnessCount() int { return min(witnessCount, len(r.peers.Replicas)) }
+
+// countExporters returns how many of exporters have a report for which isCounted holds.
+func (r *Repair) countExporters(
+	exporters []clusterpb.PeerAddress, isCounted func(*clusterpb.StoreReport) bool,
+) (count int) {
+	for _, address := range exporters {
+		if isCounted(r.peers.Find(address.GetNodeID()).Report) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Repair) hasIntactWitnesses(exporters []clusterpb.PeerAddress) bool {
+	isIntact := func(report *clusterpb.StoreReport) bool { return !report.HasDamagedTable && !report.IsDisputed }
+	return r.countExporters(exporters, isIntact) >= r.getWitnessCount()
+}
+
+// recordMismatch reacts to a copy that has all of exporter's changes, and another digest. Either can be the wrong
+// one, so the repair continues with another exporter, until the local copy is outvoted.
+func (r *Repair) recordMismatch(local Local, exporter clusterpb.PeerAddress) {
+	r.differingPeers = append(r.differingPeers, exporter)
+	isFullCopy := local.State.GetAppliedIndex() == 0
+	if isFullCopy {
+		// Every record came from the peers, so those of one peer differ from its own digest.
+		r.peers.RequestRescans()
+	}
+	if isFullCopy || local.IsDigestRefuted || len(r.differingPeers) >= r.getWitnessCount() {
+		r.isOutvoted, r.differingPeers = true, nil
+	}
+}
+
+// stepReplacement supersedes the copy if it cannot be repaired incrementally, and makes room for its replacement. It
+// returns false if the transfer may continue.
+func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress) (isBusy bool) {
+	isUnusable := r.isOutvoted || local.State.GetAppliedIndex() == 0 && local.State.GetRepair() == nil
+	lacksChanges := r.session.AreAllBelowFloor(exporters)
+	if r.changesLostAt = cmp.Or(r.changesLostAt, r.calls.Now); !lacksChanges {
+		r.changesLostAt = time.Time{}
+	}
+	needsRestart, isFullCopy := isUnusable || lacksChanges, local.State != nil && local.State.AppliedIndex == 0
+	needsSpace := local.HasSuperseded && local.AvailableBytes < r.estimateRequiredBytes()
+	isDown := func(peer *transfer.WatchedReplica) bool { return !peer.IsLive }
+	switch {
+	case (needsRestart || isFullCopy) && r.countExporters(exporters, (*clusterpb.StoreReport).GetIsDisputed) > 1:
+		// A copy of either peer would give it a majority.
+		r.WaitReason = "two peers have different digests, and no majority confirms either"
+	case !needsRestart && !needsSpace:
+		return false
+	case !needsRestart && !r.hasIntactWitnesses(exporters):
+		r.WaitReason = "the disk cannot hold both the superseded store and its replacement, and too few peers are intact"
+	case !needsRestart:
+		r.startReplacementStep(&clusterpb.ApplyRepairRequest{
+			Kind: &clusterpb.ApplyRepairRequest_RemoveSuperseded{RemoveSuperseded: true},
+		})
+	case !isUnusable && slices.ContainsFunc(r.peers.Replicas, isDown) &&
+		r.config.QueuedDuration+r.calls.Now.Sub(r.changesLostAt) < restartDelay:
+		r.WaitReason = "a peer that is down may have the older changes"
+	case local.IsReplacedInPlace && !isFullCopy && !r.hasIntactWitnesses(exporters):
+		r.WaitReason = "the storage cannot hold both the store and its replacement, and too few peers are intact"
+	default:
+		r.startReplacementStep(&clusterpb.ApplyRepairRequest{
+			Kind: &clusterpb.ApplyRepairRequest_RestartIndex{RestartIndex: r.peerState.AppliedIndex},
+		})
+	}
+	r.session.AbandonAll()
+	return true
+}
+
+// startReplacementStep applies request once no other is outstanding, and then starts a new session.
+func (r *Repair) startReplacementStep(request *clusterpb.ApplyRepairRequest) {
+	if r.calls.IsOutstanding(r.applyCallID) {
+		return
+	}
+	r.startApply(request, func(err error) {
+		r.session.AbandonAll()
+		r.session, r.finishState = transfer.NewSession(r.calls, r.session.GetConfig()), nil
+		r.isOutvoted = r.isOutvoted && err != nil
+	})
+}
+
+// estimateRequiredBytes returns the disk space of a full copy. A peer must be usable.
+func (r *Repair) estimateRequiredBytes() uint64 {
+	peer := r.peers.GetNewestReport()
+	summary := peer.State.Summary
+	return messagepb.GetRequiredDiskBytes(peer.StoredBytes, summary.GetLogicalBytes(), summary.GetKeyCount())
+}

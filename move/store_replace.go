@@ -1,0 +1,103 @@
+package move
+
+import (
+	"context"
+	"errors"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// restartRepair supersedes the store with an empty one whose repair starts at index.
+func (c *StoreReplica) restartRepair(ctx context.Context, index uint64) error {
+	if err := c.replica.waitForHistory(ctx, &clusterpb.StoreState{AppliedIndex: index}); err != nil {
+		return err
+	}
+	c.isDamaged.Store(true)
+	if err := c.supersedeStore(); err != nil {
+		return err
+	}
+	if err := c.openStore(); err != nil {
+		return err
+	}
+	c.isHistoryChecked = true
+	if err := c.recordTerm(c.getOpenStore()); err != nil {
+		return err
+	}
+	if err := beginRepair(c.getOpenStore(), index); err != nil {
+		return err
+	}
+	c.isDamaged.Store(false)
+	return nil
+}
+
+// supersedeStore closes the store, and makes the next OpenStore find an empty one. At most one store is superseded at a
+// time: the latest that was complete. One that is damaged, and opens as empty or not at all, replaces none.
+func (c *StoreReplica) supersedeStore() error {
+	c.supersededMutex.Lock()
+	defer c.supersededMutex.Unlock()
+	config, store := &c.replica.config, c.getOpenStore()
+	wasComplete := store != nil && store.GetState().AppliedIndex > 0
+	isPartial := store != nil && !wasComplete && store.GetState().Repair != nil
+	if wasComplete {
+		if err := c.removeSupersededLocked(); err != nil {
+			return err
+		}
+	}
+	c.closeStore()
+	storage, canSupersede := config.Storage.(SupersedingStorage)
+	if !canSupersede || isPartial || c.hasSuperseded.Load() {
+		return config.Storage.RemoveStore(c.ctx, c.id, config.Budget.NewDeletionPacer())
+	}
+	// A call that fails may have taken effect.
+	return errors.Join(storage.SupersedeStore(c.id), c.findSuperseded())
+}
+
+// findSuperseded sets hasSuperseded from the storage.
+func (c *StoreReplica) findSuperseded() error {
+	storage, canSupersede := c.replica.config.Storage.(SupersedingStorage)
+	if !canSupersede {
+		return nil
+	}
+	hasSuperseded, err := storage.HasSupersededStore(c.id)
+	if err == nil {
+		c.hasSuperseded.Store(hasSuperseded)
+	}
+	return err
+}
+
+func (c *StoreReplica) removeSuperseded() error {
+	c.supersededMutex.Lock()
+	defer c.supersededMutex.Unlock()
+	return c.removeSupersededLocked()
+}
+
+func (c *StoreReplica) removeSupersededLocked() error {
+	err := c.replica.deleteSupersededFiles(c.ctx, c.id)
+	if err == nil {
+		c.hasSuperseded.Store(false)
+	}
+	return err
+}
+
+func (r *Replica) deleteSupersededFiles(ctx context.Context, id uint64) error {
+	if storage, canSupersede := r.config.Storage.(SupersedingStorage); canSupersede {
+		return storage.RemoveSupersededStore(ctx, id, r.config.Budget.NewDeletionPacer())
+	}
+	return nil
+}
+
+// collectSuperseded starts to delete the superseded store, if its replacement is usable and durable.
+func (c *StoreReplica) collectSuperseded() {
+	if !c.hasSuperseded.Load() || !c.supersededMutex.TryLock() {
+		return
+	}
+	c.replica.running.Go(func() {
+		defer c.supersededMutex.Unlock()
+		if store := c.GetStore(); store == nil || store.GetDurableIndex() == 0 {
+			return
+		}
+		if err := c.removeSupersededLocked(); err != nil && c.ctx.Err() == nil {
+			c.logger.Error("deleting the superseded store failed", "error", err)
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package move
+
+import (
+	"context"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+// A store maintains its digest from its mutations, so the digest stays equal to its peers' if records are lost in
+// another way. A rescan recomputes it from the records. One follows each event that can lose records, and the store
+// serves meanwhile.
+
+const rescanInterval = time.Second
+
+// runRescans rescans the stores that need it, one at a time.
+func (r *Replica) runRescans(ctx context.Context) {
+	for notify.Sleep(ctx, rescanInterval) == nil {
+		for _, existing := range r.ListCopies() {
+			if err := existing.rescanIfDue(ctx); err != nil && ctx.Err() == nil && existing.ctx.Err() == nil {
+				existing.logger.Warn("recomputing the digest failed, and will be retried", "error", err)
+			}
+		}
+	}
+}
+
+func (c *StoreReplica) rescanIfDue(ctx context.Context) error {
+	period := c.usable.Load()
+	if period == nil || period.store.GetState().PendingRescanCount == 0 && !c.isRescanRequested.Load() {
+		return nil
+	}
+	report := &clusterpb.StoreReport{}
+	if c.FillReport(nil, report); report.HasDamagedTable || !report.HasFullCoverage {
+		return nil
+	}
+	view, err := c.openView(ctx, 0)
+	if err != nil {
+		return err
+	}
+	state := view.GetState()
+	scanned, err := c.scanView(ctx, period, view)
+	if view.Close(); err != nil || !scanned.HasSameRecords(state.Summary) {
+		return err
+	}
+	c.isRescanRequested.Store(false)
+	c.logger.Info("the records match the store's digest", "index", state.AppliedIndex)
+	return c.RunTask(ctx, period.store, func(func()) error {
+		return period.store.UpdateState(func(current *clusterpb.StoreState) error {
+			current.PendingRescanCount -= state.PendingRescanCount
+			return nil
+		})
+	})
+}
+
+// scanView returns the summary of the records in view, which is of the store of period. If they differ from the
+// view's own summary, the store stops serving, also after a restart, and is replaced.
+func (c *StoreReplica) scanView(ctx context.Context, period *usablePeriod, view View) (*clusterpb.Summary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	scanned, err := view.ComputeSummary(ctx,
+		c.replica.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
+	if err != nil {
+		c.recordDamage(period, err)
+		return nil, err
+	}
+	if maintained := view.GetState().Summary; !scanned.HasSameRecords(maintained) {
+		// The replicas compare only maintained digests, and an incremental repair would keep these records.
+		c.logger.Error("the records differ from the store's digest, and will be copied again",
+			"digest", scanned.FormatDigest(), "expected_digest", maintained.FormatDigest())
+		c.storeWithWrongRecords.Store(&period.store)
+		notify.Wake(c.wake)
+	}
+	return scanned, nil
+}
+
+// checkRecords sets isDamaged, and HasWrongRecords durably, if a scan has found that store has wrong records.
+func (c *StoreReplica) checkRecords(store Store) {
+	if store.GetState().HasWrongRecords {
+		c.isDamaged.Store(true)
+	} else if wrong := c.storeWithWrongRecords.Load(); wrong != nil && *wrong == store {
+		c.isDamaged.Store(true)
+		c.stopServing()
+		if err := updateDurably(store, func(state *clusterpb.StoreState) { state.HasWrongRecords = true }); err != nil {
+			c.logger.Error("marking the store's records as wrong failed", "error", err)
+		}
+	}
+}
+
+// updateDurably edits the state of store, and flushes it.
+func updateDurably(store Store, update func(*clusterpb.StoreState)) error {
+	if err := store.UpdateState(func(state *clusterpb.StoreState) error { update(state); return nil }); err != nil {
+		return err
+	}
+	return store.Flush()
+}
