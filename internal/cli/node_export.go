@@ -34,6 +34,9 @@ acknowledged without this node, and can hold writes that were never acknowledged
 				return err
 			}
 			defer func() { err = errors.Join(err, directory.Close()) }()
+			if directory.IsLogDamaged {
+				fmt.Fprintln(in.stderr, "The log is damaged, and only the part before the damage is used.")
+			}
 			fmt.Fprintf(in.stderr, "The log ends at term %d, index %d, and is known to be committed through index %d. "+
 				"Later writes may be missing.\n", directory.LastTerm, directory.LastIndex, directory.CommitIndex)
 			if len(arguments) == 2 {

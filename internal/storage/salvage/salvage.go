@@ -35,6 +35,8 @@ import (
 type Directory struct {
 	// LastTerm and LastIndex identify the log's last entry. CommitIndex is the last that the node knew to be committed.
 	LastTerm, LastIndex, CommitIndex uint64
+	// IsLogDamaged means that the log was read only up to its first damage.
+	IsLogDamaged bool
 
 	path, temporaryDirectory string
 	lock                     io.Closer
@@ -88,7 +90,11 @@ func (d *Directory) replayLog() error {
 	if err != nil {
 		return err
 	}
-	if d.log, err = raftlog.Open(vfs.Default, logDirectory); err != nil {
+	if d.log, err = raftlog.Open(vfs.Default, logDirectory); errors.Is(err, raftlog.ErrCorrupt) {
+		d.IsLogDamaged = true
+		d.log, err = raftlog.OpenDamaged(vfs.Default, logDirectory)
+	}
+	if err != nil {
 		return err
 	}
 	snapshot, snapshotErr := d.log.Snapshot()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
@@ -38,6 +39,12 @@ func TestDamagedLogsAreRepairedOrCutByTheOperator(t *testing.T) {
 	c.applyToNodes(c.KillNode, nodes...)
 	for _, id := range nodes {
 		c.damageLogEntry(id, formatValue(5*id))
+	}
+	output, err := exec.CommandContext(c.newContext(), binaryPath,
+		"node", "export", c.getNode(nodes[0]).DataDirectory, records.partition).CombinedOutput()
+	if err != nil || !bytes.Contains(output, []byte("The log is damaged")) ||
+		!bytes.Contains(output, []byte(formatValue(5*nodes[0]-2))) {
+		t.Fatalf("node export ended with %v, and printed:\n%s", err, output)
 	}
 	c.applyToNodes(c.StartNode, nodes...)
 	records.checkRecords(sourceGroup)
