@@ -489,8 +489,10 @@ type DirectoryEntry struct {
 	OperationId uint64 `protobuf:"varint,5,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// The partition's latest completed move; 0 if none.
 	CompletedMoveId uint64 `protobuf:"varint,6,opt,name=completed_move_id,json=completedMoveId,proto3" json:"completed_move_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In STATE_DROPPING, the ID of the creation, which operation_id is otherwise.
+	DroppedCreationId uint64 `protobuf:"varint,7,opt,name=dropped_creation_id,json=droppedCreationId,proto3" json:"dropped_creation_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DirectoryEntry) Reset() {
@@ -561,6 +563,13 @@ func (x *DirectoryEntry) GetOperationId() uint64 {
 func (x *DirectoryEntry) GetCompletedMoveId() uint64 {
 	if x != nil {
 		return x.CompletedMoveId
+	}
+	return 0
+}
+
+func (x *DirectoryEntry) GetDroppedCreationId() uint64 {
+	if x != nil {
+		return x.DroppedCreationId
 	}
 	return 0
 }
@@ -690,14 +699,15 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\alast_id\x18\a \x01(\x04H\x00R\x06lastId\x88\x01\x01\x120\n" +
 	"\x14unknown_operation_id\x18\b \x01(\x04R\x12unknownOperationIdB\n" +
 	"\n" +
-	"\b_last_id\"\xa4\x02\n" +
+	"\b_last_id\"\xd4\x02\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12@\n" +
 	"\x05state\x18\x04 \x01(\x0e2*.bulkmover.cluster.v1.DirectoryEntry.StateR\x05state\x12!\n" +
 	"\foperation_id\x18\x05 \x01(\x04R\voperationId\x12*\n" +
-	"\x11completed_move_id\x18\x06 \x01(\x04R\x0fcompletedMoveId\"A\n" +
+	"\x11completed_move_id\x18\x06 \x01(\x04R\x0fcompletedMoveId\x12.\n" +
+	"\x13dropped_creation_id\x18\a \x01(\x04R\x11droppedCreationId\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +

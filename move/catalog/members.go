@@ -67,7 +67,7 @@ func (c *Catalog) addMember(command *clusterpb.ExpectMember) error {
 	for _, member := range c.state.Members {
 		switch {
 		case member.NodeId == node.Id && member.Address == node.Address:
-			return nil
+			return c.checkSameReplacement(member, replacedID)
 		case member.NodeId == node.Id || member.Address == node.Address:
 			return messagepb.NewInvalid("node %d at %s is already a member", member.NodeId, member.Address)
 		case replacedID != 0 && member.ReplacesNodeId == replacedID:
@@ -80,6 +80,17 @@ func (c *Catalog) addMember(command *clusterpb.ExpectMember) error {
 	c.state.Members = append(c.state.Members, &clusterpb.Member{NodeId: node.Id, Address: node.Address, ReplacesNodeId: replacedID})
 	slices.SortFunc(c.state.Members, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
 	return nil
+}
+
+// checkSameReplacement refuses a second announcement of member that names another node to remove than the first.
+func (c *Catalog) checkSameReplacement(member *clusterpb.Member, replacedID uint64) error {
+	if FindMember(c.state.Members, replacedID) == nil {
+		replacedID = 0 // The removal of that node has also cleared member.ReplacesNodeId.
+	}
+	if member.ReplacesNodeId == replacedID {
+		return nil
+	}
+	return messagepb.NewInvalid("node %d was announced by a different command; run 'bulkmover node remove %[1]d' first", member.NodeId)
 }
 
 func (c *Catalog) editMember(command *clusterpb.ChangeMember) error {

@@ -39,7 +39,11 @@ func (s *session) describePartition(ctx context.Context, name string) (partition
 
 // getCreationID returns 0 if the partition does not exist. Call it before asking the owner, so that the
 // figures of a dropped partition never get the ID of the one that replaced it.
-func (s *session) getCreationID(name string) uint64 { return s.getEntry(name).GetOperationId() }
+func (s *session) getCreationID(name string) uint64 { return getEntryCreationID(s.getEntry(name)) }
+
+func getEntryCreationID(entry *clusterpb.DirectoryEntry) uint64 {
+	return cmp.Or(entry.GetDroppedCreationId(), entry.GetOperationId())
+}
 
 func (s *session) getEntry(name string) *clusterpb.DirectoryEntry {
 	s.mutex.RLock()

@@ -94,6 +94,7 @@ func (a *orderedAction) createPartition(
 		return nil, err
 	}
 	var intent *partitionIntent
+	var created *clusterpb.DirectoryEntry
 	err := a.commitChanges(func(changes *changeSet) (err error) {
 		if err := a.checkDataGroup(request.Group); err != nil {
 			return err
@@ -110,8 +111,8 @@ func (a *orderedAction) createPartition(
 			// The intent would occupy the name until the group returns.
 			return bulkmoverpb.NewUnavailable("%s", a.outages.describeGroup(request.Group))
 		}
-		entry := changes.editEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: request.Group, Epoch: 1})
-		intent, err = a.beginIntent(changes, entry, clusterpb.DirectoryEntry_STATE_CREATING)
+		created = changes.editEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: request.Group, Epoch: 1})
+		intent, err = a.beginIntent(changes, created, clusterpb.DirectoryEntry_STATE_CREATING)
 		return err
 	})
 	if err != nil {
@@ -121,7 +122,9 @@ func (a *orderedAction) createPartition(
 		return nil, err
 	}
 	emptyDigest := (&clusterpb.Summary{}).FormatDigest()
-	return &bulkmoverpb.Partition{Name: request.Name, Group: request.Group, Epoch: 1, Digest: emptyDigest}, nil
+	return &bulkmoverpb.Partition{
+		Name: request.Name, Group: request.Group, Epoch: 1, Digest: emptyDigest, CreationId: created.OperationId,
+	}, nil
 }
 
 // DropPartition returns once neither the group nor the directory has the partition. It also releases
@@ -178,6 +181,7 @@ func (s *session) beginIntent(
 	if len(s.intents) >= maxIntentCount {
 		return nil, newOverloaded("%d partition creations and drops are unfinished, which is the limit", len(s.intents))
 	}
+	entry.DroppedCreationId = entry.OperationId
 	entry.State, entry.OperationId = state, s.allocateID(changes, entry.Group)
 	changes.intent = newPartitionIntent()
 	return changes.intent, nil

@@ -166,7 +166,7 @@ func reopenUnrevokedMoves(loaded *changeSet) {
 
 // isDroppedSince reports whether a drop of the partition of move was requested after the move.
 func (s *session) isDroppedSince(move *bulkmoverpb.Move) bool {
-	operationID := s.getCreationID(move.Partition)
+	operationID := s.getEntry(move.Partition).GetOperationId()
 	return operationID == 0 || operationID > move.Id
 }
 

@@ -171,10 +171,10 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 
 // checkExpectedEntry refuses a request that was planned before the partition was moved or created again.
 func checkExpectedEntry(entry *clusterpb.DirectoryEntry, request *bulkmoverpb.StartMoveRequest) error {
-	if expected := request.ExpectedCreationId; expected != 0 && expected != entry.OperationId {
+	if expected := request.ExpectedCreationId; expected != 0 && expected != getEntryCreationID(entry) {
 		return bulkmoverpb.NewInvalid(
 			"partition %q was dropped and created again: its creation_id is %d, not the expected %d",
-			entry.Name, entry.OperationId, expected)
+			entry.Name, getEntryCreationID(entry), expected)
 	}
 	if expected := request.ExpectedSourceGroup; expected != 0 && expected != entry.Group {
 		return bulkmoverpb.NewInvalid("partition %q is in group %d, not in the expected group %d",

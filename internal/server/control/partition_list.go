@@ -129,7 +129,7 @@ func (s *session) describeGroupPartitions(
 			case err != nil:
 				partition = describeUnavailablePartition(entry, err)
 			}
-			partition.CreationId, partitions[index] = entry.OperationId, partition
+			partition.CreationId, partitions[index] = getEntryCreationID(entry), partition
 			return nil
 		})
 	}
@@ -193,7 +193,7 @@ func (s *session) describeCopies(name string) (clauses string) {
 
 func describeUnavailablePartition(entry *clusterpb.DirectoryEntry, cause error) *bulkmoverpb.Partition {
 	return &bulkmoverpb.Partition{
-		Name: entry.Name, Group: entry.Group, Epoch: entry.Epoch, CreationId: entry.OperationId,
+		Name: entry.Name, Group: entry.Group, Epoch: entry.Epoch, CreationId: getEntryCreationID(entry),
 		UnavailableReason: getMessage(cause),
 	}
 }

@@ -41,3 +41,17 @@ func TestLimitedListDescribesPartitionsConcurrently(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, "the partition count", len(listed.Partitions), 2)
 }
+
+func TestCreationIDNeverChanges(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, Config{})
+	created := mustCall(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 1})
+	requireEqual(t, "the returned creation_id", created.CreationId, 1)
+	c.groups[1].setLeader(0)
+	waitUntil(t, "the drop is recorded", func() bool {
+		_, err := c.getLeader().DropPartition(newShortContext(t), &bulkmoverpb.PartitionRequest{Name: "p"})
+		return bulkmoverpb.GetRefusal(err) == nil
+	})
+	listed := mustCall(c, (*Service).ListPartitions, &bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true})
+	requireEqual(t, "the creation_id during the drop", listed.Partitions[0].CreationId, 1)
+}
