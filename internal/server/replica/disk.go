@@ -65,6 +65,7 @@ func (r *Replica) measureDisk() error {
 	space.writeRefusal = r.findWriteRefusal(space.freeBytes, members)
 	r.disk.Store(space)
 	r.config.Engine.SetAvailableDiskBytes(space.availableBytes)
+	r.config.Engine.SetFreeDiskBytes(space.freeBytes)
 	return nil
 }
 

@@ -48,6 +48,7 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 			}
 			if store.GetDamagedTableCount() == 0 {
 				local.removeUnlistedFiles(store)
+				local.trimChangeIndex(ctx, store)
 				continue
 			}
 			previous := previousRetries[local.GetID()]
@@ -61,17 +62,6 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// removeUnlistedFiles frees what a crash has left in a usable store. Until the catalog is current, the store can
-// look usable although it lacks commands that those files hold.
-func (c storeCopy) removeUnlistedFiles(store *partition.Store) {
-	if !c.config.Group.IsCatalogCurrent() || c.IsLagging() {
-		return
-	}
-	if err := store.RemoveUnlistedFiles(); err != nil && !errors.Is(err, partition.ErrClosed) {
-		c.getLogger().Warn("removing obsolete files failed; the next start tries again", "error", err)
-	}
 }
 
 // restoreStore tries once to replace each damaged part of store.

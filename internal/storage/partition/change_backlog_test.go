@@ -19,7 +19,7 @@ func TestChangeBacklogMatchesTheWrites(t *testing.T) {
 	indexes, totals := []uint64{store.GetState().AppliedIndex}, []*clusterpb.ChangeBacklog{{}}
 	for count := range writeCount {
 		// The values grow, so that one sample would misjudge them.
-		mutation := &bulkmoverpb.Mutation{Key: fmt.Appendf(nil, "%01000d", count%500), Value: make([]byte, count/2)}
+		mutation := &bulkmoverpb.Mutation{Key: fmt.Appendf(nil, "%01000d", count), Value: make([]byte, count/2)}
 		index := indexes[count] + 1 + uint64(count%7)
 		if _, err := store.ApplyWrites([]IndexedWrite{
 			{Index: index, Write: &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{mutation}}},

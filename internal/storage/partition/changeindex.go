@@ -17,26 +17,7 @@ import (
 const (
 	changeKeyBytes    = 9
 	changeHeaderBytes = 8
-
-	minChangeIndexBytes = 4 << 20
-	maxChangeIndexBytes = 1 << 30
-	// RetainedChangeIndexBytes is the default of EngineConfig.RetainedChangeIndexBytes.
-	RetainedChangeIndexBytes = 4 << 30
 )
-
-// SetRetainChanges selects the larger change index limit that applies while a move is in progress.
-// The setting is not stored: set it after Open and before the first mutation.
-func (s *Store) SetRetainChanges(retain bool) { s.retainsChanges.Store(retain) }
-
-// GetChangeIndexLimit returns the size above which a mutation trims the change index.
-func (s *Store) GetChangeIndexLimit() uint64 {
-	// Until the read-back, a restore may need the changes that the source's copy lacks.
-	if s.retainsChanges.Load() || s.isAwaitingReadBack() {
-		return s.engine.retainedChangeIndexBytes
-	}
-	return min(max(s.GetState().Summary.LogicalBytes/8, minChangeIndexBytes), maxChangeIndexBytes,
-		s.engine.retainedChangeIndexBytes)
-}
 
 // encodeChangeRecord overwrites buffer with the record of mutations. previousBytes is
 // ChangeIndexAddedBytes before the record, and addedBytes is its value afterwards.
@@ -45,13 +26,17 @@ func encodeChangeRecord(
 ) (record []byte, addedBytes uint64) {
 	record = binary.BigEndian.AppendUint64(buffer[:0], 0)
 	for _, mutation := range mutations {
-		record = binary.AppendUvarint(record, uint64(len(mutation.GetKey())))
-		record = binary.AppendUvarint(record, uint64(len(mutation.GetValue())))
-		record = append(record, mutation.GetKey()...)
+		record = appendChangeEntry(record, mutation.GetKey(), len(mutation.GetValue()))
 	}
 	addedBytes = previousBytes + changeKeyBytes + uint64(len(record))
 	binary.BigEndian.PutUint64(record, addedBytes)
 	return record, addedBytes
+}
+
+func appendChangeEntry(record, key []byte, valueBytes int) []byte {
+	record = binary.AppendUvarint(record, uint64(len(key)))
+	record = binary.AppendUvarint(record, uint64(valueBytes))
+	return append(record, key...)
 }
 
 // changeRecord is a record of the change index. It is valid until its iterator moves.
@@ -100,8 +85,8 @@ func newChangeBounds(from, through uint64) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: encodeChangeKey(from + 1), UpperBound: encodeChangeKey(through + 1)}
 }
 
-// trimChangeIndex trims the committed records to three quarters of the limit once they exceed it.
-// The records in batch are kept.
+// trimChangeIndex trims the committed records to three quarters of the limit once they exceed it, unless a merge
+// brings them within it. The records in batch are kept.
 func (s *Store) trimChangeIndex(batch *pebble.Batch, state *clusterpb.StoreState) error {
 	committed, limit := s.GetState(), s.GetChangeIndexLimit()
 	if committed.ChangeIndexAddedBytes <= state.ChangeIndexTrimmedBytes+limit {
@@ -112,6 +97,13 @@ func (s *Store) trimChangeIndex(batch *pebble.Batch, state *clusterpb.StoreState
 		return err
 	}
 	defer iterator.Close()
+	// A merge frees at least half of its input.
+	inputBytes := min(limit/2, maxMergedChangeBytes)
+	if committed.ChangeIndexAddedBytes <= state.ChangeIndexTrimmedBytes+limit+inputBytes/2 {
+		if isMerged, err := mergeOldestChanges(batch, state, iterator, inputBytes); isMerged || err != nil {
+			return err
+		}
+	}
 	// Binary search for the first record at which addedBytes reaches targetBytes.
 	targetBytes := committed.ChangeIndexAddedBytes - limit/4*3
 	floor, trimmedBytes := committed.AppliedIndex, committed.ChangeIndexAddedBytes

@@ -24,11 +24,14 @@ type deferralPolicy struct {
 	decayTime             time.Duration
 	minSweepObsoleteBytes uint64
 	isDiskLow             atomic.Bool
+	// isDiskExhausted is true once the margin and the reservations take all the free space.
+	isDiskExhausted atomic.Bool
 }
 
 // SetAvailableDiskBytes reports the free disk space that is not reserved.
 func (e *Engine) SetAvailableDiskBytes(byteCount uint64) {
 	e.deferralPolicy.isDiskLow.Store(byteCount < minDeferralAvailableBytes)
+	e.deferralPolicy.isDiskExhausted.Store(byteCount == 0)
 }
 
 // compactionDeferral postpones a store's compactions while it exports or applies transfers, which leaves the disk

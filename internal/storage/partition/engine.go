@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/crlib/fifo"
 	"github.com/cockroachdb/pebble/v2"
@@ -71,6 +72,8 @@ type Engine struct {
 
 	retainedChangeIndexBytes uint64
 	results                  resultCache
+	// spareDiskBytes is the free disk space above reservedFreeBytes.
+	spareDiskBytes atomic.Uint64
 
 	reclaimerWakeup chan struct{}
 	// exiting is closed by PrepareExit.
@@ -121,6 +124,7 @@ func NewEngine(config EngineConfig) *Engine {
 		reclaimerWakeup:    make(chan struct{}, 1),
 		exiting:            make(chan struct{}),
 	}
+	e.spareDiskBytes.Store(math.MaxUint64)
 	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
 	e.filterLimitBytes = cacheBytes / 2
 	var recordCacheBytes int64
@@ -141,6 +145,7 @@ func NewEngine(config EngineConfig) *Engine {
 	e.stopWorkers = cancel
 	e.workers.Go(func() { e.compactions.runDispatcher(ctx) })
 	e.workers.Go(func() { e.runMemtableReclaimer(ctx) })
+	e.workers.Go(func() { e.runLowDiskSweeps(ctx) })
 	return e
 }
 

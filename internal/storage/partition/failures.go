@@ -81,13 +81,16 @@ func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 			fs.hasFailed.Store(true)
 			s.logger.Warn("background work failed and will be retried", "error", err)
 		},
+		FlushBegin: func(pebble.FlushInfo) { s.memtables.flushingBatchBytes.Store(s.memtables.largeBatchBytes.Load()) },
 		FlushEnd: func(info pebble.FlushInfo) {
 			s.startSweepIfNeeded()
-			if info.Err != nil && info.Err.Error() != emptyFlushMessage {
-				select {
-				case s.flushErrors <- info.Err:
-				default:
-				}
+			if info.Err == nil || info.Err.Error() == emptyFlushMessage {
+				s.memtables.largeBatchBytes.Add(-s.memtables.flushingBatchBytes.Swap(0))
+				return
+			}
+			select {
+			case s.flushErrors <- info.Err:
+			default:
 			}
 		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {

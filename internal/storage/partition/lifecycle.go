@@ -65,7 +65,7 @@ func (s *Store) FillReport(request *clusterpb.WatchStoreRequest, report *cluster
 	if report.State == nil {
 		return
 	}
-	report.WrittenBytesPerSecond, report.ChangeIndexLimitBytes = s.GetWriteRate(), s.engine.retainedChangeIndexBytes
+	report.WrittenBytesPerSecond, report.ChangeIndexLimitBytes = s.GetWriteRate(), s.getRetainedChangeIndexLimit()
 	if request.GetChangesAfter() != 0 {
 		// A store that cannot be read lists no changes. It has recorded the damage itself, and is repaired.
 		report.ChangeBacklog, _ = s.MeasureChangeBacklog(request.ChangesAfter, request.EstimateWrittenBytes)

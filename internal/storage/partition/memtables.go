@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
@@ -30,6 +31,9 @@ const (
 type memtableUsage struct {
 	// allocatedBytes is the database's own counter.
 	allocatedBytes *atomic.Int64
+	// Pebble keeps a batch that is too large for a memtable in the Go heap, outside that counter, until a flush.
+	// largeBatchBytes is the size of those batches, and flushingBatchBytes the part that the running flush frees.
+	largeBatchBytes, flushingBatchBytes atomic.Int64
 	// bytesAfterLastWrite is what getExcessBytes returned then. Only the mutator accesses it.
 	bytesAfterLastWrite int64
 	lastWriteUnixNano   atomic.Int64
@@ -39,7 +43,18 @@ type memtableUsage struct {
 
 // getExcessBytes returns the bytes that count against the limit.
 func (u *memtableUsage) getExcessBytes() int64 {
-	return max(u.allocatedBytes.Load()-baseMemtableBytes, 0)
+	return max(u.allocatedBytes.Load()-baseMemtableBytes, 0) + u.largeBatchBytes.Load()
+}
+
+// countLargeBatch calls commit, and counts batch if Pebble then keeps its memory, which leaves the batch empty.
+func (u *memtableUsage) countLargeBatch(batch *pebble.Batch, commit func(*pebble.Batch) error) error {
+	const indexBytesPerKey = 16
+	sizeBytes := int64(cap(batch.Repr())) + indexBytesPerKey*int64(batch.Count())
+	err := commit(batch)
+	if batch.Empty() {
+		u.largeBatchBytes.Add(sizeBytes)
+	}
+	return err
 }
 
 // reserveUnusedCacheLocked withholds the cache capacity that is meant for the base memtables of

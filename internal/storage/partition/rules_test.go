@@ -163,7 +163,7 @@ func TestChangeIndexIsTrimmedAndRefusesIndexesBelowItsFloor(t *testing.T) {
 	key := string(generateBytes(random, 16<<10))
 	writeTwiceTheLimit := func() {
 		for range 2 * minChangeIndexBytes / len(key) {
-			source.write(newPut(key, nil))
+			source.write(newPut(string(generateBytes(random, len(key))), nil))
 		}
 	}
 	source.SetRetainChanges(true)

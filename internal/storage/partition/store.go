@@ -184,7 +184,7 @@ func (s *Store) commitBatch(batch *pebble.Batch, state *clusterpb.StoreState) er
 	}
 	// The reader refers to the batch's memory, which a commit keeps or hands to the garbage collector.
 	defer s.loadFilter.addKeys(batch.Reader())
-	return s.runUpdate(state, func() error { return s.records.commitBatch(batch) })
+	return s.runUpdate(state, func() error { return s.memtables.countLargeBatch(batch, s.records.commitBatch) })
 }
 
 func (s *Store) commitState(state *clusterpb.StoreState) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -28,6 +29,9 @@ const (
 	// It also needs obsolete records of this share of the live bytes. The share is higher during a transfer, which
 	// is what bounds the space of deferred compactions.
 	sweepObsoleteShare, deferredSweepObsoleteShare = 1.0 / 8, 3.0 / 8
+	// On an exhausted disk, a sweep starts at this share, whatever L0 holds. It is below the tenth that a move reserves.
+	lowDiskObsoleteShare = 1.0 / 12
+	lowDiskCheckInterval = time.Second
 	// transferIdleTime is the time after a store's latest export or applied transfer in which that transfer lasts.
 	transferIdleTime = 5 * time.Second
 	// Below this share, leveled compactions keep up again.
@@ -92,7 +96,34 @@ func (s *Store) measureSpace() spaceUsage {
 	return usage
 }
 
+// hasMergeableTables reports whether another round of a sweep can free much. Write results and the overhead of tables
+// count as obsolete too, and no round removes them.
+func (s *Store) hasMergeableTables(usage spaceUsage) bool {
+	return usage.upperLevelBytes >
+		endSweepObsoleteShare*max(usage.liveBytes, float64(s.engine.deferralPolicy.minSweepObsoleteBytes))
+}
+
+// needsLowDiskSweeps reports whether the disk is exhausted, but still has space for the output of a compaction.
+func (e *Engine) needsLowDiskSweeps() bool {
+	return e.deferralPolicy.isDiskExhausted.Load() && e.spareDiskBytes.Load() > 0
+}
+
+// runLowDiskSweeps starts the sweeps that no flush would, as in a store whose move has paused for disk space.
+func (e *Engine) runLowDiskSweeps(ctx context.Context) {
+	for notify.Sleep(ctx, lowDiskCheckInterval) == nil {
+		if !e.needsLowDiskSweeps() {
+			continue
+		}
+		for _, store := range e.listStores() {
+			store.startSweepIfNeeded()
+		}
+	}
+}
+
 func (s *Store) needsSweep(usage spaceUsage) bool {
+	if s.engine.needsLowDiskSweeps() && usage.getObsoleteShare() >= lowDiskObsoleteShare && s.hasMergeableTables(usage) {
+		return true
+	}
 	minShare := sweepObsoleteShare
 	if s.deferral.isRenewedWithin(transferIdleTime, time.Now()) {
 		minShare = deferredSweepObsoleteShare
@@ -151,10 +182,7 @@ func (s *Store) sweepIfNeeded() error {
 				return err
 			}
 		}
-		// Write results and the overhead of tables count as obsolete too, and no round removes them.
-		usage = s.measureSpace()
-		minBytes := endSweepObsoleteShare * max(usage.liveBytes, float64(s.engine.deferralPolicy.minSweepObsoleteBytes))
-		if usage.upperLevelBytes <= minBytes {
+		if !s.hasMergeableTables(s.measureSpace()) {
 			return nil
 		}
 		// A round has emptied the middle levels, and has consumed each table that spans a boundary. From now on, L0
@@ -163,9 +191,12 @@ func (s *Store) sweepIfNeeded() error {
 	}
 }
 
-// selectSweepBoundaries divides the store's tables into about sweepRangeCount ranges of equal size.
+// selectSweepBoundaries divides the store's tables into about sweepRangeCount ranges of equal size, or into more
+// if the disk has no space for the output of such a range.
 func (s *Store) selectSweepBoundaries(usage spaceUsage) (boundaries [][]byte, _ error) {
-	ranges, err := s.SplitRange(keyrange.NewFull()[0], uint64(usage.tableBytes/sweepRangeCount), sweepRangeCount)
+	maxRangeBytes := max(s.engine.spareDiskBytes.Load(), reservedFreeBytes) / 4
+	rangeCount := max(sweepRangeCount, uint64(usage.tableBytes)/maxRangeBytes)
+	ranges, err := s.SplitRange(keyrange.NewFull()[0], uint64(usage.tableBytes)/rangeCount, int(rangeCount))
 	if err != nil {
 		return nil, err
 	}
