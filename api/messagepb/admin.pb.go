@@ -2588,7 +2588,7 @@ func (x *AcceptRestoreRequest) GetSequenceNumber() uint64 {
 type RemoveGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Also removes an unavailable group that retains source copies. Those moves can no longer be reversed.
+	// Also removes a group that is unavailable, or holds copies that no move needs. Its moves can no longer be reversed.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// From GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
@@ -2934,7 +2934,7 @@ type MoveProgress_Replica struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Live   bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
-	// The logical bytes that this destination replica has applied.
+	// The logical bytes that this destination replica has applied or downloaded.
 	CopiedBytes uint64 `protobuf:"varint,3,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
 	// Whether it has applied every command of the move so far.
 	Current       bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`

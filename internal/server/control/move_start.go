@@ -84,7 +84,7 @@ func (a *orderedAction) createMove(
 		}
 		move.Progress.TotalBytes = partition.LogicalBytes
 		logicalBytes, keyCount := partition.LogicalBytes, partition.KeyCount
-		if reversed := a.moves[move.ReversesMoveId]; isSourceRetained(reversed) {
+		if reversed := a.moves[move.ReversesMoveId]; isSourceRetained(reversed) && (changed != nil || !request.DryRun) {
 			// The destination still holds its copy, so only the growth since the cutover needs space.
 			logicalBytes, keyCount = logicalBytes-min(logicalBytes, reversed.Move.Progress.TotalBytes), 0
 		}

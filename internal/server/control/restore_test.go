@@ -247,3 +247,19 @@ func TestCatalogForgetsOldNames(t *testing.T) {
 	})
 	c.createPartition("9999", 1)
 }
+
+func TestMoveThatAnEarlierReleaseAbortedWithoutRevocationIsResolved(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startMove("p", 2, nil)
+	c.commitMove(move)
+	c.groups[1].setLeader(0)
+	requireNoError(t, c.waitForSession().session.Load().editMoveRecord(move.Id, func(record *clusterpb.MoveRecord) {
+		record.AbortReason, record.IsAbortPending = CancelReason, true
+		markAborted(record, CancelReason)
+	}))
+	c.rebuildGroup(1)
+	c.log.changeLeader()
+	c.resumeGroup(1)
+	c.waitForState(move.Id, stateCompleted)
+	c.requireRoute("p", 2, 2)
+}

@@ -1,0 +1,12 @@
+# Copies and records outlived a rebuilt or lost group
+
+Model-run tests and reviews of moves and of the operator's tools found these. Each waited for a group that had lost the state that it was asked about.
+
+| Fault | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A rebuilt source "retained" its copy for good, and could not be removed. | An answer without the move was taken for lag. | A linearizable read shows that the redirect is gone too. | `TestRebuiltSourceRetainsNothing` |
+| An aborted move's copy stayed after the partition's drop. | Only the source, since rebuilt, delivered the abort. | Polls list incoming copies, and the control group discards those of partitions that were dropped or moved since. | `TestDropDeletesCopyWhoseAbortWasLost` |
+| A source kept its copy of a dropped partition. | Its mover kept the lost destination's report, which had a higher index than any of the rebuilt group. | A completed move uses only the reports of live replicas, which also covers a restore. | `TestCompletedMoveFollowsRebuiltDestination` |
+| A creation in a lost group blocked its name and the group's removal. | The intent could end only in that group. | It is refused during an outage, and `group remove --force` ends unconfirmed creations and drops. | `TestUnavailableGroupIsRemovedOnlyByForce` |
+
+**Cost.** Each poll walks the group's catalog once.
