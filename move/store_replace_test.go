@@ -167,3 +167,24 @@ func TestKeptCopyThatLacksAFileIsReleased(t *testing.T) {
 		t.Errorf("the replica proposed %d commands; expected one release of move %d", count, moveID)
 	}
 }
+
+// flakyStorage reports damage at its first OpenStore.
+type flakyStorage struct {
+	move.Storage
+	hasFailed atomic.Bool
+}
+
+func (s *flakyStorage) OpenStore(id uint64) (move.Store, error) {
+	if !s.hasFailed.Swap(true) {
+		return nil, move.ErrDamaged
+	}
+	return s.Storage.OpenStore(id)
+}
+
+func TestTransientErrorAtOpenDoesNotCondemnTheStore(t *testing.T) {
+	log := newHistory(1, 1)
+	replica := openWithHistory(t, log, true)
+	replica.GetConfig().Storage = &flakyStorage{Storage: replica.GetConfig().Storage}
+	restoreHistory(t, replica, log)
+	requireKeyCount(t, replica, historyPartition, 1)
+}

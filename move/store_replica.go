@@ -16,7 +16,11 @@ import (
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
-const errorBackoff = 250 * time.Millisecond
+const (
+	errorBackoff = 250 * time.Millisecond
+	// A store counts as damaged after this many attempts to open it have said so. A read error can be transient.
+	maxOpenAttempts = 3
+)
 
 // StoreReplica is one member's replica of one store. Comments call it a copy, to tell it from the Replica.
 //
@@ -278,7 +282,7 @@ func (c *StoreReplica) run() {
 func (c *StoreReplica) step() error {
 	store := c.getOpenStore()
 	if store == nil && !c.isDamaged.Load() {
-		return c.openStore()
+		return c.openWithRetries()
 	}
 	if store != nil && c.isFoundDamaged(store) {
 		c.isDamaged.Store(true)
@@ -286,7 +290,13 @@ func (c *StoreReplica) step() error {
 		c.checkRecords(store)
 	}
 	if c.isDamaged.Load() {
-		return c.runRepair()
+		err := c.runRepair()
+		if c.getOpenStore() == nil {
+			// No peer could replace the store, so the next step tries to open it again.
+			c.isHistoryChecked = false
+			c.isDamaged.Store(false)
+		}
+		return err
 	}
 	if !c.isHistoryChecked {
 		c.checkHistory(store)
@@ -326,6 +336,15 @@ func (c *StoreReplica) waitForWake() {
 	select {
 	case <-c.wake:
 	case <-c.ctx.Done():
+	}
+}
+
+func (c *StoreReplica) openWithRetries() error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := c.openStore()
+		if !errors.Is(err, ErrDamaged) || attemptCount == maxOpenAttempts || notify.Sleep(c.ctx, errorBackoff) != nil {
+			return err
+		}
 	}
 }
 

@@ -1,11 +1,13 @@
 package move_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
 )
 
@@ -89,4 +91,19 @@ func TestReplicaThatMissedTheLastWriteIsFoundByItsDigest(t *testing.T) {
 	wrong.CompareSamples([]*clusterpb.DigestSamples{correct.GetSamples(), correct.GetSamples()}, 3)
 	requireKeyCount(t, correct, historyPartition, 2)
 	requireRepair(t, wrong)
+}
+
+// The restore keeps the digest, which stays equal to the peers', as if the storage engine had dropped the records.
+func TestRestoreThatLosesRecordsIsFoundByTheRescan(t *testing.T) {
+	replica := openWithHistory(t, newHistory(1, 1, 1), false)
+	local := replica.GetCopy(testStoreID)
+	store, keyRange := partition.GetUsable(local), &clusterpb.KeyRange{}
+	requireNoError(t, local.RunTask(t.Context(), store, func(func()) error {
+		restore := store.NewRestore(keyRange)
+		defer restore.Close()
+		return errors.Join(restore.AddChunk(&clusterpb.Chunk{Range: keyRange}, store.GetState(), nil), restore.Apply())
+	}))
+	requireKeyCount(t, replica, historyPartition, 2)
+	startRun(t, replica, followerGroup{})
+	waitUntil(t, "a repair", local.IsRepairing)
 }

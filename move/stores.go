@@ -94,12 +94,13 @@ func (r *Replica) removeStore(id uint64) {
 	if removed == nil && r.removing[id] != nil {
 		return
 	}
-	delete(r.copies, id)
+	if delete(r.copies, id); removed != nil {
+		removed.cancel()
+	}
 	r.removing[id] = done
 	r.running.Go(func() {
 		defer close(done)
 		if removed != nil {
-			removed.cancel()
 			<-removed.stopped
 		}
 		// A later copy with this ID must find no store, so only Close ends the attempts.
