@@ -11,6 +11,11 @@ import (
 )
 
 // Group is the host's replicated log, as one member sees it. Its methods are called concurrently.
+//
+// The library is only as safe as the log, so the host has two duties that a Raft library may leave to it:
+//   - A member whose log is lost or damaged must not vote. It could elect a member that lacks committed entries.
+//   - Every entry that reaches Replica.Apply or ReadCommand is committed, even if a snapshot follows it. A snapshot
+//     holds no records, so it does not undo what a store has applied.
 type Group interface {
 	// GetLeadership returns the member's view of the leader. The host calls Replica.NotifyChange after it changes.
 	GetLeadership() Leadership
@@ -75,6 +80,10 @@ type SupersedingStorage interface {
 // concurrently with them. A mutation edits a storemachine.CopyState, and stores it atomically with the records and
 // the change index. It keeps the state's Summary equal to the records, with package digest. It need not sync: after
 // a crash the store may be as it was after any earlier mutation since the last Flush, and the log is replayed.
+//
+// A read that meets damage must fail, with ErrDamaged or by ending the process. It never returns other bytes, an older
+// value or fewer records, as an engine does that skips checksums or takes a read error for the end of a file. A
+// deleted key stays deleted through compactions and garbage collection.
 type Store interface {
 	// GetState returns the state after the latest mutation. Nobody modifies it.
 	GetState() *clusterpb.StoreState
@@ -102,11 +111,13 @@ type Store interface {
 	// OpenView returns a snapshot of the records, the state and the change index.
 	OpenView() (View, error)
 	// SplitRange divides the start of keyRange into 1 to maxCount contiguous ranges of about targetBytes. They are
-	// exported in parallel. A poor estimate costs only speed.
+	// exported in parallel. A poor estimate costs only speed. It must return within about a second, with fewer or smaller
+	// ranges if necessary: the caller repeats a call that takes over 5 s.
 	SplitRange(keyRange *clusterpb.KeyRange, targetBytes uint64, maxCount int) ([]*clusterpb.KeyRange, error)
 	// FillReport sets the fields of report that only the store knows. A move needs StoredBytes, ChangeIndexLimitBytes
 	// and ReadBackIndex: its source deletes its copy once every destination member reports a ReadBackIndex at or
-	// past the activation. WrittenBytesPerSecond and ChangeBacklog improve its catch-up. request may be nil.
+	// past the activation. That is an applied index at which the records, read from the files, matched the digest; see
+	// member.ReadBack. WrittenBytesPerSecond and ChangeBacklog improve its catch-up. request may be nil.
 	FillReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport)
 	// IsDamaged reports whether the store has found itself corrupt. It is then replaced by a copy from a peer.
 	IsDamaged() bool

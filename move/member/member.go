@@ -98,7 +98,7 @@ func Open(config Config) (*Member, error) {
 		MemoryBytes: cmp.Or(config.MemoryBytes, defaultMemoryBytes),
 		Descriptors: semaphore.NewWeighted(maxDescriptorCount),
 	})
-	m.CallPeer = grpcpeer.NewExecutor(m.getConnection)
+	m.CallPeer = addUnreachableLeader(grpcpeer.NewExecutor(m.getConnection))
 	m.Replica = move.New(move.Config{
 		Address: config.Address, Group: config.Group, Storage: config.Storage, CallPeer: m.CallPeer,
 		Bulk: m.bulk, Staging: area, Budget: m.Budget, Logger: config.Logger, Mover: config.Mover,
@@ -111,7 +111,7 @@ func Open(config Config) (*Member, error) {
 func (m *Member) Run(ctx context.Context, listener net.Listener) error {
 	own := clusterpb.NewTarget(m.config.ClusterID, m.config.Address)
 	server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxMessageBytes),
-		grpc.UnaryInterceptor(grpcpeer.ConvertRefusal),
+		grpc.ChainUnaryInterceptor(grpcpeer.ConvertRefusal, m.forwardToLeader),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 			return ctx, grpcpeer.CheckTarget(ctx, own)
