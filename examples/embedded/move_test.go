@@ -61,6 +61,9 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{"POST", "/commands", `{"commitMove": {"moveId": 2}}`, "expected createPartition"},
 		{"POST", "/commands", `{"putMove": {"id": 2, "partition": "users"}}`, "another group"},
 		{"POST", "/commands", `{"createPartition": {"id": 2, "partition": "users"}}`, "already owns"},
+		{"PUT", "/partitions/users/keys/a", strings.Repeat("v", 1<<20), "a value has 1048576 bytes"},
+		{"POST", "/commands", `{"createPartition": {"id": 3, "partition": "a", "writePosition": 9}}`, "no write IDs"},
+		{"POST", "/commands", `{"createPartition": {"id": "2405592234828591649", "partition": "b"}}`, "reserves"},
 		{"GET", "/moves/7", "", "no move 7"},
 	} {
 		_, err := cluster.sendRequest(ctx, cluster.nodes, request.method, request.path, []byte(request.body))

@@ -95,11 +95,17 @@ func checkInterruptedChunks(source *checkedStore) {
 	destination.catchUp(source)
 }
 
-// runChildProcess runs this test in another process until it crashes, and returns its last durable index.
-func runChildProcess(f *fixture, point string) (durableIndex uint64) {
+// newChildCommand returns the command that runs this test in another process, with variables in its environment.
+func newChildCommand(f *fixture, variables ...string) *exec.Cmd {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(f.t.Name()), "/", "$/^") + "$"
 	child := exec.CommandContext(f.t.Context(), os.Args[0], "-test.run="+pattern)
-	child.Env = append(os.Environ(), crashDirectoryVariable+"="+f.directory, crashPointVariable+"="+point)
+	child.Env = append(os.Environ(), variables...)
+	return child
+}
+
+// runChildProcess runs this test in another process until it crashes, and returns its last durable index.
+func runChildProcess(f *fixture, point string) (durableIndex uint64) {
+	child := newChildCommand(f, crashDirectoryVariable+"="+f.directory, crashPointVariable+"="+point)
 	output, err := child.CombinedOutput()
 	for line := range bytes.Lines(output) {
 		_, _ = fmt.Sscanf(string(line), durableIndexFormat, &durableIndex) // The host may print other lines.

@@ -40,12 +40,16 @@ var storageChecks = map[string]func(*fixture){
 	"RepairsConverge":          checkRepairsConverge,
 	"BadFilesAreReported":      checkBadFilesAreReported,
 	"CrashesLoseOnlyASuffix":   checkCrashesLoseOnlyASuffix,
+	"DamageAtRestIsNotServed":  checkDamageAtRestIsNotServed,
+	"DamageInUseIsNotServed":   checkDamageInUseIsNotServed,
+	"ReadBackFindsDamage":      checkReadBackFindsDamage,
 }
 
 // TestStorage runs one subtest for each rule of Storage, Store and View. Its writes have no condition and no ID.
 //
-// One subtest starts the test binary again with that subtest's name, and kills it. The calling test must therefore
-// reach TestStorage in that process too.
+// Some subtests start the test binary again with their name, to kill it or to damage its files. The calling test must
+// therefore reach TestStorage in that process too. To damage a value they search the files for it, so the storage must
+// not be encrypted.
 func TestStorage(t *testing.T, host StorageHost) {
 	for _, name := range slices.Sorted(maps.Keys(storageChecks)) {
 		t.Run(name, func(t *testing.T) {

@@ -43,6 +43,8 @@ const (
 	consumesStagedFiles  defect = "ConsumesStagedFiles"
 	hidesFileErrors      defect = "HidesFileErrors"
 	overstatesDurability defect = "OverstatesDurability"
+	ignoresReadErrors    defect = "IgnoresReadErrors"
+	skipsReadBack        defect = "SkipsReadBack"
 )
 
 // expectedFailures has, for each defect, a check that it must fail and a part of the message.
@@ -63,6 +65,8 @@ var expectedFailures = map[defect][2]string{
 	consumesStagedFiles:  {"TransfersFollowTheRules", "find a staged file"},
 	hidesFileErrors:      {"BadFilesAreReported", "did not return a FileError"},
 	overstatesDurability: {"CrashesLoseOnlyASuffix", "below the durable index"},
+	ignoresReadErrors:    {"DamageAtRestIsNotServed", "damage to a closed store"},
+	skipsReadBack:        {"ReadBackFindsDamage", "has reported its ReadBackIndex"},
 }
 
 func TestNodeStorageConforms(t *testing.T) { TestStorage(t, newNodeHost("")) }
@@ -99,7 +103,11 @@ func newNodeHost(added defect) StorageHost {
 				return err
 			}
 			defer view.Close()
-			return view.Scan(nil, nil, func(key, value []byte) bool { visit(key, value); return true })
+			err = view.Scan(nil, nil, func(key, value []byte) bool { visit(key, value); return true })
+			if added == ignoresReadErrors {
+				return nil
+			}
+			return err
 		},
 	}
 }
@@ -182,6 +190,12 @@ func (s *defectiveStore) GetDurableIndex() uint64 {
 		return s.GetState().AppliedIndex
 	}
 	return s.Store.GetDurableIndex()
+}
+
+func (s *defectiveStore) FillReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
+	if s.Store.FillReport(request, report); s.defect == skipsReadBack {
+		report.ReadBackIndex = s.GetState().AppliedIndex
+	}
 }
 
 func (s *defectiveStore) SplitRange(

@@ -12,7 +12,7 @@ import (
 // maxPageBytes ends the response to a scan.
 const maxPageBytes = 4 << 20
 
-// ErrUnreadableValue means that the value log is damaged.
+// ErrUnreadableValue means that the value log, in which an earlier release kept large values, is damaged.
 var ErrUnreadableValue = errors.New("the value cannot be read")
 
 // VisitItems visits the items whose keys are prefix followed by a key in [start, end), in order, until visit returns

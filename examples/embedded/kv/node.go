@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -20,40 +21,33 @@ const (
 	raftPortOffset = 1
 	// requestTimeout bounds a client's request, and the wait for space in Raft's queue.
 	requestTimeout = 10 * time.Second
-	// A Badger transaction holds at most 15% of a memtable.
-	memtableBytes = 256 << 20
-	// Larger values go to Badger's value log, so compactions do not rewrite them.
-	valueThresholdBytes = 1 << 10
 )
 
 // Node is one member of a group.
 type Node struct {
 	Config   Config
 	Database *badger.DB
-	Log      *raftboltdb.BoltStore
+	Log      LogStore
 	// Raft is nil until StartRaft returns.
 	Raft *raft.Raft
 }
 
-// OpenDatabase opens a Badger database in which each commit is durable.
-func OpenDatabase(directory string) (*badger.DB, error) {
-	return badger.Open(badger.DefaultOptions(directory).WithSyncWrites(true).WithDetectConflicts(false).
-		WithMemTableSize(memtableBytes).WithValueThreshold(valueThresholdBytes).
-		WithVerifyValueChecksum(true).WithLoggingLevel(badger.WARNING))
-}
-
 // OpenNode opens the node's database and log. Both are safe against a crash, so a node stops by exiting.
 func OpenNode(config Config) (*Node, error) {
-	database, err := OpenDatabase(filepath.Join(config.Directory, "data"))
-	if err != nil {
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType}
+	// The log comes first, because its lock keeps a second process from the database's files.
+	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, Timeout: time.Second}
 	log, err := raftboltdb.New(raftboltdb.Options{Path: filepath.Join(config.Directory, "log"), BoltOptions: options})
 	if err != nil {
-		return nil, errors.Join(err, database.Close())
+		return nil, fmt.Errorf("open and lock the log in %s: %w", config.Directory, err)
 	}
-	return &Node{Config: config, Database: database, Log: log}, nil
+	database, err := OpenDatabase(filepath.Join(config.Directory, "data"))
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return &Node{Config: config, Database: database, Log: LogStore{log}}, nil
 }
 
 // GetRaftServer returns Raft's name and address for m.
@@ -62,7 +56,8 @@ func (m Member) GetRaftServer() raft.Server {
 	return raft.Server{ID: raft.ServerID(id), Address: raft.ServerAddress(address)}
 }
 
-// StartRaft restores machine from the latest snapshot, and starts to apply the log to it.
+// StartRaft restores machine from the latest snapshot, and starts to apply the log to it. In a new group, it first
+// waits for every other member.
 func (n *Node) StartRaft(machine raft.FSM) error {
 	self, config := n.Config.Self.GetRaftServer(), raft.DefaultConfig()
 	config.LocalID, config.BatchApplyCh = self.ID, true
@@ -83,11 +78,11 @@ func (n *Node) StartRaft(machine raft.FSM) error {
 	for _, member := range n.Config.Members {
 		group.Servers = append(group.Servers, member.GetRaftServer())
 	}
-	err = raft.BootstrapCluster(config, n.Log, n.Log, snapshots, transport, group)
-	if err != nil && !errors.Is(err, raft.ErrCantBootstrap) {
+	bootstrap := func() error { return raft.BootstrapCluster(config, n.Log, n.Log, snapshots, transport, group) }
+	if err := n.formGroup(transport, bootstrap); err != nil {
 		return err
 	}
-	n.Raft, err = raft.NewRaft(config, machine, n.Log, n.Log, snapshots, transport)
+	n.Raft, err = raft.NewRaft(config, logCleaningMachine{machine, n.Log, snapshots}, n.Log, n.Log, snapshots, transport)
 	return err
 }
 
@@ -117,15 +112,8 @@ func WaitForFuture(ctx context.Context, future raft.Future) error {
 	}
 }
 
-// Serve answers HTTP requests, and reclaims the space of old values. It returns only after a failure.
+// Serve answers HTTP requests. It returns only after a failure.
 func (n *Node) Serve(handler http.Handler) error {
-	go func() {
-		for range time.Tick(time.Minute) {
-			// Each call rewrites one file, and fails once none is half garbage.
-			for n.Database.RunValueLogGC(0.5) == nil {
-			}
-		}
-	}()
 	server := &http.Server{
 		Addr: n.Config.Self.GetAddress(0), ReadTimeout: requestTimeout,
 		Handler: http.TimeoutHandler(http.MaxBytesHandler(handler, MaxWriteBytes), requestTimeout, "timeout\n"),

@@ -12,6 +12,8 @@ const (
 	MaxKeyBytes     = 1 << 10
 	MaxWriteBytes   = 1 << 20
 	MaxWriteRecords = 256
+	// MaxValueBytes is the most that Badger stores in a table.
+	MaxValueBytes = 1<<20 - 1
 )
 
 // WriteEntryTag is the first byte of a log entry that holds a Write.
@@ -80,6 +82,9 @@ func (w Write) checkLimits() error {
 	for _, record := range w.Records {
 		if len(record.Key) == 0 || len(record.Key) > MaxKeyBytes {
 			return fmt.Errorf("a key has %d bytes; it needs 1 to %d", len(record.Key), MaxKeyBytes)
+		}
+		if len(record.Value) > MaxValueBytes {
+			return fmt.Errorf("a value has %d bytes; the limit is %d", len(record.Value), MaxValueBytes)
 		}
 	}
 	return CheckPartitionName(w.Partition)

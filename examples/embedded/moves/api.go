@@ -77,6 +77,10 @@ func (h *host) runCommand(request *http.Request) ([]byte, error) {
 
 func (h *host) checkCommand(command *clusterpb.Command) error {
 	switch destination := command.GetPutMove().GetDestination(); {
+	case string(newPrefix(cmp.Or(command.GetCreatePartition().GetId(), command.GetPutMove().GetId()))) == "!badger!":
+		return errors.New("the ID spells the key prefix that Badger reserves")
+	case command.GetCreatePartition().GetWritePosition() != 0:
+		return errors.New("writePosition must be 0, because this store has no write IDs")
 	case command.GetCreatePartition() != nil:
 		return kv.CheckPartitionName(command.GetCreatePartition().Partition)
 	case command.GetAbortMove() != nil, len(destination.GetNodes()) > 0 && destination.Id != h.groupID:

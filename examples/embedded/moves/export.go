@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dgraph-io/badger/v4"
 	"google.golang.org/protobuf/proto"
@@ -17,8 +18,12 @@ import (
 	"example.com/embedded/kv"
 )
 
-// maxSplitRanges bounds the time of a SplitRange, which reads every key of the ranges that it returns.
-const maxSplitRanges = 8
+// These bound the time of a SplitRange, which reads every record of the ranges that it returns.
+const (
+	maxSplitRanges   = 8
+	maxSplitKeys     = 1 << 18
+	maxSplitDuration = time.Second
+)
 
 // view implements move.View.
 type view struct {
@@ -55,10 +60,12 @@ func (s *store) SplitRange(
 	defer transaction.Discard()
 	prefix, start, end := newPrefix(s.id, recordTag), keyRange.GetStart(), keyRange.GetEnd()
 	ranges, rangeBytes := []*clusterpb.KeyRange{{Start: start, End: end}}, uint64(0)
+	keyCount, startedAt := 0, time.Now()
 	err := kv.VisitItems(transaction, prefix, start, end, func(key []byte, item *badger.Item) (bool, error) {
-		if rangeBytes >= targetBytes {
+		isAtLimit := keyCount == maxSplitKeys || keyCount > 0 && time.Since(startedAt) > maxSplitDuration
+		if keyCount++; isAtLimit || rangeBytes >= targetBytes {
 			boundary := bytes.Clone(key)
-			if ranges[len(ranges)-1].End = boundary; len(ranges) == min(maxCount, maxSplitRanges) {
+			if ranges[len(ranges)-1].End = boundary; isAtLimit || len(ranges) == min(maxCount, maxSplitRanges) {
 				return false, nil
 			}
 			ranges, rangeBytes = append(ranges, &clusterpb.KeyRange{Start: boundary, End: end}), 0

@@ -19,6 +19,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/member"
 	"github.com/porchester-graph/bulkmover/move/mover"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 
 	"example.com/embedded/kv"
 )
@@ -42,9 +43,10 @@ func Serve(node *kv.Node, groupID uint64, moverConfig mover.Config) (err error) 
 	if h.replayIndex, err = node.Log.LastIndex(); err != nil {
 		return err
 	}
+	newReadPacer := func() pacing.Pacer { return h.member.Budget.NewReadPacer(&clusterpb.ExportRequest{}) }
 	h.member, err = member.Open(member.Config{
 		ClusterID: "embedded", Address: clusterpb.NewPeerAddress(groupID, self.ID, self.GetAddress(peerPortOffset)),
-		Group: group{h}, Storage: newStorage(node.Database), Mover: moverConfig, Logger: slog.Default(),
+		Group: group{h}, Storage: newStorage(node.Database, newReadPacer), Mover: moverConfig, Logger: slog.Default(),
 		StagingDirectory: filepath.Join(node.Config.Directory, "staging"),
 		Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", hostPort)

@@ -49,6 +49,8 @@ func (s *store) writeChunk(chunk *clusterpb.Chunk, getPath move.PathFunc) error 
 	if err := deleteKeys(context.Background(), s.database, prefix, start, end, pacing.Unlimited{}); err != nil {
 		return err
 	}
+	s.flushMutex.RLock()
+	defer s.flushMutex.RUnlock()
 	batch := s.database.NewWriteBatch()
 	defer batch.Cancel()
 	for _, record := range records {

@@ -3,7 +3,9 @@ package moves
 import (
 	"context"
 	"encoding/binary"
+	"log/slog"
 	"slices"
+	"sync"
 
 	"github.com/dgraph-io/badger/v4"
 
@@ -29,14 +31,21 @@ func newPrefix(storeID uint64, tag ...byte) []byte {
 type storage struct {
 	member.Disk
 	database *badger.DB
+	// flushMutex makes mutations wait for prepareFiles, during which Badger would refuse them.
+	flushMutex   *sync.RWMutex
+	newReadPacer func() pacing.Pacer
 }
 
-func newStorage(database *badger.DB) storage {
-	return storage{member.Disk{Directory: database.Opts().Dir, ReservedBytes: 1 << 30}, database}
+func newStorage(database *badger.DB, newReadPacer func() pacing.Pacer) storage {
+	disk := member.Disk{Directory: database.Opts().Dir, ReservedBytes: 1 << 30}
+	return storage{disk, database, &sync.RWMutex{}, newReadPacer}
 }
 
 func (s storage) OpenStore(id uint64) (move.Store, error) {
-	opened := &store{database: s.database, id: id}
+	opened := &store{database: s.database, flushMutex: s.flushMutex, id: id}
+	opened.readBack = &member.ReadBack{
+		Store: opened, PrepareFiles: s.prepareFiles, NewPacer: s.newReadPacer, Logger: slog.With("store", id),
+	}
 	snapshot, err := opened.openView()
 	if err != nil {
 		return nil, err
@@ -80,7 +89,7 @@ func (s storage) ListStores() (ids []uint64, err error) {
 	err = s.database.View(func(transaction *badger.Txn) error {
 		iterator := transaction.NewIterator(badger.IteratorOptions{})
 		defer iterator.Close()
-		for iterator.Rewind(); iterator.Valid(); iterator.Seek(newPrefix(ids[len(ids)-1], 0xff)) {
+		for iterator.Seek(newPrefix(1)); iterator.Valid(); iterator.Seek(newPrefix(ids[len(ids)-1], 0xff)) {
 			ids = append(ids, binary.BigEndian.Uint64(iterator.Item().Key()))
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/movetest"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 
 	"example.com/embedded/kv"
 )
@@ -15,7 +16,7 @@ func TestStorageConforms(t *testing.T) {
 	movetest.TestStorage(t, movetest.StorageHost{
 		OpenStorage: func(directory string) (move.Storage, func() error, error) {
 			database, err := kv.OpenDatabase(directory)
-			return newStorage(database), database.Close, err
+			return newStorage(database, func() pacing.Pacer { return pacing.Unlimited{} }), database.Close, err
 		},
 		ReadRecords: func(opened move.Store, visit func(key, value []byte)) error {
 			return opened.(*store).readPartition(func(transaction *badger.Txn, prefix []byte) error {

@@ -2,6 +2,7 @@ package moves
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dgraph-io/badger/v4"
@@ -10,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/digest"
+	"github.com/porchester-graph/bulkmover/move/member"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 
 	"example.com/embedded/kv"
@@ -20,8 +22,10 @@ const formatVersion = 1
 
 // store implements move.Store. It is one copy of one partition.
 type store struct {
-	database *badger.DB
-	id       uint64
+	database   *badger.DB
+	flushMutex *sync.RWMutex
+	readBack   *member.ReadBack
+	id         uint64
 	// state is that of the latest committed mutation.
 	state          atomic.Pointer[clusterpb.StoreState]
 	retainsChanges atomic.Bool
@@ -35,6 +39,8 @@ type mutation struct {
 }
 
 func (s *store) runMutation(next *clusterpb.StoreState, mutate func(mutation) error) error {
+	s.flushMutex.RLock()
+	defer s.flushMutex.RUnlock()
 	previousFloor := s.GetState().ChangeIndexFloor
 	err := s.database.Update(func(transaction *badger.Txn) error {
 		current := mutation{s, transaction, next}
@@ -126,16 +132,20 @@ func (s *store) ApplyWrites(writes []move.IndexedWrite) (results []storemachine.
 func (s *store) FillReport(_ *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
 	state := s.GetState()
 	report.StoredBytes, report.ChangeIndexLimitBytes = state.Summary.LogicalBytes, retainedChangeIndexBytes
-	// The store trusts a synced commit, and does not read it back before the source deletes its copy.
-	report.ReadBackIndex = state.AppliedIndex
+	s.readBack.FillReport(report)
 }
 
 func (s *store) GetState() *clusterpb.StoreState  { return s.state.Load() }
 func (s *store) SetRetainChanges(isRetained bool) { s.retainsChanges.Store(isRetained) }
 
-// Every commit is durable, the store holds no resource of its own, and it finds damage only during a mutation.
+func (s *store) IsDamaged() bool { return s.readBack.IsDamaged() }
+
+func (s *store) Close() error {
+	s.readBack.Close()
+	return nil
+}
+
+// Every commit is durable.
 
 func (s *store) GetDurableIndex() uint64 { return s.GetState().AppliedIndex }
 func (s *store) Flush() error            { return nil }
-func (s *store) Close() error            { return nil }
-func (s *store) IsDamaged() bool         { return false }

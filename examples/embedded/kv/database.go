@@ -1,0 +1,71 @@
+package kv
+
+import (
+	"errors"
+	"io/fs"
+	"log"
+	"os"
+	"path/filepath"
+
+	"github.com/dgraph-io/badger/v4"
+	"github.com/dgraph-io/badger/v4/options"
+	"github.com/dgraph-io/badger/v4/y"
+	"github.com/klauspost/compress/s2"
+)
+
+const (
+	// A Badger transaction holds at most 15% of a memtable.
+	memtableBytes = 256 << 20
+	// Every value stays in the tables. The space of a value log could not be reclaimed, because Badger's
+	// RunValueLogGC can bring a deleted key back.
+	valueThresholdBytes = MaxValueBytes + 1
+	// No block fits in this cache, which Badger requires. A cached block would hide damage from DB.VerifyChecksum.
+	blockCacheBytes = 1
+)
+
+// fatalDamage is an error that ends the process when it is formatted.
+type fatalDamage string
+
+func (cause fatalDamage) Error() string {
+	log.Fatalf("the database is damaged: %s. While the other members run, delete the subdirectory data, and nothing "+
+		"else, and start the node again; it then restores its records", string(cause))
+	return ""
+}
+
+// Badger's reads and compactions take a damaged block for the end of its table, and report nothing. They would then
+// return, or keep, older values and fewer records. Badger does format the error first, and that is the only point at
+// which a program can intervene. Another use of package s2 in the process must not decode untrusted input.
+func init() {
+	y.ErrChecksumMismatch = fatalDamage("a checksum does not match")
+	s2.ErrCorrupt = fatalDamage("a block cannot be decompressed")
+}
+
+// OpenDatabase opens a Badger database in which each commit is durable. It verifies every table.
+func OpenDatabase(directory string) (*badger.DB, error) {
+	if err := removeEmptyLogFiles(directory); err != nil {
+		return nil, err
+	}
+	return badger.Open(badger.DefaultOptions(directory).WithSyncWrites(true).WithDetectConflicts(false).
+		WithMemTableSize(memtableBytes).WithValueThreshold(valueThresholdBytes).WithBlockCacheSize(blockCacheBytes).
+		WithChecksumVerificationMode(options.OnTableAndBlockRead).WithVerifyValueChecksum(true).
+		WithLoggingLevel(badger.WARNING))
+}
+
+// removeEmptyLogFiles removes what a crash leaves while Badger creates or deletes a file. Badger cannot open those.
+func removeEmptyLogFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if extension := filepath.Ext(entry.Name()); extension != ".mem" && extension != ".vlog" {
+			continue
+		}
+		info, fileError := entry.Info()
+		if fileError == nil && info.Size() == 0 {
+			fileError = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+		err = errors.Join(err, fileError)
+	}
+	return err
+}

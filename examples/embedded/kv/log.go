@@ -1,0 +1,89 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"log"
+
+	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
+)
+
+// replacementSteps gives a member a log that holds everything that it can have acknowledged.
+const replacementSteps = "Run all other members until a write succeeds. Then stop their leader, replace this node's " +
+	"directory by a copy of the leader's, and start both"
+
+// LogStore adds a checksum to each entry, because Bolt has none. It uses the entry's Extensions for that.
+type LogStore struct{ *raftboltdb.BoltStore }
+
+func computeChecksum(entry *raft.Log) []byte {
+	header := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(entry.Type)}, entry.Index), entry.Term)
+	return binary.BigEndian.AppendUint32(nil, crc32.Update(crc32.ChecksumIEEE(header), crc32.IEEETable, entry.Data))
+}
+
+// StoreLog implements raft.LogStore.
+func (s LogStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
+
+// StoreLogs implements raft.LogStore.
+func (s LogStore) StoreLogs(entries []*raft.Log) error {
+	stored := make([]*raft.Log, len(entries))
+	for index, entry := range entries {
+		stored[index] = new(*entry)
+		stored[index].Extensions = computeChecksum(entry)
+	}
+	return s.BoltStore.StoreLogs(stored)
+}
+
+// GetLog implements raft.LogStore. It ends the process if the entry is damaged.
+func (s LogStore) GetLog(index uint64, entry *raft.Log) error {
+	if err := s.BoltStore.GetLog(index, entry); err != nil {
+		return err
+	}
+	// An entry of an earlier release has no checksum.
+	if entry.Index != index || len(entry.Extensions) > 0 && !bytes.Equal(entry.Extensions, computeChecksum(entry)) {
+		log.Fatalf("log entry %d is damaged. %s", index, replacementSteps)
+	}
+	entry.Extensions = nil
+	return nil
+}
+
+// discardUnconfirmedEntries deletes the entries through snapshot.Index, except those that lead up to the snapshot's
+// own last entry without a gap.
+//
+// hashicorp/raft keeps a deposed leader's uncommitted entries below a snapshot that it receives, and later sends them
+// to others as committed. Its remedy, raft.MonotonicLogStore, deletes the whole log. After a delayed snapshot, that
+// includes later entries which the node has acknowledged.
+func (s LogStore) discardUnconfirmedEntries(snapshot *raft.SnapshotMeta) error {
+	for index := snapshot.Index; index > 0; index-- {
+		var entry raft.Log
+		err := s.GetLog(index, &entry)
+		if errors.Is(err, raft.ErrLogNotFound) || err == nil && index == snapshot.Index && entry.Term != snapshot.Term {
+			return s.DeleteRange(0, index)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// logCleaningMachine calls discardUnconfirmedEntries before each Restore: at a start, and for a received snapshot.
+type logCleaningMachine struct {
+	raft.FSM
+	log       LogStore
+	snapshots raft.SnapshotStore
+}
+
+func (m logCleaningMachine) Restore(content io.ReadCloser) error {
+	newestFirst, err := m.snapshots.List()
+	if len(newestFirst) > 0 {
+		err = m.log.discardUnconfirmedEntries(newestFirst[0])
+	}
+	if err != nil {
+		return err
+	}
+	return m.FSM.Restore(content)
+}
