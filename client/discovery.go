@@ -81,6 +81,15 @@ func (c *Client) discoverRoute(partition string, candidates []*node, expected *p
 	return discovered
 }
 
+// sampleDataNodes returns up to maxProbedNodes random nodes of the cached data groups.
+func (c *Client) sampleDataNodes() (nodes []*node) {
+	for _, cached := range c.groups.Range {
+		nodes = append(nodes, *cached.(*group).nodes.Load()...)
+	}
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:min(len(nodes), maxProbedNodes)]
+}
+
 // refreshControlGroup asks data nodes in the background for the control group, at most once per refreshInterval. All
 // of the control nodes that this client knows may have been replaced since it last needed one.
 func (c *Client) refreshControlGroup() {
@@ -89,12 +98,11 @@ func (c *Client) refreshControlGroup() {
 	}
 	go func() {
 		defer c.isRefreshingControl.Store(false)
-		var dataNodes []*node
-		for _, cached := range c.groups.Range {
-			dataNodes = append(dataNodes, *cached.(*group).nodes.Load()...)
+		if len(c.sampleDataNodes()) == 0 {
+			// A data follower among the endpoints names its group.
+			c.discoverLeader(probeName, c.getNodes(c.endpoints[:min(len(c.endpoints), maxProbedNodes)]))
 		}
-		rand.Shuffle(len(dataNodes), func(i, j int) { dataNodes[i], dataNodes[j] = dataNodes[j], dataNodes[i] })
-		leader, route := c.discoverLeader("", dataNodes[:min(len(dataNodes), maxProbedNodes)])
+		leader, route := c.discoverLeader("", c.sampleDataNodes())
 		if route != nil && route.Group == controlGroupID {
 			c.updateGroup(route).preferred.Store(leader)
 		}

@@ -82,6 +82,9 @@ func TestClientFindsReplacedControlGroupThroughDataNodes(t *testing.T) {
 	for _, c := range []*Client{running, newTestClient(t, []string{cluster.source.nodes[1].address})} {
 		requireSuccess(t, c.Put(newTestContext(t), "unseen", testKey, nil))
 	}
+	directory := bulkmoverpb.NewDirectoryClient(newTestClient(t, []string{cluster.source.nodes[1].address}))
+	_, err := directory.Lookup(newTestContext(t), &bulkmoverpb.LookupRequest{Partition: "unseen"})
+	requireSuccess(t, err)
 }
 
 func TestStalledCallLeavesSilentFormerOwner(t *testing.T) {

@@ -153,9 +153,19 @@ func (s kvServer) Delete(ctx context.Context, request *bulkmoverpb.DeleteRequest
 }
 
 func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) (*bulkmoverpb.WriteResponse, error) {
-	return s.applyMutations(ctx, &clusterpb.Write{
+	response, err := s.applyMutations(ctx, &clusterpb.Write{
 		Partition: request.Partition, Mutations: request.Mutations, Fence: request.Fence, Id: request.WriteId,
 	})
+	if err == nil || request.WriteId == nil || len(bulkmoverpb.GetRefusal(err).GetCurrentFence()) == 0 {
+		return response, err
+	}
+	// An earlier attempt may have applied before the fence changed. Only the store knows that.
+	earlier, lookupError := s.replica.Write(ctx,
+		&clusterpb.Write{Partition: request.Partition, Id: request.WriteId, IsResultLookup: true}, 0)
+	if lookupError != nil || !earlier.Applied {
+		return nil, cmp.Or(lookupError, err)
+	}
+	return &bulkmoverpb.WriteResponse{Version: earlier.Version, WritePosition: earlier.Position}, nil
 }
 
 func (s kvServer) GetWritePosition(
