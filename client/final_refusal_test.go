@@ -125,3 +125,18 @@ func TestNewClientRefusesEndpointsOfTwoClusters(t *testing.T) {
 	}
 	requireCallCount(t, otherOwner, "Put", 0)
 }
+
+func TestWriteAfterACreationReadsTheNewPartitionsPosition(t *testing.T) {
+	cluster, recorder := startMockCluster(t), &idRecorder{}
+	c := cluster.newWarmClient(t)
+	c.getPartitionEntry(testPartition).writePosition.expiresAfter.Add(int64(time.Hour))
+	cluster.source.nodes[0].writePosition.Store(7)
+	cluster.source.setLeader(0, recorder.wrapHandler(respondWith(nil)))
+	cluster.control.setLeader(0, respondWith(nil))
+	_, err := c.Admin().CreatePartition(newTestContext(t), &bulkmoverpb.CreatePartitionRequest{Name: testPartition, Group: 1})
+	requireSuccess(t, err)
+	requireSuccess(t, putTestKey(t, c))
+	if position := recorder.ids[0].Position; position != 7 {
+		t.Errorf("the write has position %d, expected 7", position)
+	}
+}

@@ -75,6 +75,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	}
 	routed := c.newCall(method, kind, partition, request, response)
 	routed.options = options
+	if partition == "" {
+		defer c.expireWritePosition(method, request)
+	}
 	if ordered, ok := request.(sequencedRequest); ok && kind != kindRead && needsSequenceNumber(ordered) {
 		return runInSequence(ctx, routed, ordered)
 	}

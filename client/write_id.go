@@ -36,6 +36,19 @@ func (p *writePosition) isRecent() bool {
 	return int64(time.Since(processStartedAt)) < p.expiresAfter.Load()
 }
 
+// expireWritePosition makes the next write read its position, if request has created or dropped a partition. With
+// the position of a dropped partition, a write could not be repeated after a lost attempt.
+func (c *Client) expireWritePosition(method string, request any) {
+	named, hasName := request.(interface{ GetName() string })
+	if !hasName || method != bulkmoverpb.Admin_CreatePartition_FullMethodName &&
+		method != bulkmoverpb.Admin_DropPartition_FullMethodName {
+		return
+	}
+	if entry, isCached := c.partitions.Load(named.GetName()); isCached {
+		entry.(*partitionEntry).writePosition.expiresAfter.Store(0)
+	}
+}
+
 // identifiedWrite is the ID of a call of kindIdentifiedWrite, in the call's own copy of the request.
 type identifiedWrite struct {
 	id    bulkmoverpb.WriteID

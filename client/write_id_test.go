@@ -108,7 +108,8 @@ func TestFencedBatchKeepsItsIDWhenTheFenceChanges(t *testing.T) {
 		}
 		return nil, nil
 	}
-	cluster.source.setHandler(recorder.wrapHandler(switchAfter(1, failWith(errMockUnknownOutcome), checkFence)))
+	cluster.source.setHandler(handleRequests[*bulkmoverpb.BatchRequest](
+		recorder.wrapHandler(switchAfter(1, failWith(errMockUnknownOutcome), checkFence))))
 	requireSuccess(t, writer.Batch(newTestContext(t), []*bulkmoverpb.Mutation{{Key: testKey}}))
 	recorder.requireOneWrite(t)
 }
