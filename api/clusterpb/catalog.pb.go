@@ -1396,8 +1396,11 @@ type CreatePartition struct {
 	MaxStoreCount uint64 `protobuf:"varint,3,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
 	// The position at which the store's ResultTable starts. The leader sets it.
 	WritePosition uint64 `protobuf:"varint,4,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Rejects the command while a move is bringing the partition here, instead of replacing that move's store. A
+	// proposer sets it unless it knows that every earlier move of the partition has ended.
+	PreservesIncoming bool `protobuf:"varint,20,opt,name=preserves_incoming,json=preservesIncoming,proto3" json:"preserves_incoming,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreatePartition) Reset() {
@@ -1456,6 +1459,13 @@ func (x *CreatePartition) GetWritePosition() uint64 {
 		return x.WritePosition
 	}
 	return 0
+}
+
+func (x *CreatePartition) GetPreservesIncoming() bool {
+	if x != nil {
+		return x.PreservesIncoming
+	}
+	return false
 }
 
 // DropPartition is idempotent. id is newer than every earlier creation and move of the partition.
@@ -2864,12 +2874,13 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12V\n" +
 	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochs\x12F\n" +
 	"\fforget_names\x18) \x01(\v2!.bulkmover.cluster.v1.ForgetNamesH\x00R\vforgetNamesB\x06\n" +
-	"\x04kind\"\x8e\x01\n" +
+	"\x04kind\"\xbd\x01\n" +
 	"\x0fCreatePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12&\n" +
 	"\x0fmax_store_count\x18\x03 \x01(\x04R\rmaxStoreCount\x12%\n" +
-	"\x0ewrite_position\x18\x04 \x01(\x04R\rwritePosition\"=\n" +
+	"\x0ewrite_position\x18\x04 \x01(\x04R\rwritePosition\x12-\n" +
+	"\x12preserves_incoming\x18\x14 \x01(\bR\x11preservesIncoming\"=\n" +
 	"\rDropPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"/\n" +

@@ -148,6 +148,9 @@ func (c *Catalog) createPartition(command *clusterpb.CreatePartition) (Effect, e
 	if err := c.checkVacant(name, id); err != nil {
 		return Effect{}, err
 	}
+	if record := c.state.Partitions[name]; command.PreservesIncoming && record.GetState() == Incoming {
+		return Effect{}, messagepb.NewInvalid("move %d is bringing partition %q to this group", record.Incoming.Id, name)
+	}
 	if err := c.checkStoreCount(command.MaxStoreCount); err != nil {
 		return Effect{}, err
 	}
