@@ -14,3 +14,6 @@ nothing bounded an entry. The entry then fitted no message to a peer.
 **Tests.** `TestPaddedBatchOverTheMessageLimitIsRefused` and `TestUnknownFieldsOfRequestsAreDiscarded`.
 
 **Cost.** None for a valid request.
+
+**A corrected test.** `addEmptyElements` meant to fill a request to the limit, but exceeded it by the length of the partition's
+name. The request now has exactly the limit, so that the node still has to refuse it by its number of elements.

@@ -79,7 +79,8 @@ func readPeakResidentBytes(t *testing.T, pid int) int {
 // addEmptyElements fills request's repeated field to the message limit, without decoding the elements.
 func addEmptyElements(request proto.Message) proto.Message {
 	element := protowire.AppendBytes(protowire.AppendTag(nil, 2, protowire.BytesType), nil)
-	request.ProtoReflect().SetUnknown(bytes.Repeat(element, bulkmoverpb.MaxMessageBytes/len(element)))
+	elementCount := (bulkmoverpb.MaxMessageBytes - proto.Size(request)) / len(element)
+	request.ProtoReflect().SetUnknown(bytes.Repeat(element, elementCount))
 	return request
 }
 
