@@ -1021,8 +1021,10 @@ type GetOutgoingMoveRequest struct {
 	MoveId uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	// When set, a replica that does not lead refuses with REASON_NOT_LEADER.
 	RequireLeader bool `protobuf:"varint,2,opt,name=require_leader,json=requireLeader,proto3" json:"require_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Requests reachable_node_count.
+	ProbesDestination bool `protobuf:"varint,3,opt,name=probes_destination,json=probesDestination,proto3" json:"probes_destination,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetOutgoingMoveRequest) Reset() {
@@ -1069,6 +1071,13 @@ func (x *GetOutgoingMoveRequest) GetRequireLeader() bool {
 	return false
 }
 
+func (x *GetOutgoingMoveRequest) GetProbesDestination() bool {
+	if x != nil {
+		return x.ProbesDestination
+	}
+	return false
+}
+
 type GetOutgoingMoveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if this replica's catalog has no such move.
@@ -1076,9 +1085,11 @@ type GetOutgoingMoveResponse struct {
 	// The state is MOVE_STATE_COMPLETED only once the destination has activated the partition.
 	Progress *messagepb.MoveProgress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The index of the catalog that move is from.
-	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppliedIndex uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// How many nodes of the move's destination have answered a call from this replica.
+	ReachableNodeCount uint32 `protobuf:"varint,4,opt,name=reachable_node_count,json=reachableNodeCount,proto3" json:"reachable_node_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetOutgoingMoveResponse) Reset() {
@@ -1128,6 +1139,13 @@ func (x *GetOutgoingMoveResponse) GetProgress() *messagepb.MoveProgress {
 func (x *GetOutgoingMoveResponse) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *GetOutgoingMoveResponse) GetReachableNodeCount() uint32 {
+	if x != nil {
+		return x.ReachableNodeCount
 	}
 	return 0
 }
@@ -1725,7 +1743,7 @@ type ExportRequest struct {
 	//	*ExportRequest_Changes_
 	Kind     isExportRequest_Kind `protobuf_oneof:"kind"`
 	Priority Priority             `protobuf:"varint,5,opt,name=priority,proto3,enum=bulkmover.cluster.v1.Priority" json:"priority,omitempty"`
-	// Lowers the size limit of a chunk's file; 0 leaves it.
+	// Lowers the size limit of the file of a chunk or a change batch; 0 leaves it.
 	MaxChunkBytes uint64 `protobuf:"varint,6,opt,name=max_chunk_bytes,json=maxChunkBytes,proto3" json:"max_chunk_bytes,omitempty"`
 	// Returns a chunk's file as inline data, so that it travels in the receiver's log.
 	InlineChunk bool `protobuf:"varint,7,opt,name=inline_chunk,json=inlineChunk,proto3" json:"inline_chunk,omitempty"`
@@ -2600,14 +2618,16 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x15GetGroupStatusRequest\x12<\n" +
 	"\acontrol\x18\x01 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\acontrol\"9\n" +
 	"\x19DescribePartitionsRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\"X\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\"\x87\x01\n" +
 	"\x16GetOutgoingMoveRequest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12%\n" +
-	"\x0erequire_leader\x18\x02 \x01(\bR\rrequireLeader\"\xae\x01\n" +
+	"\x0erequire_leader\x18\x02 \x01(\bR\rrequireLeader\x12-\n" +
+	"\x12probes_destination\x18\x03 \x01(\bR\x11probesDestination\"\xe0\x01\n" +
 	"\x17GetOutgoingMoveResponse\x126\n" +
 	"\x04move\x18\x01 \x01(\v2\".bulkmover.cluster.v1.OutgoingMoveR\x04move\x126\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1a.bulkmover.v1.MoveProgressR\bprogress\x12#\n" +
-	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"E\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x120\n" +
+	"\x14reachable_node_count\x18\x04 \x01(\rR\x12reachableNodeCount\"E\n" +
 	"\x12VerifyStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x01\n" +

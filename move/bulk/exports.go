@@ -117,9 +117,9 @@ func (e *Exports) Export(
 	budget, maxBytes := &e.changeBudget, uint64(transfer.MaxChangeFileBytes)
 	if request.GetChanges() == nil {
 		budget, maxBytes = &e.chunkBudget, transfer.MaxChunkFileBytes
-		if request.MaxChunkBytes > 0 {
-			maxBytes = min(maxBytes, request.MaxChunkBytes)
-		}
+	}
+	if request.MaxChunkBytes > 0 {
+		maxBytes = min(maxBytes, request.MaxChunkBytes)
 	}
 	if err := e.reserveBytes(ctx, budget, int64(maxBytes), request.Priority); err != nil {
 		return nil, err

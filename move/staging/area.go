@@ -22,11 +22,12 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/filesystem"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
 	defaultMaxUnappliedBytes = 2 << 30 // per store
-	unappliedRetention       = 60 * time.Second
+	unappliedRetention       = transfer.UnappliedFileRetention
 	// A node keeps applied files for a peer whose download failed. That peer can be a whole window behind, and
 	// falls further behind while it fetches. Most such files are links to a store's tables, and take no space.
 	defaultMaxAppliedBytes = 2 << 30

@@ -171,7 +171,9 @@ func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerA
 	for _, item := range s.Items {
 		s.calls.FailIfStalled(item.exportCallID, stalledCallTimeout)
 		hasExporter, isLate := slices.Contains(exporters, item.exporter), s.isLate(item)
-		if item.Phase == Exporting && !hasExporter || isLate && item.isPending() {
+		if isLate && item.isPending() {
+			s.abandonLateItem(item)
+		} else if item.Phase == Exporting && !hasExporter {
 			s.Abandon(item)
 		}
 		for _, stage := range item.stages {
@@ -182,6 +184,7 @@ func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerA
 			s.calls.FailIfStalled(stage.callID, stalledCallTimeout)
 		}
 		s.updateStagingRate(item)
+		s.renewStagedFiles(item)
 		if len(s.ListDownloaders(item)) == 0 {
 			s.releaseFile(item)
 		}
@@ -192,6 +195,19 @@ func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerA
 // Abandon ends item. Whatever of it the receiver does not apply is exported again.
 func (s *Session) Abandon(item *Item) {
 	s.recordAbandonment(item)
+	s.endItem(item)
+}
+
+// AbandonUndelivered ends the items that most receivers still lack, and does not count that against their exporters.
+func (s *Session) AbandonUndelivered() {
+	for _, item := range s.Items {
+		if item.isPending() && item.Phase != Applying {
+			s.endItem(item)
+		}
+	}
+}
+
+func (s *Session) endItem(item *Item) {
 	s.calls.Cancel(item.exportCallID)
 	for _, stage := range item.stages {
 		s.calls.Cancel(stage.callID)
@@ -253,7 +269,7 @@ func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Ite
 	item.exportCallID = StartCall(s.calls, item.exporter, request, 0,
 		func(response *clusterpb.ExportResponse, err error) {
 			isStaged := len(response.GetTransfer().ListStagedFiles()) > 0
-			if !item.IsChunk() && (!isStaged || item.exporter != s.SparedExporter) || err == nil && !isStaged {
+			if !isStaged && (err == nil || !item.IsChunk()) {
 				s.recordDelivery(item)
 			}
 			switch {

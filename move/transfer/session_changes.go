@@ -15,6 +15,10 @@ const WindowChangeBatches = 4
 // unpaced afterwards. A catch-up therefore asks for minCatchUpFactor times that rate. See journal/catch-up.md.
 const minCatchUpFactor = 1.5
 
+// An exporter holds a file in memory until its download ends, and other transfers can be waiting for that memory. Under
+// a rate limit, a batch therefore has the bytes of one second, and at least minLimitedBatchBytes.
+const minLimitedBatchBytes = 1 << 20
+
 // ListChanges returns the change batches in flight, in the order in which they must be applied.
 func (s *Session) ListChanges() []*Item {
 	var batches []*Item
@@ -69,9 +73,19 @@ func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *It
 		return nil
 	}
 	changes.ResultsFrom = s.position.ResultsEnd
+	var heldBytes uint64
 	for _, item := range batches {
+		heldBytes += item.heldFile.GetSize()
 		// If the receiver misses one of these batches, it rejects the new one.
 		changes.ResultsFrom = max(changes.ResultsFrom, item.Transfer.GetChanges().GetExporterSummary().GetResults().GetEnd())
+	}
+	request := &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Changes_{Changes: changes}}
+	if s.MaxBytesPerSecond > 0 && priority != clusterpb.Priority_PRIORITY_CUTOVER {
+		// One large log entry can take a batch past its size limit.
+		request.MaxChunkBytes = max(s.MaxBytesPerSecond, minLimitedBatchBytes)
+		if heldBytes/WindowChangeBatches >= s.MaxBytesPerSecond {
+			return nil
+		}
 	}
 	s.latestIndex = max(s.latestIndex, minIndex)
 	// No chunk starts during an export that has no limit, and with a backlog one export follows another.
@@ -90,5 +104,5 @@ func (s *Session) StartChanges(minIndex uint64, priority clusterpb.Priority) *It
 	}
 	item := &Item{changes: changes, exporter: exporter, Priority: priority}
 	item.MinBytesPerSecond = uint64(minCatchUpFactor * float64(s.position.WrittenBytesPerSecond))
-	return s.startExport(item, &clusterpb.ExportRequest{Kind: &clusterpb.ExportRequest_Changes_{Changes: changes}})
+	return s.startExport(item, request)
 }

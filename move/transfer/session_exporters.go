@@ -9,7 +9,7 @@ import (
 )
 
 // Each item goes to the exporter that is expected to deliver it first, judged by how long that node's items of the
-// same kind take. That covers a slow disk, CPU, link or apply alike. See journal/exporter-choice.md.
+// same kind take. That covers a slow disk, CPU, link or apply alike. See journal/slow-node-trials.md.
 const (
 	// Durations up to minDeliveryDuration count as equal, so that healthy exporters share the work.
 	minDeliveryDuration = 250 * time.Millisecond
@@ -41,7 +41,9 @@ type deliveryKey struct {
 // delivery is the duration of the latest item that was delivered, or was given up as late.
 type delivery struct {
 	duration time.Duration
-	endedAt  time.Time
+	// downloadDuration is the part after the export; 0 unless the item was delivered.
+	downloadDuration time.Duration
+	endedAt          time.Time
 	// startedChunkCount is the session's at endedAt.
 	startedChunkCount int
 }
@@ -51,8 +53,7 @@ func (d delivery) getDuration(now time.Time) time.Duration {
 }
 
 // recordDelivery ends the measurement of item. It is called once most receivers have the item, so that the
-// exporter's link counts. A change batch is measured only to the end of its export, unless it is the spared exporter's:
-// paced downloads would otherwise make that one look faster.
+// exporter's link counts.
 func (s *Session) recordDelivery(item *Item) {
 	if !item.isDelivered {
 		item.isDelivered, item.chunkNumber = true, max(item.chunkNumber, s.startedChunkCount-WindowChunks)
@@ -66,7 +67,11 @@ func (s *Session) recordDuration(item *Item, duration time.Duration) {
 		// The remainder of a range can be a small chunk, which is quick on any exporter.
 		duration = max(duration, s.deliveries[key].getDuration(s.calls.Now)*3/4)
 	}
-	s.deliveries[key] = delivery{duration, s.calls.Now, s.startedChunkCount}
+	latest := delivery{duration: duration, endedAt: s.calls.Now, startedChunkCount: s.startedChunkCount}
+	if item.isStagedByMajority() {
+		latest.downloadDuration = s.calls.Now.Sub(item.ExportedAt)
+	}
+	s.deliveries[key] = latest
 }
 
 // estimateDuration returns how long key's items take now, and how many of them are not delivered yet. The duration
@@ -111,22 +116,6 @@ func (s *Session) isSlowExporter(address clusterpb.PeerAddress) bool {
 	return s.isSlowerThanFastest(duration, slowFactor)
 }
 
-// isLate reports whether item is a chunk that should no longer wait for its exporter. One that is not delivered is
-// exported again. The receivers that lack a delivered one fetch it from the others.
-func (s *Session) isLate(item *Item) bool {
-	age := s.calls.Now.Sub(item.StartedAt)
-	return item.IsChunk() && age > minLateDuration && s.isSlowerThanFastest(age, lateFactor) &&
-		s.isSlowExporter(item.exporter)
-}
-
-// recordAbandonment counts an undelivered chunk at twice its age. The doubling stands for the missing part, and lets
-// a chunk complete that is slow on every exporter.
-func (s *Session) recordAbandonment(item *Item) {
-	if age := s.calls.Now.Sub(item.StartedAt); item.IsChunk() && item.isPending() && age > minSlowDuration {
-		s.recordDuration(item, 2*age)
-	}
-}
-
 // selectChunkExporter returns the zero address if no exporter is usable.
 func (s *Session) selectChunkExporter() clusterpb.PeerAddress {
 	usable, fastCount := slices.DeleteFunc(slices.Clone(s.exporters), s.isInBackoff), 0
@@ -159,7 +148,7 @@ func (s *Session) selectChangesExporter(priority clusterpb.Priority) clusterpb.P
 	getMinDuration := func(address clusterpb.PeerAddress) time.Duration {
 		switch {
 		case address == s.SparedExporter && s.hasChangeBacklog:
-			return sparedBacklogBatchDuration
+			return sparedBacklogBatchDuration + s.estimateCommonDownload(usable)
 		case address == s.SparedExporter && s.hasStagedChanges:
 			return sparedBatchDuration
 		}
@@ -173,6 +162,22 @@ func (s *Session) selectChangesExporter(priority clusterpb.Priority) clusterpb.P
 		duration, _ := s.estimateDuration(deliveryKey{address, false})
 		return max(duration, getMinDuration(address))
 	})
+}
+
+// estimateCommonDownload returns how long a batch takes to download from each of at least two exporters that are not
+// spared, up to minSlowDuration. Pacing or the receivers cause that time, so the spared exporter would not save it.
+func (s *Session) estimateCommonDownload(exporters []clusterpb.PeerAddress) time.Duration {
+	duration, exporterCount := minSlowDuration, 0
+	for _, address := range exporters {
+		if address != s.SparedExporter {
+			duration = min(duration, s.deliveries[deliveryKey{address, false}].downloadDuration)
+			exporterCount++
+		}
+	}
+	if exporterCount < 2 {
+		return 0
+	}
+	return duration
 }
 
 // selectExporter returns the candidate with the least expected time, or the zero address if there is none. On a tie

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -15,13 +17,23 @@ import (
 const (
 	// rateUpdateInterval is how often the receivers of a limited transfer are told its current limit.
 	rateUpdateInterval = 100 * time.Millisecond
+
+	// An item can wait for any time after its download, for the batch before it or for other receivers. Its file is
+	// therefore staged again every renewalInterval. The rest of the retention after stagedFileLifetime is for its commit.
+	renewalInterval    = UnappliedFileRetention / 4
+	stagedFileLifetime = UnappliedFileRetention / 2
 )
 
 // stage is one receiver's download of an item's file.
 type stage struct {
 	address, sender clusterpb.PeerAddress
 	callID          uint64
-	isStaged        bool
+	// isStaged is true while the receiver is known to keep the file: for stagedFileLifetime after renewedAt.
+	isStaged, hasFailed bool
+	renewedAt           time.Time
+	// request is repeated, as the call renewalCallID, to renew the file.
+	request       *clusterpb.StageFileRequest
+	renewalCallID uint64
 	// countedBytes is the progress that the receiver's speed includes.
 	countedBytes uint64
 }
@@ -96,10 +108,11 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 		if senders[address] != item.exporter {
 			request.Forwarder = senders[address].Encode()
 		}
-		stage := &stage{address: address, sender: senders[address]}
+		stage := &stage{address: address, sender: senders[address], request: request}
 		item.stages = append(item.stages, stage)
 		stage.callID = StartCall(s.calls, address, request, 0, func(_ *messagepb.Empty, err error) {
-			if stage.isStaged = err == nil; stage.isStaged {
+			if stage.isStaged, stage.hasFailed = err == nil, err != nil; stage.isStaged {
+				stage.renewedAt = s.calls.Now
 				s.downloadSpeeds.recordProgress(address, &stage.countedBytes, file.Size)
 			}
 			if item.isStagedByMajority() {
@@ -110,6 +123,22 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 				s.recordFailure(item.exporter, err)
 			}
 		})
+	}
+}
+
+// renewStagedFiles keeps the receivers from deleting the file of an item that has not been submitted.
+func (s *Session) renewStagedFiles(item *Item) {
+	for _, stage := range item.stages {
+		switch age := s.calls.Now.Sub(stage.renewedAt); {
+		case item.Phase != Staging || !stage.isStaged:
+		case age >= stagedFileLifetime:
+			stage.isStaged = false
+		case age >= renewalInterval && !s.calls.IsOutstanding(stage.renewalCallID):
+			sentAt, request := s.calls.Now, proto.CloneOf(stage.request)
+			request.MaxBytesPerSecond, request.Forwarder, request.IsForwarded = s.MaxBytesPerSecond, nil, false
+			stage.renewalCallID = StartCall(s.calls, stage.address, request, metadataCallTimeout,
+				func(_ *messagepb.Empty, err error) { stage.isStaged, stage.renewedAt = err == nil, sentAt })
+		}
 	}
 }
 

@@ -81,8 +81,8 @@ func (s *store) splitRange(keyRange *clusterpb.KeyRange) (ranges []*clusterpb.Ke
 func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.ExportResponse, error) {
 	response := &clusterpb.ExportResponse{State: s.state}
 	if changes := request.GetChanges(); changes != nil {
-		batch, err := storemachine.BuildChangeBatch(s.state, changes, transfer.MaxChangeFileBytes,
-			s.scanChanges, s.buildChangeFile)
+		maxBytes := min(cmp.Or(request.MaxChunkBytes, transfer.MaxChangeFileBytes), transfer.MaxChangeFileBytes)
+		batch, err := storemachine.BuildChangeBatch(s.state, changes, int(maxBytes), s.scanChanges, s.buildChangeFile)
 		if errors.Is(err, storemachine.ErrBelowFloor) {
 			s.counts["export below the floor"]++
 			return response, nil

@@ -154,7 +154,9 @@ func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func()
 	n.downloads[id] = started
 	n.downloadFile(request, started, isCancelled, func(err error) {
 		delete(n.downloads, id)
-		delete(n.progressReporters, id)
+		if len(started.followers) == 0 {
+			delete(n.progressReporters, id)
+		}
 		if err == nil {
 			n.staging[id], n.everStaged[id] = &stagedFile{sizeBytes: request.File.Size, retainedSince: n.now}, true
 		}
