@@ -20,10 +20,7 @@ const (
 	holdChangesInterval = 200 * time.Millisecond
 	// overlapChangesInterval is the least time between the starts of batches that overlap.
 	overlapChangesInterval = 40 * time.Millisecond
-	// A replica that lacks more than this gets no new files from the source: it fetches or repairs
-	// from its own group, and would otherwise receive the same bytes twice.
-	maxReceiverLagBytes = 2 * transfer.WindowChunks * transfer.ChunkBytes
-	// A staged item that cannot be proposed is exported again before staging collects its file.
+	// A staged item whose holders lack earlier files for this long is exported again, for the other replicas.
 	stagedItemTimeout = 30 * time.Second
 	// A repair ends on a snapshot with no more coverage than its own, so chunks pause for a repair
 	// that is nearly done, for at most repairPause in each repairPausePeriod.
@@ -41,6 +38,10 @@ type copyState struct {
 	// exclusions holds the stragglers, by address.
 	exclusions map[clusterpb.PeerAddress]exclusion
 	stragglers stragglerPolicy
+	lagLimit   lagLimit
+	catchUp    catchUpProgress
+	// isPaused is true once a pause has ended the items in flight.
+	isPaused bool
 	// proposedAt holds the items in the Applying phase.
 	proposedAt map[*transfer.Item]time.Time
 
@@ -71,15 +72,16 @@ func (m *Mover) stepCopy() {
 		m.stepPaused()
 		return
 	}
-	if m.recoverLostChanges() {
+	if m.copy.isPaused = false; m.recoverLostChanges() {
 		return
 	}
 	if m.waitReason = m.findCopyWaitReason(); m.waitReason != "" {
 		return
 	}
 	if !hasChunksLeft {
-		m.copy.stragglers.recordLag(m.calls.Now, m.session.HasChangeBacklog(),
-			getIncrease(state.Move.GetChangesThrough(), m.sources.GetNewestReport().GetState().GetAppliedIndex()))
+		lag := getIncrease(state.Move.GetChangesThrough(), m.sources.GetNewestReport().GetState().GetAppliedIndex())
+		m.copy.stragglers.recordLag(m.calls.Now, m.session.HasChangeBacklog(), lag)
+		m.abortIfOutrun(lag)
 		m.stepCatchUp()
 		return
 	}
@@ -135,7 +137,7 @@ func (m *Mover) listReceivers() []clusterpb.PeerAddress {
 	for _, replica := range m.destination.watcher.Replicas {
 		excluded := m.copy.exclusions[replica.Address]
 		if m.destination.hasApplied(replica, excluded.index) && !m.calls.Now.Before(excluded.endsAt) &&
-			m.destination.getLagBytes(replica) <= maxReceiverLagBytes {
+			m.destination.getLagBytes(replica) <= m.copy.lagLimit.getLogicalBytes() {
 			addresses = append(addresses, replica.Address)
 		}
 	}
@@ -215,6 +217,7 @@ func (m *Mover) proposeStagedItems() {
 			}
 			if err == nil {
 				m.cutover.recordPrepare(ingest, response.Index)
+				m.copy.lagLimit.recordChunks(ingest.Transfer.Chunks)
 			}
 		})
 	if isSent {
@@ -253,6 +256,7 @@ func (m *Mover) finishIfApplied(item *transfer.Item) {
 	delete(m.copy.proposedAt, item)
 	if !item.IsChunk() {
 		m.cutover.recordChanges(item, m.calls.Now)
+		m.copy.catchUp.sentBytes += item.GetLogicalBytes()
 	}
 }
 
@@ -283,7 +287,7 @@ func (m *Mover) findLowDisk() *transfer.WatchedReplica {
 func (m *Mover) pauseForRepair() string {
 	for _, replica := range m.destination.listLiveMembers() {
 		if replica.Report.State != nil || replica.Report.CopiedBytes == 0 ||
-			m.destination.getLagBytes(replica) > maxReceiverLagBytes {
+			m.destination.getLagBytes(replica) > m.copy.lagLimit.getLogicalBytes() {
 			continue
 		}
 		if m.calls.Now.Sub(m.copy.repairPauseStartAt) > repairPausePeriod {

@@ -59,6 +59,7 @@ type Mover struct {
 	sourceProposer proposer
 	destination    destination
 	leaderRequests leaderRequests
+	sourceHandover sourceHandover
 	decisionRelay  decisionRelay
 	// session is nil until the destination has begun the move.
 	session *transfer.Session
@@ -97,6 +98,7 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 	m.move, m.sourceGroup, m.waitReason = move, sourceGroup, ""
 	m.destination.step(move.Spec.Destination, move.Delivered)
 	m.leaderRequests.sendIfDue(m.calls, &m.destination, move, m.isBlockedByLeader())
+	m.stepSourceHandover()
 	if move.Decision != catalog.Undecided {
 		m.stepDecided()
 		return false

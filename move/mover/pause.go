@@ -1,6 +1,11 @@
 package mover
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/move/transfer"
+)
 
 // A move sends its changes, even while it is paused, once they exceed 1/backlogThresholdDivisor of the
 // limit of the source's change index. A trim leaves three quarters of the limit, so half of it is the margin.
@@ -10,9 +15,33 @@ const backlogThresholdDivisor = 4
 // The ranges that are already copied therefore stay usable for a pause of any length.
 func (m *Mover) stepPaused() {
 	m.cutover.majorityCurrentAt = time.Time{}
-	if m.isBacklogOverThreshold() && m.findCopyWaitReason() == "" {
-		m.startChanges(0)
+	if !m.copy.isPaused {
+		m.copy.isPaused = true
+		m.session.AbandonUndelivered()
 	}
+	switch {
+	case m.findCopyWaitReason() != "":
+	case m.isBacklogOverThreshold():
+		m.startChanges(0)
+	case m.isBehindSourceRepair():
+		m.startChanges(holdChangesInterval)
+	}
+}
+
+// needsChangesDuringPause reports whether the copied ranges are at risk unless the destination gets changes.
+func (m *Mover) needsChangesDuringPause() bool {
+	return m.isBacklogOverThreshold() || m.isBehindSourceRepair()
+}
+
+// isBehindSourceRepair reports whether a source replica cannot list the changes after the checkpoint because of a
+// repair, which empties its change index. The checkpoint must pass that repair before the other replicas have theirs.
+func (m *Mover) isBehindSourceRepair() bool {
+	through := m.destination.state.GetMove().GetChangesThrough()
+	return through < m.sources.GetNewestReport().GetState().GetAppliedIndex() &&
+		slices.ContainsFunc(m.sources.Replicas, func(replica *transfer.WatchedReplica) bool {
+			state := replica.GetState()
+			return state.GetChangeIndexFloor() > through || replica.IsLive && state == nil && replica.Report.CopiedBytes > 0
+		})
 }
 
 // getBacklog returns the size in the source's change index of the changes after the checkpoint, and the limit

@@ -188,7 +188,13 @@ func (m *Mover) hasRecentChanges() bool {
 	return len(samples) > 0 && m.destination.state.GetMove().GetChangesThrough() >= samples[0].sourceIndex
 }
 
+// pausedChangesReason is the only reason that a paused move reports.
+const pausedChangesReason = "sending changes to keep the copied ranges usable"
+
 func (m *Mover) findLimit() string {
+	if m.copy.isPaused && len(m.session.ListChanges()) > 0 && m.needsChangesDuringPause() {
+		return pausedChangesReason
+	}
 	if leader := m.destination.findUnreachableLeader(); leader != nil {
 		return fmt.Sprintf("node %d: unreachable from node %d", leader.NodeID, m.config.Address.GetNodeID())
 	}
@@ -242,7 +248,10 @@ func DescribeMove(move *clusterpb.OutgoingMove, report *messagepb.MoveProgress) 
 	case move.Attempt != 0:
 		progress.State = messagepb.MoveState_MOVE_STATE_CUTOVER
 	case move.Spec.Options.GetPaused():
-		progress.State, progress.LimitedBy, progress.Rate = messagepb.MoveState_MOVE_STATE_PAUSED, "", 0
+		progress.State, progress.Rate = messagepb.MoveState_MOVE_STATE_PAUSED, 0
+		if progress.LimitedBy != pausedChangesReason {
+			progress.LimitedBy = ""
+		}
 	}
 	return progress
 }

@@ -19,6 +19,8 @@ func TestCopyRestartsAfterEverySourceDiskIsReplaced(t *testing.T) {
 	id := c.startSlowMove("p", destinationGroup)
 	c.updateMove(&bulkmoverpb.UpdateMoveRequest{Id: id, Paused: new(true)})
 	c.waitForState(id, statePaused)
+	// A destination that is up would receive the changes after each replacement.
+	c.applyToNodes(c.KillNode, listInitialMembers(destinationGroup)...)
 	stopTraffic := c.startTraffic(model)
 	for _, nodeID := range listInitialMembers(sourceGroup) {
 		c.waitUntil(func() error {
@@ -31,6 +33,7 @@ func TestCopyRestartsAfterEverySourceDiskIsReplaced(t *testing.T) {
 		c.applyToNodes(c.StartNode, nodeID)
 		c.waitUntilCurrent(sourceGroup)
 	}
+	c.applyToNodes(c.StartNode, listInitialMembers(destinationGroup)...)
 	c.finishMove(id)
 	stopTraffic()
 	c.checkModel(model, destinationGroup)

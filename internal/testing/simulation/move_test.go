@@ -145,6 +145,13 @@ func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
 			overwrites.isStopped = true
 			s.waitForCommit(move, progressTimeout)
 		},
+		"it aborts if the writes continue": func(s *simulation, move *moveRecord, overwrites *workload) {
+			move.isOutrun = true
+			s.waitForAbort(move, "cannot catch up")
+			if overwrites.isStopped = true; move.frozenAt != 0 {
+				s.failf("the move froze at %s", move.frozenAt)
+			}
+		},
 		"it aborts if the backlog exceeds the change index": func(s *simulation, move *moveRecord, overwrites *workload) {
 			s.retainedChangeIndexLimit = 1000
 			s.waitForAbort(move, "no longer reaches back")
@@ -159,8 +166,10 @@ func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
 			runScenario(t, config, requestInterval, func(s *simulation) {
 				overwrites := &workload{interval: 5 * time.Millisecond, largeKeyProbability: 1}
 				s.startWorkload(s.models[0], overwrites)
-				move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
-				s.runFor(90 * time.Second)
+				move := s.startFirstMove(&bulkmoverpb.MoveOptions{HoldCutover: true})
+				s.runFor(45 * time.Second)
+				move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = false })
+				s.runFor(45 * time.Second)
 				s.requireEvents("rewritten key omitted from a change batch")
 				if move.frozenAt != 0 || !keyrange.IsFull(move.getIncomingState().Coverage) {
 					s.failf("the move froze at %s, or has not received its last chunk", move.frozenAt)

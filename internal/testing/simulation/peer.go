@@ -44,7 +44,13 @@ func (n *node) handleRequest(c *call, respond responder) {
 				respond(nil, err)
 				return
 			}
-			respond(&clusterpb.GetOutgoingMoveResponse{Move: n.catalog.GetMove(request.MoveId)}, nil)
+			response := &clusterpb.GetOutgoingMoveResponse{Move: n.catalog.GetMove(request.MoveId)}
+			for _, address := range response.Move.GetSpec().GetDestination().ListAddresses() {
+				if request.ProbesDestination && n.canReach(n.nodesByAddress[address.Encode().HostPort]) {
+					response.ReachableNodeCount++
+				}
+			}
+			respond(response, nil)
 		}
 		if request.RequireLeader {
 			n.waitForReadIndex(respondWithMove)
@@ -52,9 +58,14 @@ func (n *node) handleRequest(c *call, respond responder) {
 			respondWithMove(nil)
 		}
 	case *bulkmoverpb.TransferLeaderRequest:
-		if leader := n.leader; leader != nil && leader != n && leader.isLeader() && leader.isCurrent(n) {
-			n.counts[leaderTransferEvent]++
-			n.runElection(true)
+		for _, target := range n.group.nodes {
+			if target.id != request.NodeId || !n.canReach(target) {
+				continue
+			}
+			if leader := target.leader; leader != nil && leader != target && leader.isLeader() && leader.isCurrent(target) {
+				n.counts[leaderTransferEvent]++
+				target.runElection(true)
+			}
 		}
 		respond(&bulkmoverpb.Empty{}, nil)
 	case *clusterpb.WatchStoreRequest:

@@ -11,9 +11,21 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// pauseAndRepairFollowers returns a paused move whose older changes only the returned leader lists.
+// pauseAndRepairFollowers returns a paused move whose older changes only the returned leader lists. The
+// destination's disks are low until the move resumes, so it receives no changes.
 func (s *simulation) pauseAndRepairFollowers() (*moveRecord, *node) {
 	move := s.pauseInMidCopy()
+	setDiskLow := func(isDiskLow bool) {
+		for _, n := range move.destination.nodes {
+			n.isDiskLow = isDiskLow
+		}
+	}
+	setDiskLow(true)
+	s.onCommit = func(_ *group, command *clusterpb.Command) {
+		if spec := command.GetPutMove(); spec != nil && !spec.Options.GetPaused() {
+			setDiskLow(false)
+		}
+	}
 	for _, follower := range move.source.listFollowers() {
 		s.missTruncatedWrites(follower)
 	}

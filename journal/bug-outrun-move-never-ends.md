@@ -1,0 +1,19 @@
+# A move that its writes outran never ended
+
+Found by a model-run test of the store.
+
+**Symptom.** Under overwrites that were faster than the destination's disks, a move of 400 MB had sent 2 GB after 120 s and was
+still in `catching_up`.
+
+**Cause.** Batches omit rewritten keys, so the backlog levels off below the size of the change index, whose overflow was the only
+end.
+
+**Fix.** A backlog is judged in periods of at least a minute in which the changes sent reach the partition's size. Unless the lag
+ends a period an eighth below its peak, the move aborts and names both rates. Waiting has then cost as much as a new copy, so 2 TB
+outlast a burst of hours. A move with a manual cutover, or a `--max-rate` below the write rate, keeps waiting. Throttling the
+writers would complete the move, but the move is what must yield.
+
+**Test.** `simulation.TestMoveThatCannotCatchUpAborts`, `TestLargeMoveOutlastsABurstOfWrites` and
+`TestMoveWithAManualCutoverWaitsForFewerWrites`.
+
+**Cost.** A small move aborts in a burst of over a minute that it used to outlast, and must be started again.
