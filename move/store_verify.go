@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 const (
@@ -75,8 +76,29 @@ func (c *StoreReplica) verifySnapshot(ctx context.Context, index uint64) (*clust
 	}
 	defer view.Close()
 	scanned, err := c.scanView(ctx, period, view)
+	if err == nil && scanned.HasSameRecords(view.GetState().Summary) {
+		err = c.checkFiles(ctx, view)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &clusterpb.VerifyStoreResponse{Maintained: view.GetState().Summary, Scanned: scanned}, nil
+}
+
+// FileChecker is a View that can also check its store's files. A verification uses it, because ComputeSummary may read
+// cached copies of blocks that are damaged on the disk.
+type FileChecker interface {
+	// CheckFiles reads the files from the disk, charges their bytes to pacer, and fails if one is damaged.
+	CheckFiles(ctx context.Context, pacer pacing.Pacer) error
+}
+
+func (c *StoreReplica) checkFiles(ctx context.Context, view View) error {
+	checker, canCheck := view.(FileChecker)
+	if !canCheck {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	return checker.CheckFiles(ctx, c.replica.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
 }

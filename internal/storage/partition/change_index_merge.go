@@ -10,8 +10,11 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// maxMergedChangeBytes bounds the memory of a merge, and the time for which it delays the store's writes.
-const maxMergedChangeBytes = 8 << 20
+// These bound the memory of a merge, and the time for which it delays the store's writes.
+const (
+	maxMergedOutputBytes = 4 << 20
+	maxMergedExcessBytes = 32 << 20
+)
 
 // changeEntry is one key of a change record.
 type changeEntry struct {
@@ -24,9 +27,15 @@ type changeEntry struct {
 // keeps only the last entry of each key among them, which no reader notices: a change batch may omit a key that is
 // written again. An entry keeps its log index, because a receiver can take its next batch from another replica.
 func mergeOldestChanges(
-	batch *pebble.Batch, state *clusterpb.StoreState, records *pebble.Iterator, inputBytes uint64,
+	batch *pebble.Batch, state *clusterpb.StoreState, records *pebble.Iterator, limitBytes, excessBytes uint64,
 ) (isMerged bool, _ error) {
-	entries, last, err := listLastEntries(records, state.ChangeIndexTrimmedBytes+inputBytes, int(inputBytes/2))
+	if excessBytes > maxMergedExcessBytes {
+		return false, nil
+	}
+	// The index ends at least maxOutputBytes below its limit.
+	maxOutputBytes := min(limitBytes/4, maxMergedOutputBytes)
+	endBytes := state.ChangeIndexTrimmedBytes + excessBytes + 2*maxOutputBytes
+	entries, last, err := listLastEntries(records, endBytes, int(maxOutputBytes))
 	if len(entries) == 0 {
 		return false, err
 	}

@@ -97,12 +97,9 @@ func (s *Store) trimChangeIndex(batch *pebble.Batch, state *clusterpb.StoreState
 		return err
 	}
 	defer iterator.Close()
-	// A merge frees at least half of its input.
-	inputBytes := min(limit/2, maxMergedChangeBytes)
-	if committed.ChangeIndexAddedBytes <= state.ChangeIndexTrimmedBytes+limit+inputBytes/2 {
-		if isMerged, err := mergeOldestChanges(batch, state, iterator, inputBytes); isMerged || err != nil {
-			return err
-		}
+	excessBytes := committed.ChangeIndexAddedBytes - state.ChangeIndexTrimmedBytes - limit
+	if isMerged, err := mergeOldestChanges(batch, state, iterator, limit, excessBytes); isMerged || err != nil {
+		return err
 	}
 	// Binary search for the first record at which addedBytes reaches targetBytes.
 	targetBytes := committed.ChangeIndexAddedBytes - limit/4*3

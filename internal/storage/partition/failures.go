@@ -81,11 +81,11 @@ func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 			fs.hasFailed.Store(true)
 			s.logger.Warn("background work failed and will be retried", "error", err)
 		},
-		FlushBegin: func(pebble.FlushInfo) { s.memtables.flushingBatchBytes.Store(s.memtables.largeBatchBytes.Load()) },
+		FlushBegin: s.memtables.recordFlushBegin,
 		FlushEnd: func(info pebble.FlushInfo) {
 			s.startSweepIfNeeded()
 			if info.Err == nil || info.Err.Error() == emptyFlushMessage {
-				s.memtables.largeBatchBytes.Add(-s.memtables.flushingBatchBytes.Swap(0))
+				s.memtables.recordFlushEnd()
 				return
 			}
 			select {

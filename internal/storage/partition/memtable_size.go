@@ -19,6 +19,13 @@ func getMemtableCounter(database *pebble.DB) *atomic.Int64 {
 	return getPrivateField(reflect.ValueOf(database).Elem(), "memTableReserved").Addr().Interface().(*atomic.Int64)
 }
 
+// newQueueReallocator returns a function that moves the database's queue of memtables to a new array. The caller of
+// that function must hold the database's mutex.
+func newQueueReallocator(database *pebble.DB) func() {
+	queue := getPrivateField(getPrivateField(getPrivateField(reflect.ValueOf(database).Elem(), "mu"), "mem"), "queue")
+	return func() { queue.Set(reflect.AppendSlice(reflect.Zero(queue.Type()), queue)) }
+}
+
 // rotateMemtable queues the current memtable of database for a flush, and replaces it by one of sizeBytes. It changes
 // no key, and is safe beside any other use of the database. A concurrent flush can make it keep the current size.
 func rotateMemtable(database *pebble.DB, sizeBytes uint64) error {

@@ -31,9 +31,11 @@ const (
 type memtableUsage struct {
 	// allocatedBytes is the database's own counter.
 	allocatedBytes *atomic.Int64
-	// Pebble keeps a batch that is too large for a memtable in the Go heap, outside that counter, until a flush.
-	// largeBatchBytes is the size of those batches, and flushingBatchBytes the part that the running flush frees.
-	largeBatchBytes, flushingBatchBytes atomic.Int64
+	// Pebble keeps a batch that is too large for a memtable in the Go heap, outside that counter. largeBatchBytes is
+	// the size of those batches. It includes those of the running flush, and of the last one; see recordFlushEnd.
+	largeBatchBytes, flushingBatchBytes, flushedBatchBytes atomic.Int64
+	// reallocateQueue is the database's newQueueReallocator.
+	reallocateQueue func()
 	// bytesAfterLastWrite is what getExcessBytes returned then. Only the mutator accesses it.
 	bytesAfterLastWrite int64
 	lastWriteUnixNano   atomic.Int64
@@ -55,6 +57,20 @@ func (u *memtableUsage) countLargeBatch(batch *pebble.Batch, commit func(*pebble
 		u.largeBatchBytes.Add(sizeBytes)
 	}
 	return err
+}
+
+// recordFlushEnd must run under the database's mutex. The array of Pebble's queue keeps flushed batches reachable, and
+// readers share that array. A new one replaces it now, and the next flush gives the readers that one.
+func (u *memtableUsage) recordFlushEnd() {
+	flushedBytes := u.flushingBatchBytes.Swap(0)
+	u.largeBatchBytes.Add(-u.flushedBatchBytes.Swap(flushedBytes))
+	if flushedBytes > 0 {
+		u.reallocateQueue()
+	}
+}
+
+func (u *memtableUsage) recordFlushBegin(pebble.FlushInfo) {
+	u.flushingBatchBytes.Store(u.largeBatchBytes.Load() - u.flushedBatchBytes.Load())
 }
 
 // reserveUnusedCacheLocked withholds the cache capacity that is meant for the base memtables of

@@ -75,6 +75,7 @@ func (s *Store) openDatabase() error {
 		return err
 	}
 	s.database, s.memtables.allocatedBytes = database, getMemtableCounter(database)
+	s.memtables.reallocateQueue = newQueueReallocator(database)
 	return nil
 }
 

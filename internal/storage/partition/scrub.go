@@ -215,19 +215,27 @@ func (s *Store) readFirstUnreadTable(ctx context.Context, progress *ScrubProgres
 // other tables replace them, so the pass lists its tables again.
 func (s *Store) recordScrubFailures(progress *ScrubProgress, failures map[uint64]error) error {
 	s.scrub.tables = nil
-	tables, err := s.listTables()
+	tables, err := s.markLiveFailures(failures)
 	for _, table := range tables {
-		if cause := failures[uint64(table.BackingSSTNum)]; cause != nil {
-			path := s.getTablePath(table)
-			err = fmt.Errorf("%w: %s: %w", s.markFileDamaged(path, cause), path, cause)
-			// A table that replaces this one can end below the cursor.
-			if bytes.Compare(table.Smallest.UserKey, progress.Cursor) < 0 {
-				progress.Cursor = table.Smallest.UserKey
-			}
+		// A table that replaces this one can end below the cursor.
+		if bytes.Compare(table.Smallest.UserKey, progress.Cursor) < 0 {
+			progress.Cursor = table.Smallest.UserKey
 		}
 	}
 	s.scrub.progress.Store(new(*progress))
 	return err
+}
+
+// markLiveFailures marks as damaged, and returns, the live tables whose file numbers have an error in failures.
+func (s *Store) markLiveFailures(failures map[uint64]error) (damaged []pebble.SSTableInfo, _ error) {
+	tables, err := s.listTables()
+	for _, table := range tables {
+		if cause := failures[uint64(table.BackingSSTNum)]; cause != nil {
+			path := s.getTablePath(table)
+			damaged, err = append(damaged, table), fmt.Errorf("%w: %s: %w", s.markFileDamaged(path, cause), path, cause)
+		}
+	}
+	return damaged, err
 }
 
 // saveScrubProgress publishes progress once it is durable.

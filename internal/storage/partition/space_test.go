@@ -2,6 +2,7 @@ package partition
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,17 +49,24 @@ func TestIdleStoreFreesObsoleteRecordsOnLowDisk(t *testing.T) {
 
 func TestLargeBatchesCountAgainstTheMemtableLimit(t *testing.T) {
 	const limitBytes, keyCount = 64 << 20, 22_000
-	stores := openStores(openSourceWithConfig(t, EngineConfig{FS: vfs.NewMem(), MemtableBytes: limitBytes}), 30)
+	stores := openStores(openSourceWithConfig(t, EngineConfig{FS: vfs.NewMem(), MemtableBytes: limitBytes}), 36)
 	var mutations []*bulkmoverpb.Mutation
 	for keyIndex := range keyCount {
 		mutations = append(mutations, newPut(formatKey(keyIndex), make([]byte, 100)))
 	}
-	for _, store := range stores {
-		store.write(mutations...)
+	measureHeapBytes := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
 	}
-	waitUntil(t, "the memtables and batches are within the limit",
-		func() bool { return measureMemtableBytes(stores) <= limitBytes })
-	stores[0].requireContent(stores[0].model)
+	initialBytes := measureHeapBytes()
+	for _, store := range stores {
+		_, err := store.ApplyWrites([]IndexedWrite{{Index: 2, Write: &clusterpb.Write{Mutations: mutations}}})
+		requireNoError(t, err)
+	}
+	waitUntil(t, "the batches are within the limit",
+		func() bool { return measureHeapBytes()-initialBytes <= limitBytes*5/4 })
 }
 
 // The batches come alternately from a replica that has merged its change index and one that has not.
@@ -87,4 +95,16 @@ func TestOverwritesOfFewKeysKeepTheChangeIndexFloor(t *testing.T) {
 		destination.receive(sources[round%2].exportChanges(from, from+37, 1<<20))
 	}
 	destination.requireContent(sources[0].model)
+}
+
+func TestLargeBatchesOfFewKeysKeepTheChangeIndexFloor(t *testing.T) {
+	store := newSource(t)
+	var mutations []*bulkmoverpb.Mutation
+	for position := range 200 {
+		mutations = append(mutations, newPut(formatLongKey(position%10), nil))
+	}
+	for range 6 {
+		store.write(mutations...)
+	}
+	requireNoError(t, store.tryExportChanges(1))
 }

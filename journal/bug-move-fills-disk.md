@@ -1,0 +1,24 @@
+# A move filled a disk with sent changes or obsolete records
+
+**Found by** a model-run test at scale, without any fault.
+
+**How it showed.**
+
+1. A move that was caught up grew its source's change index to 1 GB, which filled the disk. Writes were refused, also after a cancellation.
+2. A destination with little more than the required space paused for good, with 703 MB of tables for 601 MB of records.
+
+**Cause.** The index had a fixed limit of 4 GiB during a move, and only a write trimmed it. A sweep needed a flush and a deep level 0.
+
+**Fix.**
+
+1. The index takes at most half of the space that it could, less 256 MiB, and at least 32 MiB. The mover already adapts to the reported
+   limit. On a full disk the node trims without waiting for a write. The writes after a cutover keep the full limit until the read-back,
+   because a restore can need them. Trimming at the destination's checkpoint was rejected: a kept copy and peers' repairs need older changes.
+2. Once the margin and the reservations take all free space, a store sweeps if a twelfth of it is obsolete, in ranges that fit the disk.
+
+**Tests.** `TestRetainedChangeIndexYieldsToFullDisk` and `TestIdleStoreFreesObsoleteRecordsOnLowDisk` failed before.
+
+**Cost.** With under about 8 GiB free, a move whose destination cannot receive changes aborts sooner, and a reverse move needs a full copy sooner.
+
+**Still open.** While the disk has room, a destination under overwrites uses more than `required_disk_bytes`: 995 MB against 338 MB in
+one run. I did not add the write rate to that figure, because a load that has just ended would then get its move refused.
