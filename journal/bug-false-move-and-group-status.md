@@ -12,6 +12,7 @@ Model-run tests of the page, in a browser, and of the admin API found these. Non
 | A write rate above `--max-rate`, with no writes | The average outlasts an import. | It is named only while the version advances. | `TestWriteRateIsNamedOnlyDuringWrites` |
 | An absent group with "no samples yet", "none" past the last name, 0 for 0.8 requests per second, collapsed spaces | Shared texts, truncation and HTML | Separate texts, tenths and quotes | `TestPageDistinguishesSmallAndAbsentValues` |
 | A column out of view at 901 to 1,100 px | The table is wider. | Cards up to 1,200 px | None |
+| No problem, after a group had started on empty disks | Nothing compared it with the directory. | A problem counts its missing partitions. | `TestStatusReportsGroupThatLacksItsPartitions` |
 | Three values of `creation_id` for one partition | `CreatePartition` omitted it, and a drop overwrote it. | It is returned, and kept during the drop. | `TestCreationIDNeverChanges` |
 
 **Cost.** One more field in a move's progress, and one in a directory entry.

@@ -12,9 +12,10 @@ the destination. A drain and a removal need the group's own report, and a group 
 Comparing with the cluster's counter was the first design. Operations on other groups would raise that past the proof while its group was down.
 
 **Not detected:** a lost operation on a group that is down, until it returns, or on a group that the old records lack. Refusing all operations while any group is
-down would cover only the first.
+down would cover only the first, and one lost group would then block the recovery of every other. `TestKnownIssueOldControlRecordsPassWhileTheirProofIsDown` shows it.
 
-**Tests.** `TestOldControlRecordsChangeNothing`, `TestUnavailableGroupIsRemovedOnlyByForce`.
+**Tests.** `TestOldControlRecordsChangeNothing`, `TestUnavailableGroupIsRemovedOnlyByForce`. Control nodes now also notice their old disks themselves, so the original reproduction was repeated with
+`group accept-restore 0` added.
 
 **Cost.** Old records cannot be repaired in place. A new control leader delays those commands and lookup misses until it has polled every group, up to 3 s if one is down.
 `group remove` needs `--force` for a group that does not answer.

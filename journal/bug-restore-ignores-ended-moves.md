@@ -12,6 +12,7 @@ Model-run tests of the control group and of the operator's tools found six fault
 | A dropped partition's records were served under a later partition of its name. | The fence has the creation IDs. | `TestRestoreDoesNotReviveDroppedPartition` |
 
 The fence also finishes a move whose destination was removed. A drop releases kept copies, so `partition list` names each copy that `node export` can save of a lost partition.
+The report of a removed node no longer justifies a restore (`TestRemovedNodeDoesNotJustifyRestore`).
 New fields enable all of this, so earlier log entries replay unchanged.
 
 **Cost.** A restore aborts the group's running outgoing moves, even if its disks were current, and the whole group waits for their destinations.

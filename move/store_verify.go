@@ -15,6 +15,8 @@ const (
 	// snapshotLifetime is how long a snapshot waits for its VerifyStore call.
 	snapshotLifetime    = 30 * time.Second
 	maxWaitingSnapshots = 16
+	// verifyIndexTimeout bounds the wait for the command, which a replica that receives no entries never applies.
+	verifyIndexTimeout = 15 * time.Second
 )
 
 // takeSnapshot keeps a view for the VerifyPartition command at index, which store has not applied yet.
@@ -66,7 +68,12 @@ func (c *StoreReplica) closeSnapshots() {
 
 // verifySnapshot rescans the snapshot that the VerifyPartition command at index took.
 func (c *StoreReplica) verifySnapshot(ctx context.Context, index uint64) (*clusterpb.VerifyStoreResponse, error) {
-	period, err := c.waitForIndex(ctx, index)
+	waitContext, cancel := context.WithTimeout(ctx, verifyIndexTimeout)
+	defer cancel()
+	period, err := c.waitForIndex(waitContext, index)
+	if err != nil && waitContext.Err() != nil {
+		return nil, messagepb.NewUnavailable("this replica has not applied index %d within %s", index, verifyIndexTimeout)
+	}
 	if err != nil {
 		return nil, err
 	}

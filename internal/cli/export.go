@@ -29,9 +29,25 @@ snapshot: each page of records is one linearizable read.`,
 		Example: "  bulkmover export users > users.jsonl",
 		Args:    requireArguments("PARTITION"),
 	}, func(in *invocation) error {
-		return exportRecords(in.ctx, in.client.ScanAll(in.ctx, &bulkmoverpb.ScanRequest{Partition: in.arguments[0]}),
-			in.stdout)
+		checkSamePartition, err := in.identifyPartition(in.arguments[0])
+		if err != nil {
+			return err
+		}
+		records := in.client.ScanAll(in.ctx, &bulkmoverpb.ScanRequest{Partition: in.arguments[0]})
+		if err = exportRecords(in.ctx, records, in.stdout); err == nil {
+			err = checkSamePartition()
+		}
+		return markIncompleteExport(in.stdout, err)
 	})
+}
+
+// markIncompleteExport returns err. Unless that is nil, it ends output with a line that is no record, so that an
+// import of it fails too. A pipeline's exit code is only that of its last command.
+func markIncompleteExport(output io.Writer, err error) error {
+	if err != nil {
+		fmt.Fprintln(output, `{"incomplete_export": "the command that wrote these lines failed"}`)
+	}
+	return err
 }
 
 // exportRecords encodes blocks of records in parallel, and writes them to output in order.

@@ -44,6 +44,10 @@ func runImport(in *invocation) error {
 		return err
 	}
 	defer input.Close()
+	checkSamePartition, err := in.identifyPartition(partition)
+	if err != nil {
+		return err
+	}
 	// The fence stops the batches that an interrupted import left in flight from overwriting this one's.
 	writer, err := in.client.NewFencedWriter(in.ctx, partition)
 	if err != nil {
@@ -59,6 +63,9 @@ func runImport(in *invocation) error {
 	}
 	err = pipeline.run(in.ctx, input)
 	progress.clear()
+	if err == nil {
+		err = checkSamePartition()
+	}
 	if err != nil {
 		return err
 	}

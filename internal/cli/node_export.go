@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +31,8 @@ acknowledged without this node, and can hold writes that were never acknowledged
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) (err error) {
 			in := newInvocation(cmd, arguments)
+			// The signal would end the process before it has deleted its temporary copy.
+			signal.Ignore(syscall.SIGPIPE)
 			directory, err := salvage.Open(arguments[0], temporaryParent)
 			if err != nil {
 				return err
@@ -103,6 +107,6 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name 
 			fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n",
 				formatRecordCount(state.Summary.KeyCount), state.AppliedIndex, state.Summary.FormatDigest())
 		}
-		return err
+		return markIncompleteExport(in.stdout, err)
 	})
 }

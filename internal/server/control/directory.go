@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -211,7 +212,7 @@ func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, inten
 		delete(s.entries, name)
 		return
 	}
-	s.entries[name] = entry
+	s.entries[name], s.groups[entry.Group].assignedAt = entry, time.Now()
 	if entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE {
 		if intent == nil {
 			intent = newPartitionIntent()

@@ -38,6 +38,8 @@ type group struct {
 	// record is guarded by session.mutex. That of the control group is not stored.
 	record *clusterpb.GroupRecord
 	probe  nodeProbe
+	// assignedAt is when an entry that names the group last changed. session.mutex guards it.
+	assignedAt time.Time
 	// endedThroughID is that of the latest ForgetNames. Only the poller uses it.
 	endedThroughID uint64
 

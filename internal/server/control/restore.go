@@ -76,12 +76,22 @@ func isRestoreInProgress(progress *clusterpb.GroupProgress) bool {
 // needsNewRestore is false while a restore of the group is in progress, unless a node is fenced in spite of it.
 func (s *session) needsNewRestore(groupID uint64) bool {
 	progress := s.recorder.getProgress(groupID)
-	for _, report := range s.recorder.listFenceReports(groupID) {
+	for _, report := range s.listFencedMembers(groupID) {
 		if report.RestoreCount == progress.RestoreCount {
 			return true
 		}
 	}
 	return !isRestoreInProgress(progress)
+}
+
+// listFencedMembers omits the reports of nodes that have been removed from the group.
+func (s *session) listFencedMembers(groupID uint64) map[uint64]fenceReport {
+	reports := s.recorder.listFenceReports(groupID)
+	maps.DeleteFunc(reports, func(nodeID uint64, _ fenceReport) bool {
+		target, err := s.findGroupOfNode(nodeID)
+		return err != nil || target.id != groupID
+	})
+	return reports
 }
 
 // findMoveOutOf returns a running move whose source is groupID, if possible one to an unavailable group, or nil. A
@@ -118,7 +128,7 @@ func (s *session) beginRestore(groupID uint64) error {
 	}
 	progress := proto.CloneOf(s.recorder.getProgress(groupID))
 	incarnations, restoreCount := map[uint64]bool{}, progress.RestoreCount
-	for _, report := range s.recorder.listFenceReports(groupID) {
+	for _, report := range s.listFencedMembers(groupID) {
 		incarnations[report.Incarnation], restoreCount = true, max(restoreCount, report.RestoreCount)
 	}
 	delete(incarnations, 0)

@@ -263,3 +263,19 @@ func TestMoveThatAnEarlierReleaseAbortedWithoutRevocationIsResolved(t *testing.T
 	c.waitForState(move.Id, stateCompleted)
 	c.requireRoute("p", 2, 2)
 }
+
+func TestStatusReportsGroupThatLacksItsPartitions(t *testing.T) {
+	c := startRestorableCluster(t)
+	countConflicts := func() int { return len(mustCall(c, (*Service).GetStatus, nil).Groups[1].Conflicts) }
+	requireEqual(t, "the conflict count", countConflicts(), 0)
+	c.rebuildGroup(1)
+	waitUntil(t, "the status has the conflict", func() bool { return countConflicts() == 1 })
+}
+
+func TestRemovedNodeDoesNotJustifyRestore(t *testing.T) {
+	c := startRestorableCluster(t)
+	current := c.waitForSession().session.Load()
+	current.recorder.recordFenceReport(
+		&clusterpb.GetGroupProgressRequest{Group: 1, NodeId: 99, Incarnation: 1, FenceReason: "no longer a member"})
+	requireErrorText(t, current.beginRestore(1), "no running node")
+}

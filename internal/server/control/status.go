@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 const (
@@ -82,6 +84,28 @@ func (s *session) countPartitions(groupID uint64) (count uint64) {
 	return count
 }
 
+// addMissingPartitions adds a conflict to the status of each group that has fewer partitions than the directory
+// assigns to it, as after a rebuild. The three slices correspond by index.
+func (s *session) addMissingPartitions(statuses []*bulkmoverpb.GroupStatus, groups []*group, polls []groupPoll) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	expectedCounts := map[uint64]uint64{}
+	for name, entry := range s.entries {
+		if entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE && s.openMoveIDByPartition[name] == 0 {
+			expectedCounts[entry.Group]++
+		}
+	}
+	for index, target := range groups {
+		poll, expectedCount := polls[index], expectedCounts[target.id]
+		if poll.isAnswered && poll.startTime.After(target.assignedAt) && poll.status.PartitionCount < expectedCount {
+			statuses[index] = proto.CloneOf(statuses[index])
+			statuses[index].Conflicts = append(statuses[index].Conflicts, fmt.Sprintf(
+				"Group %d lacks %d of its partitions; see 'bulkmover partition list' and docs/lost-quorum.md.",
+				target.id, expectedCount-poll.status.PartitionCount))
+		}
+	}
+}
+
 // GetStatus reports every group from a poll at most getMaxStatusAge old. A group that does not answer
 // within refreshTimeout is reported without a leader.
 func (s *Service) GetStatus(
@@ -101,14 +125,17 @@ func (s *Service) GetStatus(
 	status := &bulkmoverpb.ClusterStatus{
 		ClusterId: s.config.ClusterID, Groups: make([]*bulkmoverpb.GroupStatus, len(groups)),
 	}
+	polls := make([]groupPoll, len(groups))
 	var refreshes sync.WaitGroup
 	for index, target := range groups {
 		refreshes.Go(func() {
 			poll := target.waitForPoll(refreshContext, minStartTime)
+			polls[index] = poll
 			status.Groups[index] = current.recorder.addFenceReasons(current.buildGroupStatus(target, poll))
 		})
 	}
 	refreshes.Wait()
+	current.addMissingPartitions(status.Groups, groups, polls)
 	status.Moves, status.LoadHistory = current.listMoves(ctx, 0), current.getHistory(request.GetHistoryGroup())
 	if current.ctx.Err() != nil {
 		return nil, current.newEndedRefusal()

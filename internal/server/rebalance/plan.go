@@ -109,6 +109,14 @@ func (p *Plan) checkFields() error {
 func (p *Plan) Start(
 	ctx context.Context, admin bulkmoverpb.AdminClient, options *bulkmoverpb.MoveOptions,
 ) ([]*bulkmoverpb.Move, error) {
+	cluster, err := admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	isDraining := map[uint64]bool{}
+	for _, group := range cluster.Groups {
+		isDraining[group.Id] = group.Draining
+	}
 	requests := make([]*bulkmoverpb.StartMoveRequest, len(p.Moves))
 	for index, planned := range p.Moves {
 		requests[index] = &bulkmoverpb.StartMoveRequest{
@@ -118,7 +126,11 @@ func (p *Plan) Start(
 		}
 		check := proto.CloneOf(requests[index])
 		check.DryRun = true
-		if _, err := admin.StartMove(ctx, check); err != nil {
+		checked, err := admin.StartMove(ctx, check)
+		if err == nil && checked.Id == 0 && isDraining[planned.DestinationGroup] {
+			err = fmt.Errorf("group %d is draining", planned.DestinationGroup)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("no move was started, because partition %q cannot move: %w", planned.Partition, err)
 		}
 	}
