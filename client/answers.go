@@ -31,6 +31,10 @@ func (c *call) getRetryDuration() time.Duration {
 	return min(time.Since(c.startedAt), time.Since(c.client.settings.answers.getFirst()))
 }
 
+func (c *call) hasRetryTimeoutExpired() bool {
+	return c.retryTimeout > 0 && c.getRetryDuration() >= c.retryTimeout
+}
+
 // isClusterSilent reports whether no node has answered the client since the call began.
 func (c *call) isClusterSilent() bool {
 	return c.client.settings.answers.getLatest().Before(c.startedAt)

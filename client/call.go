@@ -133,6 +133,9 @@ func (c *call) run(ctx context.Context) error {
 			c.next = target
 			continue
 		}
+		if result.isAbandoned && !c.hasRetryTimeoutExpired() {
+			c.visited = c.visited[:0] // The evidence for that is newer than this round's refusals.
+		}
 		if result.hasOtherPath && c.isRetryable() && ctx.Err() == nil {
 			c.next, c.pathChangeCount = nil, c.pathChangeCount+1
 			continue
@@ -356,7 +359,7 @@ func (c *call) refreshRoute() {
 // waitForNextRound sleeps for the backoff. It returns the reason if the call must end instead.
 func (c *call) waitForNextRound(ctx context.Context) error {
 	elapsed := time.Since(c.startedAt)
-	hasRetryTimeoutExpired := c.retryTimeout > 0 && c.getRetryDuration() >= c.retryTimeout
+	hasRetryTimeoutExpired := c.hasRetryTimeoutExpired()
 	if c.client.hasUnreachableTimeoutExpired(c.unreachableTimeout, elapsed) ||
 		hasRetryTimeoutExpired && c.isClusterSilent() {
 		return c.newUnreachableError()

@@ -66,8 +66,13 @@ func TestCallIgnoresNotFoundOfAnEarlierLookup(t *testing.T) {
 		return refuseWith(bulkmoverpb.Refusal_REASON_NOT_FOUND, nil)(ctx, request)
 	}, respondWith(cluster.source.getRoute(0, 1)))))
 	c := newTestClient(t, cluster.control.getAddresses())
-	c.startLookup(c.getPartitionEntry(testPartition), nil, 0)
-	<-refusalDecided
+	for ctx, isDecided := newTestContext(t), false; !isDecided; requireSuccess(t, ctx.Err()) {
+		select {
+		case <-refusalDecided:
+			isDecided = true
+		case <-c.startLookup(c.getPartitionEntry(testPartition), nil, 0).done: // It timed out before it connected.
+		}
+	}
 	requireSuccess(t, putTestKey(t, c))
 }
 

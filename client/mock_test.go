@@ -34,6 +34,8 @@ type mockNode struct {
 	// These are the answer to GetWritePosition, which does not reach handler.
 	writePosition      atomic.Uint64
 	writePositionError error
+	// isControlNode makes the node refuse every KV call, so that no search mistakes it for the owner of a partition.
+	isControlNode atomic.Bool
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -101,6 +103,9 @@ func (n *mockNode) serveMultiplexedCall(
 
 func (n *mockNode) callHandler(ctx context.Context, method string, request any) (proto.Message, error) {
 	n.getCounter(method).Add(1)
+	if partition, _ := bulkmoverpb.ValidateRequest(request); partition != "" && n.isControlNode.Load() {
+		return refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil)(ctx, request)
+	}
 	if method == "GetWritePosition" {
 		return &bulkmoverpb.GetWritePositionResponse{WritePosition: n.writePosition.Load()}, n.writePositionError
 	}
@@ -160,6 +165,9 @@ func startMockGroup(t testing.TB, id uint64, handler mockHandler) *mockGroup {
 	g := &mockGroup{id: id}
 	for range 3 {
 		g.nodes = append(g.nodes, startMockNode(t, handler))
+	}
+	for _, member := range g.nodes {
+		member.isControlNode.Store(id == controlGroupID)
 	}
 	g.setLeader(0, handler)
 	return g

@@ -214,6 +214,8 @@ type outcome struct {
 	isAnswered bool
 	// hasOtherPath is true if the attempt was abandoned for another connection or a relay to the same leader.
 	hasOtherPath bool
+	// isAbandoned is true in that case, and if the attempt was abandoned for another node.
+	isAbandoned bool
 }
 
 // isFromLeader reports whether only the node that serves its group gives this outcome.

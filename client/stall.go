@@ -88,8 +88,8 @@ func (w stallWatcher) watchAttempt(ctx context.Context, send func(context.Contex
 	result := send(w.ctx)
 	cause := context.Cause(w.ctx)
 	result.hasOtherPath = result.err != nil && !result.isAnswered && errors.Is(cause, errPathStalled)
-	if result.err != nil && result.refusal == nil &&
-		(errors.Is(cause, errSuperseded) || errors.Is(cause, errNoAnswer) || result.hasOtherPath) {
+	result.isAbandoned = result.hasOtherPath || result.err != nil && !result.isAnswered && errors.Is(cause, errSuperseded)
+	if result.err != nil && result.refusal == nil && (result.isAbandoned || errors.Is(cause, errNoAnswer)) {
 		result.err = status.Errorf(codes.Unavailable, "%s did not answer within %v, and %v",
 			w.node.address, time.Since(w.startedAt).Round(time.Millisecond), cause)
 	}

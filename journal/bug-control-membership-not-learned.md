@@ -15,12 +15,13 @@ A client learned the control membership only from control calls. Of the data nod
 When control calls fail or stall, the client asks up to 8 random data nodes that it knows, once per second, and adopts the route that leads to a
 serving control leader. A search for a partition also records the data groups that it meets.
 
-A client that knows no data group first asks its endpoints for theirs. The monitor role may not make that call, so with only a stale data
-follower as its endpoint it still fails.
+A client that knows no data group first asks its endpoints for theirs. A node that redirects a control call also refreshes its own list through
+its forwarding client, at most every 2 s.
 
 ## Test
 
-`TestClientFindsReplacedControlGroupThroughDataNodes` in client.
+`TestClientFindsReplacedControlGroupThroughDataNodes` in client, and `TestUnpolledNodeLearnsTheControlMembershipForItsRedirects` in
+internal/server/node.
 
 ## Cost
 

@@ -19,7 +19,7 @@ a dialer that hides the socket, completed writes stand in for acknowledgments.
 
 ## Test
 
-`TestLargeResponseOnSlowLinkIsSentOnce` and `TestSocketProgressCountsOnlyBytesThatPrecedeACheck` in client. In one run, the import took 17.4 s and
+`TestSlowLinkDoesNotRestartALargeResponse`, `TestConnectionStallsOnlyWithoutProgress` and `TestSocketProgressCountsOnlyBytesThatPrecedeACheck` in client. In one run, the import took 17.4 s and
 uploaded 16.2 MB.
 
 ## Cost

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -70,6 +71,24 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), request.expectedError) {
 			t.Errorf("%s %.40s returned %.200v; expected %q", request.method, request.path, err, request.expectedError)
 		}
+	}
+}
+
+func TestCreationDoesNotReplaceAnIncomingPartition(t *testing.T) {
+	cluster := &movingCluster{testCluster: startCluster(t, "movingkv", 2, func(group uint64) []string {
+		return []string{fmt.Sprint("-group=", group)}
+	})}
+	ctx := newContext(t)
+	requireNoError(t, cluster.CreatePartition(ctx, "users", 1))
+	requireNoError(t, cluster.writeRecords(ctx, "users", kv.Record{Key: []byte("alice"), Value: []byte("30")}))
+	requireNoError(t, cluster.StartMove(ctx, "users", 2, &messagepb.MoveOptions{HoldCutover: true}))
+	for copiedBytes := uint64(0); copiedBytes == 0; time.Sleep(retryInterval) {
+		progress, err := cluster.GetProgress(ctx)
+		requireNoError(t, err)
+		copiedBytes = progress.CopiedBytes
+	}
+	if err := cluster.CreatePartition(ctx, "users", 2); err == nil || !strings.Contains(err.Error(), "status 400") {
+		t.Errorf("a creation at the move's destination returned %v; expected status 400", err)
 	}
 }
 

@@ -71,6 +71,9 @@ func (h *host) runCommand(request *http.Request) ([]byte, error) {
 	if err := cmp.Or(err, protojson.Unmarshal(body, command), h.checkCommand(command)); err != nil {
 		return nil, kv.NewBadRequest(err)
 	}
+	if create := command.GetCreatePartition(); create != nil {
+		create.PreservesIncoming = true // This host has no directory that knows whether a move has ended.
+	}
 	_, err = group{h}.Propose(request.Context(), command)
 	return nil, convertRefusal(err)
 }

@@ -22,6 +22,8 @@ const (
 	publicMethodPrefix = "/bulkmover.v1."
 	kvMethodPrefix     = publicMethodPrefix + "KV/"
 	proxyRetryTimeout  = 10 * time.Second
+	// controlRefreshInterval spaces the calls of refreshControlAddresses.
+	controlRefreshInterval = 2 * time.Second
 )
 
 // router validates the calls of the public API, and handles those that this node does not serve. The
@@ -29,7 +31,8 @@ const (
 type router struct {
 	nodeID, group uint64
 	// controlAddresses is the control group's latest known membership.
-	controlAddresses atomic.Pointer[[]string]
+	controlAddresses    atomic.Pointer[[]string]
+	isRefreshingControl atomic.Bool
 	// isPolled is set once the control leader has polled this node, which shows that its group is registered.
 	isPolled atomic.Bool
 	// proxy has the node role. It only repeats a method that transport has permitted to the caller.
@@ -82,11 +85,29 @@ func (r *router) checkRequest(request any, isKV bool) error {
 		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_MOVED, nil,
 			"node %d is in the control group, which owns no partition", r.nodeID)
 	case !isKV && r.group != controlGroupID:
+		r.refreshControlAddresses()
 		route := &bulkmoverpb.Route{Group: controlGroupID, Addresses: *r.controlAddresses.Load()}
 		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route,
 			"node %d is not in the control group", r.nodeID)
 	}
 	return nil
+}
+
+// refreshControlAddresses updates controlAddresses in the background, because polls reach only a group's leader. If
+// no former control node is left, the proxy finds the new ones through that leader.
+func (r *router) refreshControlAddresses() {
+	if r.isRefreshingControl.Swap(true) {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), proxyRetryTimeout)
+		defer cancel()
+		route, err := bulkmoverpb.NewDirectoryClient(r.proxy).GetControlRoute(ctx, &bulkmoverpb.Empty{})
+		if err == nil && len(route.Addresses) > 0 {
+			r.controlAddresses.Store(&route.Addresses)
+		}
+		time.AfterFunc(controlRefreshInterval, func() { r.isRefreshingControl.Store(false) })
+	}()
 }
 
 func (r *router) forward(ctx context.Context, method string, request any) (proto.Message, error) {
