@@ -20,3 +20,5 @@ Matching one payload by its header's checksum would have been simpler, but a los
 
 **Cost and limits.** One more peer call. Not repaired from peers: a gap over 32 MiB, one after the last entry, hard state or metadata record, and one whose entries no single peer has intact
 together with both neighbors. A log with a damaged manifest is still set aside as `log.discarded`.
+These matter only if a majority is affected. The manifest has the only copy of the snapshot and the checksums' seed, so its repair needs a format change, which was not tried.
+`raftlog/known_issue_test.go` shows both cases.

@@ -165,5 +165,5 @@ func (r *Replica) isBelowVoteFloor(index, term uint64) bool {
 // that can lack an entry which this replica has acknowledged and lost.
 func (r *Replica) isVoteSafe(message *raftpb.Message) bool {
 	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return !isVoteRequest || !r.isBelowVoteFloor(message.GetIndex(), message.GetLogTerm())
+	return !isVoteRequest || r.proof.isProven.Load() || !r.isBelowVoteFloor(message.GetIndex(), message.GetLogTerm())
 }
