@@ -26,11 +26,11 @@ const (
 
 // truncationPoint is an index at which the log can be truncated, once the stores are durable through it.
 type truncationPoint struct {
-	index        uint64
-	snapshot     *raftpb.Snapshot
-	lastIndexes  map[uint64]uint64
-	appliedBytes uint64
-	capturedAt   time.Time
+	index                         uint64
+	snapshot                      *raftpb.Snapshot
+	lastIndexes, ownedLastIndexes map[uint64]uint64
+	appliedBytes                  uint64
+	capturedAt                    time.Time
 }
 
 func (r *Replica) captureTruncationPoint() (point truncationPoint, err error) {
@@ -38,7 +38,7 @@ func (r *Replica) captureTruncationPoint() (point truncationPoint, err error) {
 	defer r.appliedMutex.RUnlock()
 	point = truncationPoint{index: r.appliedIndex, appliedBytes: r.appliedBytes, capturedAt: time.Now()}
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		point.lastIndexes = current.GetLastIndexes()
+		point.lastIndexes, point.ownedLastIndexes = current.GetLastIndexes(), current.GetOwnedLastIndexes()
 		point.snapshot, err = newSnapshot(current, r.appliedIndex, r.appliedTerm)
 	})
 	return point, err
@@ -54,6 +54,8 @@ type truncator struct {
 	flushDone chan struct{}
 	// blockingSince holds the stores that no majority holds, and since when.
 	blockingSince map[uint64]time.Time
+	// heldIndex is an index through which a majority has, at some time, held every store.
+	heldIndex uint64
 }
 
 func (t *truncator) run(ctx context.Context) error {
@@ -74,6 +76,7 @@ func (t *truncator) run(ctx context.Context) error {
 func (t *truncator) step(ctx context.Context) error {
 	r := t.replica
 	own := r.GetStatus()
+	t.advanceHeldIndex(own.Members, r.newStatusGetter(own))
 	r.peerLogBytes.Store(min(r.peerLogBytes.Load(), getPeerLogBytes(own, r.newStatusGetter(own), own.TruncatedIndex)))
 	if unflushed := r.unflushed.Load(); unflushed != nil && unflushed.index <= own.DurableIndex {
 		r.unflushed.Store(nil)
@@ -104,7 +107,8 @@ func (t *truncator) truncateLog() error {
 	for ; len(t.points) > 0; t.points = slices.Delete(t.points, 0, 1) {
 		own, oldest := r.GetStatus(), t.points[0]
 		getStatus := r.newStatusGetter(own)
-		if !IsTruncationSafe(own, getStatus, oldest.index, r.log.GetSizeBytes(), r.config.LogRetentionBytes) {
+		if !IsTruncationSafe(own, t.exemptIdleStores(getStatus, oldest), oldest.index,
+			r.log.GetSizeBytes(), r.config.LogRetentionBytes) {
 			break
 		}
 		r.peerLogBytes.Store(getPeerLogBytes(own, getStatus, oldest.index))

@@ -44,6 +44,12 @@ func testOutageBesideALaggingReplica(t *testing.T, isCutOverFirst bool) {
 
 	absent := listPeers(lagging)[0]
 	c.applyToNodes(c.KillNode, absent)
+	if isCutOverFirst {
+		// Only one store gets these commands, so the lagging replica's log has their second copy.
+		unreplicatedKey := []byte("unreplicated")
+		c.requireNoError(c.client.Put(c.newContext(), model.Partition, unreplicatedKey, nil))
+		c.requireNoError(c.client.Delete(c.newContext(), model.Partition, unreplicatedKey))
+	}
 	const normalLogCapBytes = 4 * logRetentionBytes
 	other := c.loadPartition("other", destinationGroup, 2*normalLogCapBytes)
 	if logBytes := c.getReplicaStatus(lagging).Node.LogBytes; logBytes < 2*normalLogCapBytes {
