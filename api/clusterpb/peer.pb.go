@@ -1387,9 +1387,7 @@ type StoreReport struct {
 	// Whether another replica has another digest, and no majority confirms this one.
 	IsDisputed bool `protobuf:"varint,19,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
 	// The term of the entry at catalog_index.
-	CatalogTerm uint64 `protobuf:"varint,20,opt,name=catalog_term,json=catalogTerm,proto3" json:"catalog_term,omitempty"`
-	// As in bulkmover.v1.GroupStatus.
-	Incarnation   uint64 `protobuf:"varint,21,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	CatalogTerm   uint64 `protobuf:"varint,20,opt,name=catalog_term,json=catalogTerm,proto3" json:"catalog_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1560,13 +1558,6 @@ func (x *StoreReport) GetIsDisputed() bool {
 func (x *StoreReport) GetCatalogTerm() uint64 {
 	if x != nil {
 		return x.CatalogTerm
-	}
-	return 0
-}
-
-func (x *StoreReport) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
 	}
 	return 0
 }
@@ -2644,7 +2635,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12#\n" +
 	"\rchanges_after\x18\x05 \x01(\x04R\fchangesAfter\x124\n" +
 	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\x12'\n" +
-	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescan\"\xc6\a\n" +
+	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescan\"\xa4\a\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2668,8 +2659,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x11has_damaged_table\x18\x12 \x01(\bR\x0fhasDamagedTable\x12\x1f\n" +
 	"\vis_disputed\x18\x13 \x01(\bR\n" +
 	"isDisputed\x12!\n" +
-	"\fcatalog_term\x18\x14 \x01(\x04R\vcatalogTerm\x12 \n" +
-	"\vincarnation\x18\x15 \x01(\x04R\vincarnation\"\x81\x01\n" +
+	"\fcatalog_term\x18\x14 \x01(\x04R\vcatalogTerm\"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
