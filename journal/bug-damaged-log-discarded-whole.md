@@ -22,3 +22,6 @@ Matching one payload by its header's checksum would have been simpler, but a los
 together with both neighbors. A log with a damaged manifest is still set aside as `log.discarded`.
 These matter only if a majority is affected. The manifest has the only copy of the snapshot and the checksums' seed, so its repair needs a format change, which was not tried.
 `raftlog/known_issue_test.go` shows both cases.
+
+A model-run test of this fix found that any higher restore count cut a damaged log before its repair was tried, also that of a completed restore. The repair now comes first, and only a
+restore in progress cuts (`TestCompletedRestoreDoesNotCutARepairableLog`).

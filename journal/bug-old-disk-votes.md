@@ -39,3 +39,10 @@ in a container with a private `/dev/shm`. After a whole group's power loss the c
 and cannot dial still blocks the election, until the operator stops it and accepts the others.
 Its extra entry cannot be told from a committed one that a peer's old disk has lost
 (`TestKnownIssueLongestLogThatCannotStandBlocksElectionAfterReboot`).
+
+## What a model-run test of this fix found
+
+- With the control group lost, nothing could end a rebooted data group's wait. A node that waits only for that group now takes `accept-restore` itself
+  (`TestRebootedGroupIsAcceptedWithoutControlGroup`). With a data node lost too, only `node export` is left, as before.
+- The override aborts the moves out of the group, although its disks may be current. A waiver that keeps them was considered and not built: an old disk can have lost a move's
+  commit, and the partition would then have two owners. That cost stays.

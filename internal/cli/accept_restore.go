@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
 )
 
 func newGroupAcceptRestoreCommand() *cobra.Command {
@@ -20,7 +25,8 @@ The acknowledged writes that all of those disks lack are lost. If no disk is a c
 lacks none. Before it serves, a data group deletes its copies of the partitions that have been moved away or dropped
 since. To keep one, save it with "bulkmover node export".
 
-For group 0, the control group, the command needs no leader. Accept that group first.`,
+For group 0, the control group, the command needs no leader. Accept that group first. If it is lost, pass every
+node of the data group in --endpoints.`,
 		Example: "  bulkmover group accept-restore 2 --yes",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation, group uint64) error {
@@ -29,6 +35,9 @@ For group 0, the control group, the command needs no leader. Accept that group f
 				group)
 		}
 		status, err := in.client.Admin().AcceptRestore(in.ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group})
+		if err != nil && group != 0 {
+			return in.acceptWithoutControlGroup(group, err)
+		}
 		if err != nil || group != 0 {
 			return in.printGroup(status, err)
 		}
@@ -41,4 +50,24 @@ For group 0, the control group, the command needs no leader. Accept that group f
 	})
 	cmd.Flags().BoolVar(&isConfirmed, "yes", false, "confirm the loss of writes")
 	return cmd
+}
+
+// acceptWithoutControlGroup follows a call that failed with cause. It returns cause unless some endpoint is a node of
+// group that waits only for the control group.
+func (in *invocation) acceptWithoutControlGroup(group uint64, cause error) error {
+	if errors.Is(cause, client.ErrInvalid) {
+		return cause
+	}
+	accepted := slices.DeleteFunc(slices.Clone(in.clientFlags.getEndpoints()), func(endpoint string) bool {
+		return in.callEndpoint(endpoint, func(ctx context.Context, admin bulkmoverpb.AdminClient) error {
+			_, err := admin.AcceptRestore(ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group})
+			return err
+		}) != nil
+	})
+	if len(accepted) == 0 {
+		return cause
+	}
+	return in.printResult(map[string]any{"id": group, "accepted_endpoints": accepted}, func(table *textTable) {
+		table.addRow("These nodes start without the control group: " + strings.Join(accepted, ", "))
+	})
 }

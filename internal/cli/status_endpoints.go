@@ -45,8 +45,8 @@ func (in *invocation) explainStatusFailure() {
 	_ = table.flush()
 }
 
-// probeEndpoint returns the node's own answer to a status request, or "" if there is none.
-func (in *invocation) probeEndpoint(endpoint string) string {
+// callEndpoint runs an Admin call on one node, which does not forward it.
+func (in *invocation) callEndpoint(endpoint string, call func(context.Context, bulkmoverpb.AdminClient) error) error {
 	var credentials *security.Credentials
 	if directory := in.clientFlags.certificateDirectory; directory != "" {
 		credentials, _ = security.Load(directory) // The client has loaded the same files.
@@ -54,13 +54,21 @@ func (in *invocation) probeEndpoint(endpoint string) string {
 	connection, err := grpc.NewClient("passthrough:///"+endpoint,
 		grpc.WithTransportCredentials(credentials.NewTransportCredentials()), grpc.WithNoProxy())
 	if err != nil {
-		return ""
+		return err
 	}
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(in.ctx, endpointProbeTimeout)
 	defer cancel()
 	ctx = metadata.AppendToOutgoingContext(ctx, client.DirectHeader, "1")
-	_, err = bulkmoverpb.NewAdminClient(connection).GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
+	return call(ctx, bulkmoverpb.NewAdminClient(connection))
+}
+
+// probeEndpoint returns the node's own answer to a status request, or "" if there is none.
+func (in *invocation) probeEndpoint(endpoint string) string {
+	err := in.callEndpoint(endpoint, func(ctx context.Context, admin bulkmoverpb.AdminClient) error {
+		_, err := admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
+		return err
+	})
 	switch {
 	case err == nil:
 		return "it has just become the leader"

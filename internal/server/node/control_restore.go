@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 
+	"google.golang.org/grpc"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/server/control"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
@@ -22,4 +24,16 @@ func (s adminServer) AcceptRestore(
 		return s.Service.AcceptRestore(ctx, request)
 	}
 	return s.replica.DescribeGroup(), s.replica.AcceptRestore()
+}
+
+// interceptAcceptRestore handles the acceptance of a data node's own group while it waits for the control group, which
+// can be lost for good.
+func (n *node) interceptAcceptRestore(
+	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (any, error) {
+	if accept, ok := request.(*bulkmoverpb.AcceptRestoreRequest); ok && accept.Group == n.config.Group &&
+		accept.SequenceNumber == 0 && n.replica.WaiveControlCheck() {
+		return n.replica.DescribeGroup(), nil
+	}
+	return handler(ctx, request)
 }

@@ -45,7 +45,8 @@ func (n *node) registerPeerServices(server *grpc.Server) {
 
 func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {
 	server := transport.NewClientServer(config, grpc.WaitForHandlers(true),
-		grpc.ChainUnaryInterceptor(n.router.intercept, n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
+		grpc.ChainUnaryInterceptor(n.interceptAcceptRestore, n.router.intercept,
+			n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
 	// Reads and writes have a limiter of their own, so that an overloaded node still answers its operator.
 	n.dataLimiter = transport.NewCallLimiter(server, n.resources)
 	controlLimiter := transport.NewControlLimiter(server, n.resources)

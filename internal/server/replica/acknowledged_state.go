@@ -48,7 +48,8 @@ func checkLogState(state *clusterpb.LogState, acknowledged *clusterpb.Acknowledg
 // acknowledged more than its log holds, or that its ID was removed. It returns errRestoreAccepted if an operator has
 // accepted that.
 func (r *Replica) checkLostState() error {
-	if err := r.peers.checkRestoreCount(); err != nil {
+	// A damaged log goes to rejoin, which tries its repair first.
+	if err := r.peers.checkRestoreCount(); err != nil && r.logDamage == nil {
 		return err
 	}
 	// The metadata is read first: the log can only have advanced since it was recorded.

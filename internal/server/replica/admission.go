@@ -80,7 +80,7 @@ func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAns
 			continue
 		}
 		known := p.getPeer(member.NodeId)
-		if !known.hasEnded || known.isLive && known.status.RestoreCount < p.restoreCount {
+		if !known.hasEnded || known.isLive && !known.status.Fenced && known.status.RestoreCount < p.restoreCount {
 			answers.pendingNodeID = member.NodeId
 		}
 		if len(known.status.GetInitialMembers()) > 0 {
@@ -121,7 +121,7 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 	// The answers are read first, so that checkLostState sees the acknowledged states that came with them.
 	answers, hasControlCallEnded := r.peers.summarizeAnswers(members), r.control.hasCallEnded.Load()
 	if answers.pendingNodeID != 0 {
-		return fmt.Sprintf("node %d has not answered", answers.pendingNodeID), r.peers.checkRestoreCount()
+		return fmt.Sprintf("node %d has not answered", answers.pendingNodeID), nil
 	}
 	if err := r.checkLostState(); err != nil {
 		return "", err

@@ -20,10 +20,11 @@ const (
 	maxBackoffDoublings = 5
 )
 
-// getBackoffFactor doubles the election timeout for each election in a row that has failed, so that it comes to exceed
-// the syncs of any voter. Only a majority can start an election, so an outage does not raise it.
+// getBackoffFactor doubles the election timeout for each failed election after the first, which is usually a split
+// vote, so that it comes to exceed the syncs of any voter. Only a majority can start an election, so an outage does not
+// raise it.
 func (l *loop) getBackoffFactor() int {
-	return 1 << min(max(l.electionCount-1, 0), maxBackoffDoublings)
+	return 1 << min(max(l.electionCount-2, 0), maxBackoffDoublings)
 }
 
 // leaderSilence counts raft's ticks since the latest message from the leader of term.

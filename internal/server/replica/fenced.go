@@ -63,7 +63,9 @@ func (r *Replica) runFenced(ctx context.Context, cause error) error {
 		if err := r.saveFence(cause); err != nil {
 			return err
 		}
-		cause = notify.RunPeriodically(ctx, exchangeInterval, r.peers.checkRestoreCount)
+		cause = notify.RunPeriodically(ctx, exchangeInterval, func() error {
+			return cmp.Or(r.repairLog(ctx), r.checkRestoreCount())
+		})
 	}
 	if errors.Is(cause, errRestoreAccepted) {
 		return r.adoptRestore()
@@ -75,6 +77,9 @@ func (r *Replica) runFenced(ctx context.Context, cause error) error {
 // proves that a quorum exists without this log. The stores stay: each is exact at its applied
 // index, so their repair is incremental.
 func (r *Replica) rejoin(ctx context.Context) error {
+	if err := r.repairLog(ctx); err != nil {
+		return err
+	}
 	oldReplicaID, startedAt := r.peers.getReplicaID(), time.Now()
 	r.peers.updateMetadata(
 		func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = newReplicaID(r.config.NodeID) },
@@ -89,7 +94,12 @@ func (r *Replica) rejoin(ctx context.Context) error {
 				return ErrRemoved
 			}
 		}
-		if err := cmp.Or(r.repairLog(ctx), r.peers.checkRestoreCount()); err != nil {
+		// The peers reopen for a restore too, so a damaged log gives them time to answer before it is cut.
+		err, hasWaited := r.repairLog(ctx), time.Since(startedAt) > joinTimeout
+		if err == nil && (r.logDamage == nil || hasWaited) {
+			err = r.checkRestoreCount()
+		}
+		if err != nil {
 			r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = oldReplicaID })
 			return err
 		}
@@ -97,7 +107,7 @@ func (r *Replica) rejoin(ctx context.Context) error {
 			return err
 		}
 		// A read error can be transient, and a log without a gap may open now.
-		if r.logDamage != nil && time.Since(startedAt) > joinTimeout &&
+		if r.logDamage != nil && hasWaited &&
 			(!errors.Is(r.logDamage, raftlog.ErrCorrupt) || len(r.log.ListGaps()) == 0) {
 			return ErrReopen
 		}

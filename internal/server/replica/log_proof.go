@@ -27,6 +27,8 @@ type logProof struct {
 	// voteFloor is the most up-to-date log among the voters at admission, which has every committed entry. It is
 	// constant from then on, and nil if the log was proven.
 	voteFloor *clusterpb.LogEnd
+	// isWaitingForControl is set once only the control group's answer is missing, and isControlWaived by WaiveControlCheck.
+	isWaitingForControl, isControlWaived atomic.Bool
 }
 
 // comparePositions orders log positions as Raft orders the ends of logs. A term of 0 is unknown.
@@ -95,9 +97,10 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 		return ""
 	case answers.absentNodeID != 0:
 		absent = fmt.Sprintf("node %d is down or has lost its log", answers.absentNodeID)
-	case !r.control.isChecked.Load():
+	case !r.control.isChecked.Load() && !r.proof.isControlWaived.Load():
 		// Every disk of the group can be old.
-		absent = "the control group does not answer"
+		r.proof.isWaitingForControl.Store(true)
+		absent = "the control group does not answer; a command then needs this group's nodes as its --endpoints"
 	default:
 		return ""
 	}
@@ -105,8 +108,19 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 		"waits because %s. %s", absent, r.describeOverride()))
 }
 
+// WaiveControlCheck lets a replica that waits only for the control group start, and reports whether it was waiting. The
+// replica still checks its log once that group answers.
+func (r *Replica) WaiveControlCheck() bool {
+	if !r.proof.isWaitingForControl.Load() || r.control.progress.Load() != nil {
+		return false
+	}
+	r.logger.Warn("an operator has accepted this node's disk without the control group")
+	r.proof.isControlWaived.Store(true)
+	return true
+}
+
 func (r *Replica) describeOverride() string {
-	return fmt.Sprintf("To go on without a node, run 'bulkmover group accept-restore %d --yes', which loses "+
+	return fmt.Sprintf("To go on regardless, run 'bulkmover group accept-restore %d --yes', which loses "+
 		"acknowledged writes if the running nodes' disks are older copies", r.config.Group)
 }
 

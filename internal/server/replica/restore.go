@@ -38,6 +38,15 @@ func (p *peerSet) checkRestoreCount() error {
 	return nil
 }
 
+// checkRestoreCount is that of peerSet, except that only a restore in progress concerns a damaged log. Its adoption cuts
+// the log, which no operator has agreed to for a node that returns later.
+func (r *Replica) checkRestoreCount() error {
+	if _, accepted := r.peers.getObservedRestore(); r.logDamage != nil && accepted == nil {
+		return nil
+	}
+	return r.peers.checkRestoreCount()
+}
+
 // getObservedRestore returns the highest restore count. accepted is nil unless that restore is in progress.
 func (p *peerSet) getObservedRestore() (restoreCount uint64, accepted *clusterpb.AcceptedRestore) {
 	p.mutex.RLock()

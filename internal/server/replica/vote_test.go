@@ -75,7 +75,8 @@ func TestElectionTimeoutGrowsUntilALeaderIsKnown(t *testing.T) {
 		return tickCount
 	}
 	for failedCount := range 4 {
-		if tickCount := countTicksAfter(raftpb.MsgVote, uint64(2+failedCount)); tickCount < electionTicks<<failedCount {
+		tickCount := countTicksAfter(raftpb.MsgVote, uint64(2+failedCount))
+		if tickCount < electionTicks<<max(failedCount-1, 0) {
 			t.Errorf("after %d failed elections, the timeout is %d ticks", failedCount, tickCount)
 		}
 	}

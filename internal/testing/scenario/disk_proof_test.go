@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -77,4 +79,29 @@ func TestClusterRecoversFromRebootOfEveryHost(t *testing.T) {
 	}
 	records.checkRecords(sourceGroup)
 	c.checkReplicas(records.partition, sourceGroup)
+}
+
+func TestRebootedGroupIsAcceptedWithoutControlGroup(t *testing.T) {
+	c := startCluster(t)
+	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "value")
+	c.applyToNodes(c.KillNode, append(listInitialMembers(controlGroup), nodes...)...)
+	c.applyToNodes(c.rebootHost, nodes...)
+	c.applyToNodes(c.StartNode, nodes...)
+	var endpoints []string
+	for _, id := range nodes {
+		endpoints = append(endpoints, c.getNode(id).Address)
+		c.waitUntil(func() error {
+			reason := c.getReplicaStatus(id).Node.FenceReason
+			return checkCondition(strings.Contains(reason, "control group"), "node %d has the reason %q", id, reason)
+		})
+	}
+	if output, err := exec.CommandContext(c.newContext(), binaryPath, "group", "accept-restore", fmt.Sprint(sourceGroup),
+		"--yes", "--endpoints", strings.Join(endpoints, ",")).CombinedOutput(); err != nil {
+		t.Fatalf("accept-restore ended with %v: %s", err, output)
+	}
+	c.waitUntil(func() error {
+		response, err := c.readDirectly(c.getLeader(sourceGroup), records.partition)
+		return checkCondition(string(response.GetValue()) == "value", "the read returned %v and %v", response, err)
+	})
 }

@@ -87,3 +87,21 @@ func TestFullFollowerDeletesADroppedPartition(t *testing.T) {
 	c.setFaults(faultinject.Faults{}, full)
 	c.waitUntilCurrent(sourceGroup)
 }
+
+func TestCompletedRestoreDoesNotCutARepairableLog(t *testing.T) {
+	c := startCluster(t)
+	records := c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "in every log")
+	loseWrite := c.writeOnTwoNodes(records, func() {})
+	// A start stores the metadata, so the damage is before its last copy.
+	c.applyToNodes(c.KillNode, holderID)
+	c.applyToNodes(c.StartNode, holderID)
+	records.putRecord("key", "after the restart")
+	loseWrite()
+	c.applyToNodes(c.StartNode, laggingID, restoredID)
+	c.waitUntilFenced("old", restoredID)
+	c.runCommand("group accept-restore %d --yes", sourceGroup)
+	c.damageLogEntry(holderID, "in every log")
+	c.applyToNodes(c.StartNode, holderID)
+	c.waitUntilFenced("diverged", holderID)
+}
