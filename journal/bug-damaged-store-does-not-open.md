@@ -20,4 +20,14 @@ missing tables, because it fails on them; their numbers come from the text of th
 
 **Cost.** The partial tables that a crash leaves occupy the disk until the store has caught up.
 
-**Not covered.** The tables of a store whose manifest is damaged stay on the disk, but no peer can fetch from them.
+**A regression.** My first version left a truncated table to the first read of its footer. A model-run test then replaced a table with a
+valid one of another size, which the store served. Every table that fails Pebble's check is now unreadable until it is restored
+(`TestTableOfAnotherSizeIsNeverRead`).
+
+**The manifest's copy.** Keeping the tables did not make them readable. Each write to the manifest now also goes to an unsynced
+`manifest-copy-*` file, which replaces a damaged manifest at the open (`TestDamagedManifestIsReplacedByItsCopy`). That costs one more
+write for each of its records, and one more reading of the manifest at a start.
+
+**Still open.** If the block with the store's state is damaged, or the manifest's marker is missing, the tables stay on the disk but no
+peer can fetch from them (`TestKnownIssueStoreWithDamagedStateSuppliesNoRecords`). A copy of the state in a separate file cannot be
+written atomically with a flush. A second state key in a table of its own would work, for one more file and sync in every flush; it is not built.

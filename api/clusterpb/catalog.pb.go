@@ -1523,8 +1523,10 @@ func (x *DropPartition) GetId() uint64 {
 
 // VerifyPartition makes each replica hold a snapshot at this entry's index for VerifyStore.
 type VerifyPartition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Also evicts every write result, because no replica has them intact. It is refused whenever a write would be.
+	EvictsResults bool `protobuf:"varint,2,opt,name=evicts_results,json=evictsResults,proto3" json:"evicts_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1566,13 @@ func (x *VerifyPartition) GetPartition() string {
 		return x.Partition
 	}
 	return ""
+}
+
+func (x *VerifyPartition) GetEvictsResults() bool {
+	if x != nil {
+		return x.EvictsResults
+	}
+	return false
 }
 
 // AdvanceFence makes the catalog refuse every later Write that carries an earlier fence.
@@ -2883,9 +2892,10 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x12preserves_incoming\x18\x14 \x01(\bR\x11preservesIncoming\"=\n" +
 	"\rDropPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"/\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"V\n" +
 	"\x0fVerifyPartition\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\",\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12%\n" +
+	"\x0eevicts_results\x18\x02 \x01(\bR\revictsResults\",\n" +
 	"\fAdvanceFence\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"\x0f\n" +
 	"\rSampleDigests\":\n" +

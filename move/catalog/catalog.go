@@ -106,7 +106,11 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 	case *clusterpb.Command_AdvanceFence:
 		return Effect{}, c.advanceFence(index, kind.AdvanceFence)
 	case *clusterpb.Command_VerifyPartition:
-		owned, err := c.ResolveRead(kind.VerifyPartition.GetPartition())
+		resolve := c.ResolveRead
+		if kind.VerifyPartition.GetEvictsResults() {
+			resolve = c.ResolveWrite
+		}
+		owned, err := resolve(kind.VerifyPartition.GetPartition())
 		return Effect{StoreID: owned.StoreID, IsStoreCommand: true}, err
 	case *clusterpb.Command_SampleDigests:
 		return Effect{}, nil

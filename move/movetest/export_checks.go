@@ -122,16 +122,16 @@ func checkExportsArePaced(f *fixture) {
 	})
 }
 
-// checkChangeIndexIsComplete writes 6 MB of keys with and without retention. The store may trim only the latter, and
-// must list every key after its floor.
+// checkChangeIndexIsComplete writes 6 MB of distinct keys with and without retention. The store may trim only the
+// latter, and must list every key after its floor.
 func checkChangeIndexIsComplete(f *fixture) {
 	source := f.createStore(1, 0)
 	for _, isRetained := range []bool{true, false} {
 		source.store.SetRetainChanges(isRetained)
 		for writeCount := range 30 {
 			write := &clusterpb.Write{}
-			for range 200 {
-				key := fmt.Appendf(nil, "%01000d", 10*writeCount+f.random.IntN(10))
+			for position := range 200 {
+				key := fmt.Appendf(nil, "%01000d", 200*writeCount+position)
 				mutation := &messagepb.Mutation{Key: key, Value: generateBytes(f.random, 8)}
 				write.Mutations = append(write.Mutations, mutation)
 			}

@@ -92,6 +92,11 @@ func ApplyStateCommand(state *clusterpb.StoreState, index uint64, command *clust
 			return fmt.Errorf("activate at index %d: %w", index, ErrDigestMismatch)
 		}
 	case *clusterpb.Command_VerifyPartition:
+		if kind.VerifyPartition.GetEvictsResults() {
+			// Skipping one position makes the receiver of a move adopt the new table.
+			position := state.Summary.Results.GetEnd() + 1
+			state.Summary.Results = &clusterpb.ResultTable{Floor: position, Split: position, End: position}
+		}
 	default:
 		return fmt.Errorf("the command at index %d is a %T, which no store applies", index, kind)
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -72,7 +71,7 @@ func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *par
 	}
 	var errs []error
 	if damage.IncludesMetadata {
-		if err := local.restoreMetadata(ctx, store); err != nil {
+		if err := s.restoreMetadata(ctx, local, store); err != nil {
 			errs = append(errs, err)
 		} else {
 			s.restoredRangeCount.Add(1)
@@ -93,22 +92,6 @@ func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *par
 		s.requestObsoleteCheck(local)
 	}
 	return err
-}
-
-// restoreMetadata replaces the damaged tables that hold no records. Damaged write results need a repair. Without an
-// intact peer the copy stays as it is, so that one replica can still export; later writes then evict those results.
-func (c storeCopy) restoreMetadata(ctx context.Context, store *partition.Store) error {
-	err := c.RunTask(ctx, store, func(func()) error { return store.ResetMetadata() })
-	if !errors.Is(err, partition.ErrRangeDamaged) {
-		return err
-	}
-	if !slices.ContainsFunc(c.listPeerExporters(ctx), func(peer exporter) bool { return peer.isIntact }) {
-		return fmt.Errorf("the write results are damaged, and no replica is intact: %w", err)
-	}
-	return c.RunTask(ctx, store, func(stopServing func()) error {
-		stopServing()
-		return store.DiscardMetadata()
-	})
 }
 
 // restoreRange replaces the first piece of keyRange that some copy can export. ListDamage then returns the rest.

@@ -19,7 +19,7 @@ func (c storeCopy) replayEntries(store *partition.Store, restore *partition.Rest
 				return err
 			}
 		}
-		if command.GetVerifyPartition() != nil {
+		if verify := command.GetVerifyPartition(); verify != nil && !verify.EvictsResults {
 			continue
 		}
 		if command.GetWrite() == nil {

@@ -85,8 +85,8 @@ func newChangeBounds(from, through uint64) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: encodeChangeKey(from + 1), UpperBound: encodeChangeKey(through + 1)}
 }
 
-// trimChangeIndex trims the committed records to three quarters of the limit once they exceed it, unless a merge
-// brings them within it. The records in batch are kept.
+// trimChangeIndex merges the oldest committed records once all exceed the limit: the excess, and a quarter of the limit
+// or maxTrimStepBytes. The records in batch are kept.
 func (s *Store) trimChangeIndex(batch *pebble.Batch, state *clusterpb.StoreState) error {
 	committed, limit := s.GetState(), s.GetChangeIndexLimit()
 	if committed.ChangeIndexAddedBytes <= state.ChangeIndexTrimmedBytes+limit {
@@ -97,12 +97,9 @@ func (s *Store) trimChangeIndex(batch *pebble.Batch, state *clusterpb.StoreState
 		return err
 	}
 	defer iterator.Close()
-	excessBytes := committed.ChangeIndexAddedBytes - state.ChangeIndexTrimmedBytes - limit
-	if isMerged, err := mergeOldestChanges(batch, state, iterator, limit, excessBytes); isMerged || err != nil {
-		return err
-	}
+	stepBytes := min(limit/4, maxTrimStepBytes)
 	// Binary search for the first record at which addedBytes reaches targetBytes.
-	targetBytes := committed.ChangeIndexAddedBytes - limit/4*3
+	targetBytes := committed.ChangeIndexAddedBytes - (limit - stepBytes)
 	floor, trimmedBytes := committed.AppliedIndex, committed.ChangeIndexAddedBytes
 	for low, high := state.ChangeIndexFloor+1, committed.AppliedIndex+1; low < high; {
 		middle := low + (high-low)/2
@@ -123,7 +120,8 @@ func (s *Store) trimChangeIndex(batch *pebble.Batch, state *clusterpb.StoreState
 			floor, trimmedBytes, high = record.index, record.addedBytes, middle
 		}
 	}
-	return raiseChangeIndexFloor(batch, state, floor, trimmedBytes)
+	last := changeRecord{index: floor, addedBytes: trimmedBytes}
+	return mergeChangeRecords(batch, state, iterator, last, int(min(stepBytes/4, maxMergedBytes)))
 }
 
 // raiseChangeIndexFloor deletes the change records through floor.

@@ -16,8 +16,9 @@ import (
 
 const manifestPrefix = "MANIFEST-"
 
-// missingTablePattern matches the file number of each missing table in the error of pebble.Open, which has no type.
-var missingTablePattern = regexp.MustCompile(`file (\d+) \(type sstable\) unknown to the objstorage provider`)
+// inconsistentTablePattern matches the file number of each table that is missing or has another size than the manifest
+// lists, in the error of pebble.Open. That error has no type.
+var inconsistentTablePattern = regexp.MustCompile(`(?m)^L\d: (\d+): (.*)$`)
 
 func isTableName(name string) bool { return strings.HasSuffix(name, tableSuffix) }
 
@@ -53,6 +54,9 @@ func (s *Store) openDatabase() error {
 	if err := s.removeFiles(func(name string) bool {
 		return strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "OPTIONS-")
 	}); ignoreNotExist(err) != nil {
+		return err
+	}
+	if err := s.restoreManifest(); err != nil {
 		return err
 	}
 	names, err := s.engine.fs.List(s.directory)
@@ -97,12 +101,22 @@ func (s *Store) openPebble(options *pebble.Options) (*pebble.DB, error) {
 }
 
 // prepareDamagedDirectory follows an open that failed with openErr. If the manifest and the state can be read, the store
-// can open without its missing or truncated tables, and only their key ranges need a restore. Otherwise it changes no
-// file, and the error matches ErrDamaged unless the cause is outside the store's files.
+// can open without the tables that fail Pebble's check, and only their key ranges need a restore. Otherwise it changes
+// no file, and the error matches ErrDamaged unless the cause is outside the store's files.
 func (s *Store) prepareDamagedDirectory(options *pebble.Options, openErr error) error {
 	options = options.Clone()
-	options.ReadOnly, options.DisableConsistencyCheck = true, true
+	options.ReadOnly = true
 	database, err := s.openPebble(options)
+	if err != nil && !isResourceError(err) {
+		s.rejectedTables = map[string]error{}
+		for _, match := range inconsistentTablePattern.FindAllStringSubmatch(err.Error(), -1) {
+			s.rejectedTables[s.engine.fs.PathJoin(s.directory, match[1]+tableSuffix)] = errors.New(match[2])
+		}
+	}
+	if len(s.rejectedTables) > 0 {
+		options.DisableConsistencyCheck = true
+		database, err = s.openPebble(options)
+	}
 	switch {
 	case errors.Is(err, pebble.ErrDBDoesNotExist) && !options.ErrorIfNotExists:
 		return openErr // The creation of a new store has failed.
@@ -116,9 +130,11 @@ func (s *Store) prepareDamagedDirectory(options *pebble.Options, openErr error) 
 		return err
 	}
 	// Pebble can neither list nor remove a table that it did not find in the directory, so an empty file replaces it.
-	for _, match := range missingTablePattern.FindAllStringSubmatch(openErr.Error(), -1) {
-		path := s.engine.fs.PathJoin(s.directory, match[1]+tableSuffix)
-		_ = s.markFileDamaged(path, fs.ErrNotExist)
+	for path, cause := range s.rejectedTables {
+		_ = s.markFileDamaged(path, cause)
+		if _, err := s.engine.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
 		file, err := s.engine.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
@@ -87,6 +88,7 @@ func TestOpenWithDamagedManifestDeletesNoTable(t *testing.T) {
 				store := newScrubbedSource(t)
 				requireNoError(t, store.runScrubPass(unpaced))
 				store.closeDurably()
+				requireNoError(t, store.fs.Remove(store.listFiles(manifestCopyPrefix)[0]))
 				tablePaths := store.listFiles(tableSuffix)
 				damageFile(t, store.fs, store.listFiles(namePart)[0], damage)
 				for range 2 {
@@ -136,4 +138,40 @@ func TestRepairThatMeetsDamageKeepsTheStore(t *testing.T) {
 	requireNoError(t, store.FinishRepair(newer.GetState()))
 	store.restoreKnownDamage(newer)
 	store.requireIntact(newer.model)
+}
+
+func TestDamagedManifestIsReplacedByItsCopy(t *testing.T) {
+	for name, damage := range damages {
+		t.Run(name, func(t *testing.T) {
+			store := newReplicas(t, 1)[0]
+			for range 3 {
+				store = store.reopenStore()
+				store.write(newDelete(formatKey(int(store.getIndex()))))
+			}
+			store.closeDurably()
+			manifestName, err := atomicfs.ReadMarker(store.fs, store.directory, "manifest")
+			requireNoError(t, err)
+			damageFile(t, store.fs, store.fs.PathJoin(store.directory, manifestName), damage)
+			openTestStore(t, store.fs).requireContent(store.model)
+			if copies := store.listFiles(manifestCopyPrefix); len(copies) > 2 {
+				t.Errorf("the store keeps the copies %v", copies)
+			}
+		})
+	}
+}
+
+func TestTableOfAnotherSizeIsNeverRead(t *testing.T) {
+	replicas, key := newReplicas(t, 2), formatKey(damagedKeyIndex)
+	other := newSource(t)
+	other.write(newPut(key, []byte("foreign")))
+	path := replicas[0].getRecordPath(damagedKeyIndex)
+	replicas[0].closeDurably()
+	for _, content := range other.exportChunk(newRange("", ""), 1<<20).files {
+		writeDurableFile(t, replicas[0].fs, path, content)
+	}
+	store := openTestStore(t, replicas[0].fs)
+	_, _, err := store.Get([]byte(key))
+	requireError(t, err, ErrRangeDamaged)
+	store.restoreKnownDamage(store, replicas[1])
+	store.requireIntact(replicas[1].model)
 }

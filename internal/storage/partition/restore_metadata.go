@@ -1,7 +1,10 @@
 package partition
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -55,18 +58,54 @@ func (s *Store) copyResults(path string) (keyCount int, err error) {
 		return 0, err
 	}
 	defer view.Close()
+	segments, err := view.listResultSegments()
+	if len(segments) == 0 {
+		return 0, err
+	}
 	file, err := s.engine.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
 	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.engine.writerOptions)
-	// A table that has no result must not make the scan read a damaged block of the change index.
-	if table := view.state.Summary.Results; table.GetEnd() > table.GetFloor() {
-		bounds := &pebble.IterOptions{LowerBound: resultLowerBound, UpperBound: resultUpperBound}
-		err = view.scanBounds(bounds, nil, func(key, value []byte) (bool, error) {
-			keyCount++
-			return true, writer.Set(key, value)
-		})
+	for _, segment := range segments {
+		err = cmp.Or(err, writer.Set(segment.key, segment.value))
 	}
-	return keyCount, errors.Join(err, writer.Close())
+	return len(segments), errors.Join(err, writer.Close())
+}
+
+type storedSegment struct{ key, value []byte }
+
+// listResultSegments returns the segments of the results that are not evicted, about 8 MiB at most. It omits a damaged
+// table and all older ones, which may hold only evicted results. A segment never changes, so a count shows if any is missing.
+func (v *View) listResultSegments() ([]storedSegment, error) {
+	table := v.state.Summary.Results
+	if table.GetEnd() == table.GetFloor() {
+		return nil, nil
+	}
+	for minSequenceNumber := pebble.SeqNum(0); ; {
+		var segments []storedSegment
+		var resultCount uint64
+		tolerance := &damageTolerance{minSequenceNumber: minSequenceNumber}
+		bounds := &pebble.IterOptions{LowerBound: encodeSegmentKey(table.End), UpperBound: encodeSegmentKey(table.Floor)}
+		err := v.scanAdmitted(bounds, tolerance, func([]byte) bool { return true }, func(key, value []byte) (bool, error) {
+			segments = append(segments, storedSegment{bytes.Clone(key), bytes.Clone(value)})
+			results, err := decodeSegment(nil, value)
+			for _, result := range results {
+				if result.Position > table.Floor {
+					resultCount++
+				}
+			}
+			return true, err
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case resultCount == table.End-table.Floor:
+			return segments, nil
+		case len(tolerance.failedBlocks) == 0:
+			return nil, fmt.Errorf("%w: %d of the write results in (%d, %d] are readable",
+				ErrRangeDamaged, resultCount, table.Floor, table.End)
+		}
+		minSequenceNumber = tolerance.failedBlocks[0].maxSequenceNumber + 1
+	}
 }

@@ -108,3 +108,15 @@ func TestLargeBatchesOfFewKeysKeepTheChangeIndexFloor(t *testing.T) {
 	}
 	requireNoError(t, store.tryExportChanges(1))
 }
+
+func TestOverwritesOfFewKeysDisplaceOnlyOlderChanges(t *testing.T) {
+	store := newSource(t)
+	for keyIndex := range 150 {
+		store.write(newPut(formatLongKey(keyIndex), nil))
+	}
+	from := store.getIndex()
+	for position := range 1000 {
+		store.write(newPut(formatLongKey(position%10), nil))
+	}
+	requireNoError(t, store.tryExportChanges(from))
+}

@@ -37,6 +37,8 @@ type Store struct {
 	damagedTables  damagedTables
 	scrub          scrubState
 	cachedResults  cachedResults
+	// rejectedTables has, by path, why the open found that a file is not the manifest's table. No read uses such a file.
+	rejectedTables map[string]error
 	// obsoleteBlocks is nil until CheckDamageIsObsolete has succeeded.
 	obsoleteBlocks atomic.Pointer[[]unreadableBlock]
 	unlistedFiles  *unlistedFileGuard

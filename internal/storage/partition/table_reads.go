@@ -35,11 +35,13 @@ type checkedFS struct {
 func (fs checkedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.Open(path, options...)
 	if !isTableName(path) {
-		return file, err
+		return fs.FS.Open(path, options...)
 	}
-	table := &checkedTable{File: file, store: fs.store, path: path}
+	table, err := &checkedTable{store: fs.store, path: path}, fs.store.rejectedTables[path]
+	if err == nil {
+		table.File, err = fs.FS.Open(path, options...)
+	}
 	if err != nil {
 		return nil, table.recordFailure(wholeFileOffset, err)
 	}

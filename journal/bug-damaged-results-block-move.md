@@ -1,0 +1,18 @@
+# Write results that were damaged in every replica blocked a move
+
+**Found by** a model's review of the design, and reproduced by a model-run test of repairs.
+
+**How it showed.** Every record was intact, but the partition's move never ended, and each replica kept reporting a damaged table.
+
+**Cause.** A change batch carries the write results, and a repair can only fetch them from a peer. Only later writes evicted them.
+
+**Fix.** A leader that finds no intact peer for 5 s proposes their eviction, as a new field of `VerifyPartition`. Older write IDs are then
+stale, so none applies twice. Each replica rewrites its metadata without the damaged table, and checks by their count that it has the rest.
+
+**Tests.** `scenario.TestPartitionMovesAfterEveryReplicaLostWriteResults` hung before. `partition.TestEvictionReplacesDamagedResults`.
+
+**Cost.** A write that is repeated across the eviction has an unknown outcome.
+
+**Still open.** A write that needs those results, and precedes the eviction in the log, stops its partition
+(`TestKnownIssueWriteThatNeedsDamagedResultsStopsItsStore`). Declaring it stale afterwards is unsafe: a replica whose read error was
+transient may already have applied it.
