@@ -25,3 +25,6 @@ These matter only if a majority is affected. The manifest has the only copy of t
 
 A model-run test of this fix found that any higher restore count cut a damaged log before its repair was tried, also that of a completed restore. The repair now comes first, and only a
 restore in progress cuts (`TestCompletedRestoreDoesNotCutARepairableLog`).
+
+The same test found that a cut before a flushed entry made the intact store look like another history's, which a lagging peer's copy then replaced. A log is no longer cut while a store is past
+its damage (`TestRestoreDoesNotCutALogBeforeItsStore`). Such a group needs `node export` and a rebuild. Keeping the store under the cut log was rejected: the catalog could lack a move that the store has seen.

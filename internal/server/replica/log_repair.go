@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -11,11 +13,33 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
 )
 
 // A damaged log is an old disk: its replica is fenced, and discards nothing until its group has granted it a new
 // replica ID or an operator has accepted a restore. Meanwhile it repairs the log from its peers, which needs no quorum.
+
+// errStorePastDamage is part of Replica.logDamage if the log must not be cut at its damage. A store that is ahead of its
+// log counts as another history's, and would be replaced.
+var errStorePastDamage = errors.New("a partition may have writes past the damage, so no restore can use this log; " +
+	"if the other nodes are no majority, run 'bulkmover node export' and rebuild the group")
+
+// hasStorePastLog reports whether any store has applied an entry that the log lacks, or cannot be read. No store may be
+// open.
+func (r *Replica) hasStorePastLog() bool {
+	stores := partition.Directory{Engine: r.config.Engine, Path: r.getStoresDirectory()}
+	lastIndex, _ := r.log.GetLastPosition()
+	ids, err := stores.ListStores()
+	return err != nil || slices.ContainsFunc(ids, func(id uint64) bool {
+		store, err := stores.OpenStore(id)
+		if err != nil {
+			return true
+		}
+		defer store.Close()
+		return store.GetState().AppliedIndex > lastIndex
+	})
+}
 
 // ReadLogEntries answers another member's repairLog.
 func (r *Replica) ReadLogEntries(request *clusterpb.ReadLogEntriesRequest) (*clusterpb.ReadLogEntriesResponse, error) {

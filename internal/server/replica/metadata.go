@@ -57,6 +57,8 @@ func (r *Replica) openDamagedLog(cause error) (err error) {
 		return r.replaceLog()
 	case err == nil && r.log.GetMetadata() == nil:
 		return errors.Join(r.log.Close(), r.replaceLog())
+	case err == nil && r.hasStorePastLog():
+		cause = fmt.Errorf("%w; %w", cause, errStorePastDamage)
 	}
 	r.logDamage = cause
 	return err

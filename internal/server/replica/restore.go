@@ -41,7 +41,8 @@ func (p *peerSet) checkRestoreCount() error {
 // checkRestoreCount is that of peerSet, except that only a restore in progress concerns a damaged log. Its adoption cuts
 // the log, which no operator has agreed to for a node that returns later.
 func (r *Replica) checkRestoreCount() error {
-	if _, accepted := r.peers.getObservedRestore(); r.logDamage != nil && accepted == nil {
+	_, accepted := r.peers.getObservedRestore()
+	if r.logDamage != nil && accepted == nil || errors.Is(r.logDamage, errStorePastDamage) {
 		return nil
 	}
 	return r.peers.checkRestoreCount()

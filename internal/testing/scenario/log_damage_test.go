@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
@@ -104,4 +105,30 @@ func TestCompletedRestoreDoesNotCutARepairableLog(t *testing.T) {
 	c.damageLogEntry(holderID, "in every log")
 	c.applyToNodes(c.StartNode, holderID)
 	c.waitUntilFenced("diverged", holderID)
+}
+
+func TestRestoreDoesNotCutALogBeforeItsStore(t *testing.T) {
+	c := startCluster(t)
+	records := c.newRecordSet("resident", sourceGroup)
+	damagedIDs := listPeers(laggingID)
+	c.applyToNodes(c.KillNode, laggingID)
+	records.putRecord("key", "flushed to the store")
+	// This is enough for a flush, and too little for a truncation without the lagging node.
+	records.putRecord("large", string(records.newRandomValue(logRetentionBytes*6/10)))
+	for _, id := range damagedIDs {
+		c.waitUntil(func() error {
+			status := c.getReplicaStatus(id)
+			return checkCondition(status.DurableIndex >= status.LastLogIndex, "node %d has the status %v", id, status)
+		})
+	}
+	c.applyToNodes(c.KillNode, damagedIDs...)
+	for _, id := range damagedIDs {
+		c.damageLogEntry(id, "flushed to the store")
+	}
+	c.applyToNodes(c.StartNode, damagedIDs...)
+	c.waitUntilFenced("corrupt", damagedIDs...)
+	if _, err := c.admin.AcceptRestore(c.newContext(), &bulkmoverpb.AcceptRestoreRequest{Group: sourceGroup}); err == nil {
+		t.Fatal("the group went on from logs that end before their stores")
+	}
+	c.waitUntilFenced("node export", damagedIDs...)
 }
