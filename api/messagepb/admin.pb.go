@@ -424,7 +424,7 @@ type GroupStatus struct {
 	HotPartitions []*Partition `protobuf:"bytes,7,rep,name=hot_partitions,json=hotPartitions,proto3" json:"hot_partitions,omitempty"`
 	// Distinguishes a group that was rebuilt on empty disks from the earlier groups with its ID.
 	Incarnation uint64 `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The number of accepted restores that the group has completed.
+	// Rises with each accepted restore that the group completes; 0 if there was none.
 	RestoreCount uint64 `protobuf:"varint,9,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// A committed log index at which the group has these nodes.
 	CommittedIndex uint64 `protobuf:"varint,10,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`

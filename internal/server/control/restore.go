@@ -112,7 +112,9 @@ func (s *session) newRestorePendingError(groupID uint64) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	condition := "a majority of the group is up"
-	if move := s.findMoveOutOf(groupID); move != nil {
+	if s.oldRecordsProof != "" {
+		condition = "the control group has its current disks; " + s.oldRecordsProof
+	} else if move := s.findMoveOutOf(groupID); move != nil {
 		condition = fmt.Sprintf("group %d answers, which may serve partition %q through move %d",
 			move.DestinationGroup, move.Partition, move.Id)
 	}
@@ -139,7 +141,9 @@ func (s *session) beginRestore(groupID uint64) error {
 		return bulkmoverpb.NewInvalid("the disks of group %d are from before and after a rebuild; use only one set",
 			groupID)
 	}
-	resetProgress(progress, slices.Collect(maps.Keys(incarnations))[0], restoreCount+1)
+	// Restored records have forgotten later counts, which an absent node can still have. The clock supplies an unused one.
+	restoreCount = max(restoreCount+1, uint64(max(0, time.Now().Unix())))
+	resetProgress(progress, slices.Collect(maps.Keys(incarnations))[0], restoreCount)
 	if err := s.saveProgress(progress); err != nil {
 		s.cancel()
 		return newOutcomeUnknown("the control group did not confirm the request, which may still take effect: %s",
@@ -176,10 +180,15 @@ func (s *session) fenceStaleEpochs(target *group) error {
 	}
 }
 
-// newStaleEpochFence returns nil while a move out of the group runs, or if the records are old.
+// newStaleEpochFence returns nil while a move out of the group runs, or if another group has shown that the records
+// are old: that group may own what they still assign to this one.
 func (s *session) newStaleEpochFence(groupID, restoreCount uint64) *clusterpb.FenceStaleEpochs {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if target := s.groups[groupID]; target != nil && target.record.UnknownOperationId != 0 {
+		// The group's disks are newer than the records, so the fence covers no operation and deletes nothing.
+		return &clusterpb.FenceStaleEpochs{RestoreCount: restoreCount}
+	}
 	if s.findMoveOutOf(groupID) != nil || s.oldRecordsProof != "" {
 		return nil
 	}

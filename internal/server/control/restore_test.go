@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -278,4 +279,23 @@ func TestRemovedNodeDoesNotJustifyRestore(t *testing.T) {
 	current.recorder.recordFenceReport(
 		&clusterpb.GetGroupProgressRequest{Group: 1, NodeId: 99, Incarnation: 1, FenceReason: "no longer a member"})
 	requireErrorText(t, current.beginRestore(1), "no running node")
+}
+
+func TestRestoreCompletesForGroupThatIsNewerThanTheRecords(t *testing.T) {
+	c := startRestorableCluster(t)
+	var backup map[string][]byte
+	c.log.runLocked(func() { backup = maps.Clone(c.log.records) })
+	c.createPartition("later", 1)
+	c.groups[1].setLeader(0)
+	c.log.runLocked(func() { c.log.records, c.log.term = backup, c.log.term+1 })
+	c.restoreGroup(1, func() {})
+	requireEqual(t, "the partitions", fmt.Sprint(c.groups[1].listOwnedPartitions()), "[later p]")
+}
+
+func TestRestoreCountDoesNotDependOnTheRecordsAlone(t *testing.T) {
+	c := startRestorableCluster(t)
+	startUnixSeconds := uint64(time.Now().Unix())
+	c.restoreGroup(1, func() {})
+	restoreCount := c.waitForSession().session.Load().recorder.getProgress(1).RestoreCount
+	requireEqual(t, "whether the count exceeds those of earlier seconds", restoreCount >= startUnixSeconds, true)
 }
