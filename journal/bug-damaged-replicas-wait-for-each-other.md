@@ -15,7 +15,9 @@
 
 1. A bulk scan ends one table at a failed read, takes the block's bounds from the table's index, and continues up to them
    (`partition/unreadable.go`). Probing with smaller upper bounds cannot do that, because Pebble loads the next block whatever the bound.
-2. Within a damaged block, an exporter still supplies each key that a newer table has, and names the next key that it can export.
+2. Within a damaged block, an exporter still supplies each key that a newer table has, and says where the damage ends. The restore writes
+   those keys over its own damage. My first version replaced them one at a time, with a backoff between: a model-run test with two truncated
+   tables measured one key per 10 s (`TestOneOverlayReplacesLostUpperTable`).
 3. A restore replaces every piece that some copy can export, and skips the others.
 4. For what is left, the replica computes its digest without its damaged blocks. If that equals the maintained digest, those blocks hold
    nothing current, and it exports as if they were empty (`partition/obsolete_damage.go`). My first design skipped whichever reads
@@ -27,7 +29,7 @@ The change index cannot replace step 4: it is trimmed, and does not map a table 
 `TestRestoreFromOlderCopyKeepsDeletionOfDamagedRecord` failed before the fix. `TestOverlappingDamagedBlocksOfTwoLevelsAreRestored`.
 `TestExportsBesideRandomDamageAreExact` and `TestReadsWithRandomErrorsFailOrAreExact` compare every chunk with a model.
 
-**Cost.** Step 4 reads the whole store at 40 MiB/s at most, and only while no copy can export a key. Two new fields in the peer protocol.
+**Cost.** Step 4 reads the whole store at 40 MiB/s at most, and only while no copy can export a key. Three new fields in the peer protocol.
 
-**Not covered.** A key stays unreadable if, in every replica, a damaged block of its own or a higher level spans it, and step 4 fails in
+**Still open** (`TestKnownIssueCrosswiseDamageInTwoLevelsLeavesKeysUnreadable`). A key stays unreadable if, in every replica, a damaged block of its own or a higher level spans it, and step 4 fails in
 each. That step fails while any damaged block of the replica holds a current record, or two of them overlap. Nothing is deleted meanwhile.

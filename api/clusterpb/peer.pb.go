@@ -1875,8 +1875,10 @@ type ExportResponse struct {
 	State *StoreState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Set instead of transfer: no export that starts from range.start to before this key can succeed.
 	NextReadableKey []byte `protobuf:"bytes,3,opt,name=next_readable_key,json=nextReadableKey,proto3" json:"next_readable_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The keys before next_readable_key whose value or deletion the exporter can still read, in order.
+	NewerRecords  []*messagepb.Mutation `protobuf:"bytes,4,rep,name=newer_records,json=newerRecords,proto3" json:"newer_records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
@@ -1926,6 +1928,13 @@ func (x *ExportResponse) GetState() *StoreState {
 func (x *ExportResponse) GetNextReadableKey() []byte {
 	if x != nil {
 		return x.NextReadableKey
+	}
+	return nil
+}
+
+func (x *ExportResponse) GetNewerRecords() []*messagepb.Mutation {
+	if x != nil {
+		return x.NewerRecords
 	}
 	return nil
 }
@@ -2519,7 +2528,7 @@ var File_clusterpb_peer_proto protoreflect.FileDescriptor
 
 const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
+	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xed\t\n" +
 	"\rReplicaStatus\x12\x17\n" +
@@ -2686,11 +2695,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"maxThrough\x12L\n" +
 	"\x0fsnapshot_bounds\x18\x03 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\x12!\n" +
 	"\fresults_from\x18\x04 \x01(\x04R\vresultsFromB\x06\n" +
-	"\x04kind\"\xb0\x01\n" +
+	"\x04kind\"\xed\x01\n" +
 	"\x0eExportResponse\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x126\n" +
 	"\x05state\x18\x02 \x01(\v2 .bulkmover.cluster.v1.StoreStateR\x05state\x12*\n" +
-	"\x11next_readable_key\x18\x03 \x01(\fR\x0fnextReadableKey\"F\n" +
+	"\x11next_readable_key\x18\x03 \x01(\fR\x0fnextReadableKey\x12;\n" +
+	"\rnewer_records\x18\x04 \x03(\v2\x16.bulkmover.v1.MutationR\fnewerRecords\"F\n" +
 	"\x14ReleaseExportRequest\x12.\n" +
 	"\x04file\x18\x01 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"`\n" +
 	"\x12EncodedPeerAddress\x12\x14\n" +
@@ -2791,9 +2801,10 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*StoreState)(nil),                // 45: bulkmover.cluster.v1.StoreState
 	(*KeyRange)(nil),                  // 46: bulkmover.cluster.v1.KeyRange
 	(*Transfer)(nil),                  // 47: bulkmover.cluster.v1.Transfer
-	(*File)(nil),                      // 48: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 49: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 50: bulkmover.cluster.v1.SnapshotBound
+	(*messagepb.Mutation)(nil),        // 48: bulkmover.v1.Mutation
+	(*File)(nil),                      // 49: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 50: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 51: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	34, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
@@ -2830,22 +2841,23 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	0,  // 31: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
 	47, // 32: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
 	45, // 33: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	48, // 34: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	48, // 35: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	25, // 36: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 37: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	25, // 38: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	23, // 39: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	47, // 40: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	45, // 41: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	49, // 42: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	49, // 43: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	50, // 44: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	48, // 34: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	49, // 35: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	49, // 36: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	25, // 37: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 38: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	25, // 39: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	23, // 40: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	47, // 41: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	45, // 42: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	50, // 43: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	50, // 44: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	51, // 45: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os/signal"
@@ -17,7 +19,7 @@ import (
 
 func newNodeExportCommand() *cobra.Command {
 	var temporaryParent string
-	var keptMoveID uint64
+	var requested salvage.Partition
 	cmd := &cobra.Command{
 		Use:   "export DATA_DIRECTORY [PARTITION]",
 		Short: "List or export the partitions of a stopped node, after its group lost its majority",
@@ -44,35 +46,39 @@ acknowledged without this node, and can hold writes that were never acknowledged
 			fmt.Fprintf(in.stderr, "The log ends at term %d, index %d, and is known to be committed through index %d. "+
 				"Later writes may be missing.\n", directory.LastTerm, directory.LastIndex, directory.CommitIndex)
 			if len(arguments) == 2 {
-				return exportSalvagedPartition(in, directory, arguments[1], keptMoveID)
+				requested.Name = arguments[1]
+				return exportSalvagedPartition(in, directory, requested)
 			}
 			partitions := directory.ListPartitions()
 			return in.printResult(map[string]any{
 				"last_term": directory.LastTerm, "last_index": directory.LastIndex, "partitions": partitions,
 			}, func(table *textTable) {
-				table.addRow("PARTITION", "IN CUTOVER", "CANCELLED MOVE", "KEPT BY MOVE")
+				table.addRow("PARTITION", "IN CUTOVER", "CANCELLED MOVE", "KEPT BY MOVE", "SUPERSEDED")
 				for _, listed := range partitions {
 					keptBy := "-"
 					if listed.KeptMoveID != 0 {
 						keptBy = fmt.Sprint(listed.KeptMoveID)
 					}
-					table.addRow(listed.Name, listed.InCutover, listed.IsRevoked, keptBy)
+					table.addRow(listed.Name, listed.InCutover, listed.IsRevoked, keptBy, listed.IsSuperseded)
 				}
 			})
 		},
 	}
 	cmd.Flags().StringVar(&temporaryParent, "temporary-directory", "",
 		"copy the log and the partition's files into `DIR` (default: the system's temporary directory)")
-	cmd.Flags().Uint64Var(&keptMoveID, "kept-by", 0,
+	cmd.Flags().Uint64Var(&requested.KeptMoveID, "kept-by", 0,
 		"export the copy that move `ID` left at its source (default: the node's newest copy)")
+	cmd.Flags().BoolVar(&requested.IsSuperseded, "superseded", false,
+		"export the old copy that an unfinished repair was replacing")
 	addJSONFlag(cmd)
 	return cmd
 }
 
-func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name string, keptMoveID uint64) error {
-	partitions := directory.ListPartitions()
+func exportSalvagedPartition(in *invocation, directory *salvage.Directory, requested salvage.Partition) error {
+	name, partitions := requested.Name, directory.ListPartitions()
 	index := slices.IndexFunc(partitions, func(listed salvage.Partition) bool {
-		return listed.Name == name && (keptMoveID == 0 || listed.KeptMoveID == keptMoveID)
+		return listed.Name == name && listed.IsSuperseded == requested.IsSuperseded &&
+			(requested.KeptMoveID == 0 || listed.KeptMoveID == requested.KeptMoveID)
 	})
 	if index < 0 {
 		return fmt.Errorf("the node has no complete copy of partition %q", name)
@@ -92,17 +98,22 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, name 
 	if partitions[index].IsPartlyReversed {
 		fmt.Fprintln(in.stderr, "A reverse move may have applied some of those writes, to some of their keys.")
 	}
+	if requested.IsSuperseded {
+		fmt.Fprintln(in.stderr, "A repair was replacing this copy. It can be old, or hold writes that the group has discarded.")
+	}
 	return directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
+		// A failure of the scan must not keep the readable records from being written.
+		var scanErr error
 		err := exportRecords(in.ctx, func(yield func(*bulkmoverpb.Record, error) bool) {
-			isContinued := true
-			err := view.Scan(nil, nil, func(key, value []byte) bool {
-				isContinued = yield(&bulkmoverpb.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)}, in.ctx.Err())
-				return isContinued
+			ctx, cancel := context.WithCancel(in.ctx)
+			defer cancel()
+			scanErr = view.ScanReadable(ctx, func(key, value []byte) {
+				if !yield(&bulkmoverpb.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)}, nil) {
+					cancel()
+				}
 			})
-			if err != nil && isContinued {
-				yield(nil, err)
-			}
 		}, in.stdout)
+		err = cmp.Or(err, scanErr)
 		if state := view.GetState(); err == nil {
 			fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n",
 				formatRecordCount(state.Summary.KeyCount), state.AppliedIndex, state.Summary.FormatDigest())

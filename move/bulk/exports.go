@@ -220,7 +220,9 @@ func buildExport(
 		}
 	}
 	if unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable && request.ReportsDamage {
-		return &clusterpb.ExportResponse{State: state, NextReadableKey: unreadable.NextKey}, nil, nil
+		return &clusterpb.ExportResponse{
+			State: state, NextReadableKey: unreadable.NextKey, NewerRecords: unreadable.NewerRecords,
+		}, nil, nil
 	}
 	if errors.Is(err, storemachine.ErrBelowFloor) {
 		return &clusterpb.ExportResponse{State: state}, nil, nil

@@ -148,6 +148,11 @@ func (c storeCopy) fetchChunkFrom(
 		return err
 	}
 	if response.Transfer == nil {
+		if from.activatedIndex == 0 {
+			if isAdded, err := restore.AddOverlay(response.NewerRecords, response.State); isAdded || err != nil {
+				return err
+			}
+		}
 		return &move.UnreadableKeyError{NextKey: response.NextReadableKey}
 	}
 	chunk := response.Transfer.Chunks[0]

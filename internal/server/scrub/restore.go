@@ -70,6 +70,7 @@ func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *par
 		return err
 	}
 	var errs []error
+	initialCount := s.restoredRangeCount.Load()
 	if damage.IncludesMetadata {
 		if err := s.restoreMetadata(ctx, local, store); err != nil {
 			errs = append(errs, err)
@@ -87,6 +88,9 @@ func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *par
 	}
 	_, err = store.ListDamage() // It forgets the tables that were replaced.
 	notify.Wake(s.wakeScrub)
+	if s.restoredRangeCount.Load() != initialCount {
+		return nil // The parts that failed must not delay the next piece of the others.
+	}
 	err = errors.Join(append(errs, err)...)
 	if _, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable {
 		s.requestObsoleteCheck(local)

@@ -15,8 +15,8 @@ import (
 
 const (
 	minFreeBytesForOpen = 1 << 20
-	// supersededSuffix ends the name of a store directory that a repair is replacing.
-	supersededSuffix = ".superseded"
+	// SupersededSuffix ends the name of a store directory that a repair is replacing.
+	SupersededSuffix = ".superseded"
 )
 
 // Directory has one subdirectory for each store, named after its ID. Its methods are those of move.Storage and
@@ -48,7 +48,7 @@ func (d Directory) RemoveStore(ctx context.Context, id uint64, pacer pacing.Pace
 // SupersedeStore renames the subdirectory of store id.
 func (d Directory) SupersedeStore(id uint64) error {
 	path := d.getStorePath(id)
-	if err := ignoreNotExist(d.Engine.fs.Rename(path, path+supersededSuffix)); err != nil {
+	if err := ignoreNotExist(d.Engine.fs.Rename(path, path+SupersededSuffix)); err != nil {
 		return err
 	}
 	return durablefs.SyncDirectory(d.Engine.fs, d.Path)
@@ -56,7 +56,7 @@ func (d Directory) SupersedeStore(id uint64) error {
 
 // HasSupersededStore reports whether the renamed subdirectory of store id exists, whole or partly removed.
 func (d Directory) HasSupersededStore(id uint64) (bool, error) {
-	for _, suffix := range []string{supersededSuffix, supersededSuffix + RemovedSuffix} {
+	for _, suffix := range []string{SupersededSuffix, SupersededSuffix + RemovedSuffix} {
 		if _, err := d.Engine.fs.Stat(d.getStorePath(id) + suffix); !errors.Is(err, fs.ErrNotExist) {
 			return err == nil, err
 		}
@@ -66,14 +66,14 @@ func (d Directory) HasSupersededStore(id uint64) (bool, error) {
 
 // RemoveSupersededStore deletes the renamed subdirectory of store id.
 func (d Directory) RemoveSupersededStore(ctx context.Context, id uint64, pacer pacing.Pacer) error {
-	return d.Engine.Remove(ctx, d.getStorePath(id)+supersededSuffix, pacer)
+	return d.Engine.Remove(ctx, d.getStorePath(id)+SupersededSuffix, pacer)
 }
 
 // ListStores returns the stores that have a subdirectory.
 func (d Directory) ListStores() (ids []uint64, _ error) {
 	names, err := d.Engine.fs.List(d.Path)
 	for _, name := range names {
-		name = strings.TrimSuffix(strings.TrimSuffix(name, RemovedSuffix), supersededSuffix)
+		name = strings.TrimSuffix(strings.TrimSuffix(name, RemovedSuffix), SupersededSuffix)
 		if id, err := strconv.ParseUint(name, 10, 64); err == nil {
 			ids = append(ids, id)
 		}

@@ -84,7 +84,7 @@ func (v *View) copyRecords(
 	case tolerance.isBelowLimit(bounds.LowerBound):
 		keyRange.End = bytes.Clone(decodeDataKey(tolerance.limit))
 	default:
-		recordCount, err = v.copyRecordAboveDamage(builder, keyRange, tolerance.failedBlocks, meter)
+		err = v.describeUnreadableKey(keyRange.Start, tolerance.failedBlocks, meter)
 	}
 	if err != nil {
 		return 0, err

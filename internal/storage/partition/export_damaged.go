@@ -7,17 +7,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/move"
 )
 
-// copyRecordAboveDamage is copyRecords for a range that starts within one of blocks. A key there is still known if a
-// newer table has it. If the range starts at such a key, it is lowered to that key alone. Otherwise the error is a
-// *move.UnreadableKeyError, which names the next such key or the end of the block.
-func (v *View) copyRecordAboveDamage(
-	builder *tableBuilder, keyRange *clusterpb.KeyRange, blocks []unreadableBlock, meter *pacingMeter,
-) (recordCount int, err error) {
-	bounds := newDataBounds(keyRange.Start, nil)
+// maxNewerRecordBytes bounds the records of a move.UnreadableKeyError, apart from its last one.
+const maxNewerRecordBytes = 2 << 20
+
+// describeUnreadableKey returns the *move.UnreadableKeyError for an export whose start is within one of blocks. It
+// reaches to the end of that block, or to maxNewerRecordBytes.
+func (v *View) describeUnreadableKey(start []byte, blocks []unreadableBlock, meter *pacingMeter) error {
+	bounds := newDataBounds(start, nil)
 	newerTables := &damageTolerance{}
 	for _, unreadable := range blocks {
 		if bytes.Compare(unreadable.start, bounds.LowerBound) <= 0 &&
@@ -25,34 +25,37 @@ func (v *View) copyRecordAboveDamage(
 			newerTables.minSequenceNumber, bounds.UpperBound = unreadable.maxSequenceNumber+1, unreadable.end
 		}
 	}
-	nextKey := bounds.UpperBound
-	// The scan ends at its first key, which can be a deleted one.
-	err = v.scanAdmitted(bounds, newerTables, func(dataKey []byte) bool {
-		nextKey = bytes.Clone(dataKey)
-		return false
-	}, nil)
-	if err != nil {
-		return 0, err
+	result, nextKey, listedBytes := &move.UnreadableKeyError{}, bounds.UpperBound, 0
+	var key []byte
+	var readErr error
+	// The sequence numbers only suggest that a key is above the damage. A point read fails unless it is.
+	admitKey := func(dataKey []byte) bool {
+		if bytes.Equal(decodeDataKey(dataKey), key) && key != nil {
+			return true // Another version of the previous key.
+		}
+		if listedBytes >= maxNewerRecordBytes {
+			nextKey = bytes.Clone(dataKey)
+			return false
+		}
+		key = bytes.Clone(decodeDataKey(dataKey))
+		value, isFound, err := v.Get(key)
+		if err == nil {
+			result.NewerRecords = append(result.NewerRecords, &bulkmoverpb.Mutation{Key: key, Value: value, Delete: !isFound})
+		} else if !errors.Is(err, ErrRangeDamaged) {
+			readErr = err
+		}
+		listedBytes += len(key) + len(value) + skippedRecordOverheadBytes
+		return readErr == nil
+	}
+	err := v.scanAdmitted(bounds, newerTables, admitKey, func(_, _ []byte) (bool, error) { return true, nil })
+	if err := errors.Join(err, readErr, meter.addBytes(listedBytes)); err != nil {
+		return err
 	}
 	if !newerTables.isBelowLimit(nextKey) && newerTables.isBelowLimit(bounds.LowerBound) {
 		nextKey = newerTables.limit // A newer table is damaged too, and can have keys after that damage.
 	}
-	if !bytes.Equal(nextKey, bounds.LowerBound) {
-		return 0, &move.UnreadableKeyError{NextKey: decodeDataKey(nextKey)}
-	}
-	// The sequence numbers only suggest that the key is above the damage. A point read fails unless it is.
-	value, isFound, err := v.seekRecord(keyRange.Start)
-	keyRange.End = getNextKey(keyRange.Start)
-	if errors.Is(err, ErrRangeDamaged) {
-		return 0, &move.UnreadableKeyError{NextKey: keyRange.End}
-	}
-	if !isFound {
-		return 0, err
-	}
-	if err := meter.addBytes(len(value)); err != nil {
-		return 0, err
-	}
-	return 1, builder.writer.Set(nextKey, value)
+	result.NextKey = decodeDataKey(nextKey)
+	return result
 }
 
 // isDeletedAboveDamage reports whether the newest version of dataKey is a deletion that no unreadable block can

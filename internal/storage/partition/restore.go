@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -46,6 +47,8 @@ type restorePart struct {
 	state *clusterpb.StoreState
 	// path is the table of the records; "" if there are none.
 	path string
+	// record is set instead in an overlay, whose parts have one key each.
+	record *bulkmoverpb.Mutation
 	// changedKeys holds the keys of keyRange that the store has written since.
 	changedKeys map[string]bool
 }
@@ -103,6 +106,9 @@ func (r *Restore) TruncateToFetchedRange() (hasRange bool, _ error) {
 
 // ListMissingRanges returns the parts of the range that the store covers and no added chunk holds.
 func (r *Restore) ListMissingRanges() keyrange.Set {
+	if r.isOverlay() {
+		return nil
+	}
 	uncovered := keyrange.Subtract(keyrange.NewFull(), r.store.GetState().Coverage...)
 	missing := keyrange.Subtract(keyrange.Set{r.keyRange}, uncovered...)
 	for _, part := range r.parts {
@@ -184,7 +190,7 @@ func (r *Restore) Apply() error {
 		}
 		var inputs []string
 		for _, part := range r.parts {
-			if len(part.changedKeys) > 0 {
+			if len(part.changedKeys) > 0 && !r.isOverlay() {
 				if err := r.updatePart(part); err != nil {
 					return err
 				}
@@ -201,6 +207,9 @@ func (r *Restore) Apply() error {
 			state.IsSummaryUnknown = true
 		}
 		state.PendingRescanCount++
+		if r.isOverlay() {
+			return r.applyOverlay(state)
+		}
 		bounds := newDataBounds(r.keyRange.Start, r.keyRange.End)
 		return s.replaceSpan(pebble.KeyRange{Start: bounds.LowerBound, End: bounds.UpperBound}, inputs, state)
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -77,6 +79,11 @@ func (s *testStore) exportReadableRanges() (readable keyrange.Set) {
 	for start, hasMore := []byte(nil), true; hasMore; hasMore = len(start) > 0 {
 		chunk, buffer, err := view.ExportChunk(s.t.Context(), &clusterpb.KeyRange{Start: start}, 20<<10, unpaced)
 		if unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable {
+			for _, record := range unreadable.NewerRecords {
+				if value, isFound := s.model.records[string(record.Key)]; isFound == record.Delete || !bytes.Equal(value, record.Value) {
+					s.t.Fatalf("key %q above the damage differs from the model", record.Key)
+				}
+			}
 			start = unreadable.NextKey
 			continue
 		}
@@ -252,6 +259,8 @@ func TestOverlappingDamagedBlocksOfTwoLevelsAreRestored(t *testing.T) {
 	for _, keyRange := range lower.exportReadableRanges() {
 		requireNoError(t, upper.fetchRange(keyRange, lower).Apply())
 	}
+	requireObsolete(false)
+	requireNoError(t, upper.fetchOverlay(lower).Apply())
 	requireObsolete(true)
 	upper.restoreKnownDamage(upper)
 	lower.restoreKnownDamage(upper)
@@ -271,4 +280,68 @@ func TestRestoreFromOlderCopyKeepsDeletionOfDamagedRecord(t *testing.T) {
 	requireError(t, store.runScrubPass(unpaced), ErrRangeDamaged)
 	store.restoreKnownDamage(replicas[1])
 	store.requireIntact(replicas[0].model)
+}
+
+// fetchOverlay returns a restore with the keys that exporter has above its first damage.
+func (s *testStore) fetchOverlay(exporter *testStore) *Restore {
+	gap := keyrange.Subtract(keyrange.NewFull(), exporter.exportReadableRanges()...)[0]
+	view, err := exporter.NewExportView()
+	requireNoError(s.t, err)
+	defer view.Close()
+	_, _, err = view.ExportChunk(s.t.Context(), gap, 1<<20, unpaced)
+	unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err)
+	if !isUnreadable {
+		s.t.Fatalf("the export of %v returned %v", gap, err)
+	}
+	restore := s.NewRestore(gap)
+	if isAdded, err := restore.AddOverlay(unreadable.NewerRecords, view.GetState()); !isAdded {
+		s.t.Fatalf("AddOverlay took none of %d records, with error %v", len(unreadable.NewerRecords), err)
+	}
+	return restore
+}
+
+// One replica has lost its upper table and the other its bottom table, whose keys interleave. Either can be ahead.
+func TestOneOverlayReplacesLostUpperTable(t *testing.T) {
+	for aheadPosition := range 2 {
+		t.Run(fmt.Sprint("ahead=", aheadPosition), func(t *testing.T) {
+			var replicas []*testStore
+			last := &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{newPut(formatKey(1), nil), newDelete(formatKey(3))}}
+			for position := range 2 {
+				original, random := openLayeredStore(t, vfs.NewCrashableMem()), newRandom(1)
+				requireNoError(t, original.Create(1))
+				for _, firstIndex := range []int{0, 1} {
+					original.compactAll()
+					for keyIndex := firstIndex; keyIndex <= layeredKeyCount; keyIndex += 2 {
+						original.write(newPut(formatKey(keyIndex), generateBytes(random, 200)))
+					}
+				}
+				if original.write(newDelete(formatKey(10))); position == aheadPosition {
+					original.write(last.Mutations...)
+				}
+				path := original.getRecordPath(0)
+				if original.closeDurably(); position == 0 {
+					path = slices.Max(original.listFiles(tableSuffix))
+				}
+				requireNoError(t, original.fs.Remove(path))
+				replicas = append(replicas, openLayeredStore(t, original.fs))
+				replicas[position].model = original.model
+			}
+			upper := replicas[0]
+			restore := upper.fetchOverlay(replicas[1])
+			if requireNoError(t, restore.Apply()); aheadPosition == 1 {
+				requireNoError(t, restore.ReplayWrite(IndexedWrite{Index: replicas[1].getIndex(), Write: last}))
+				requireNoError(t, restore.FinishReplay())
+			} else {
+				// The older values of the last write's keys must not have been written.
+				_, _, err := upper.Get([]byte(formatKey(1)))
+				requireError(t, err, ErrRangeDamaged)
+				replicas[1].write(last.Mutations...)
+				requireNoError(t, upper.fetchOverlay(replicas[1]).Apply())
+			}
+			_, err := upper.CheckDamageIsObsolete(t.Context(), unpaced)
+			requireNoError(t, err)
+			upper.restoreKnownDamage(upper)
+			upper.requireIntact(replicas[aheadPosition].model)
+		})
+	}
 }

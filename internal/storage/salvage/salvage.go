@@ -140,8 +140,18 @@ type Partition struct {
 	KeptMoveID uint64 `json:"kept_move_id"`
 	// IsPartlyReversed marks a kept copy to which a reverse move may have applied some of those writes.
 	IsPartlyReversed bool `json:"partly_reversed"`
+	// IsSuperseded marks the old copy that a full repair was replacing. It is read as it is, without the log.
+	IsSuperseded bool `json:"superseded"`
 
 	storeID uint64
+}
+
+func (p Partition) getRelativePath() string {
+	path := filepath.Join("stores", strconv.FormatUint(p.storeID, 10))
+	if p.IsSuperseded {
+		path += partition.SupersededSuffix
+	}
+	return path
 }
 
 // ListPartitions returns the copies in order of name, the newest of each partition first. It omits one that a running
@@ -164,6 +174,12 @@ func (d *Directory) ListPartitions() []Partition {
 			})
 		}
 	}
+	for _, current := range partitions {
+		superseded := Partition{Name: current.Name, KeptMoveID: current.KeptMoveID, IsSuperseded: true, storeID: current.storeID}
+		if _, err := os.Stat(filepath.Join(d.path, superseded.getRelativePath())); !errors.Is(err, fs.ErrNotExist) {
+			partitions = append(partitions, superseded)
+		}
+	}
 	slices.SortStableFunc(partitions, func(a, b Partition) int { return cmp.Compare(a.Name, b.Name) })
 	return partitions
 }
@@ -171,8 +187,7 @@ func (d *Directory) ListPartitions() []Partition {
 // ReadPartition calls read with the partition as of LastIndex. It fails if the node's copy is incomplete.
 // It may be called once for each partition.
 func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read func(*partition.View) error) error {
-	storeID := selected.storeID
-	storeDirectory, err := d.copySubdirectory("stores", strconv.FormatUint(storeID, 10))
+	storeDirectory, err := d.copySubdirectory(selected.getRelativePath())
 	if err != nil {
 		return err
 	}
@@ -183,14 +198,14 @@ func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read 
 		return err
 	}
 	defer store.Close()
-	if err := d.replayStore(ctx, storeID, store); err != nil {
+	if err := d.replayStore(ctx, selected, store); err != nil {
 		return fmt.Errorf("cannot bring this node's copy of partition %q to log index %d: %w",
 			selected.Name, d.LastIndex, err)
 	}
 	if selected.IsRevoked && !keyrange.IsFull(store.GetState().Coverage) {
 		return fmt.Errorf("the move of partition %q was cancelled before it had copied every key range", selected.Name)
 	}
-	view, err := store.NewView()
+	view, err := store.NewExportView()
 	if err != nil {
 		return err
 	}
@@ -198,7 +213,11 @@ func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read 
 	return read(view)
 }
 
-func (d *Directory) replayStore(ctx context.Context, storeID uint64, store *partition.Store) error {
+func (d *Directory) replayStore(ctx context.Context, selected Partition, store *partition.Store) error {
+	if selected.IsSuperseded {
+		return nil
+	}
+	storeID := selected.storeID
 	if state := store.GetState(); state.Repair != nil || state.AppliedIndex < d.requiredIndexes[storeID] {
 		return fmt.Errorf("it is under repair or needs one; it has applied index %d and the log continues from %d",
 			state.AppliedIndex, d.requiredIndexes[storeID])

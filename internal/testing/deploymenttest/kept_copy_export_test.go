@@ -3,13 +3,32 @@ package deploymenttest
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
+// waitForNewScrubPass waits for a pass that begins after the call, and so flushes the store in directory.
+func waitForNewScrubPass(t *testing.T, directory string) {
+	for range 2 {
+		startedAt := time.Now()
+		waitUntil(t, func() error {
+			var progress partition.ScrubProgress
+			content, _ := os.ReadFile(filepath.Join(directory, "scrub.json"))
+			if json.Unmarshal(content, &progress) != nil || !progress.CompletedAt.After(startedAt) {
+				return fmt.Errorf("the scrub's progress is %q", content)
+			}
+			return nil
+		})
+	}
+}
+
 func TestNodeExportReturnsKeptCopy(t *testing.T) {
-	c := startCluster(t, localcluster.Config{GroupCount: 2})
+	c := startCluster(t, localcluster.Config{GroupCount: 2, NodeArguments: []string{"--scrub-interval", "1s"}})
 	c.writeRecords(t, 0, 20)
 	expected := requireSuccess(t, c.addClientFlags("export", "p")...)
 	requireSuccess(t, c.addClientFlags("move", "start", "p", "--to", "2", "--keep-source", "7d")...)
@@ -18,6 +37,7 @@ func TestNodeExportReturnsKeptCopy(t *testing.T) {
 	requireSuccess(t, c.addClientFlags("partition", "create", "q", "--group", "1")...)
 	requireSuccess(t, c.addClientFlags("partition", "verify", "q")...)
 	node := c.GetNodes()[3]
+	waitForNewScrubPass(t, filepath.Join(node.DataDirectory, "stores", "1"))
 	requireNoError(t, c.KillNode(node.ID))
 
 	var listed struct {
@@ -39,4 +59,14 @@ func TestNodeExportReturnsKeptCopy(t *testing.T) {
 		}
 	}
 	requireFailure(t, "no complete copy", "node", "export", node.DataDirectory, "q", "--kept-by", moveID)
+
+	// A full repair begins with this rename.
+	storePaths, err := filepath.Glob(filepath.Join(node.DataDirectory, "stores", "*"))
+	requireNoError(t, err)
+	for _, path := range storePaths {
+		requireNoError(t, os.Rename(path, path+partition.SupersededSuffix))
+	}
+	if exported := requireSuccess(t, "node", "export", node.DataDirectory, "p", "--superseded"); exported != expected {
+		t.Errorf("the superseded copy has %d bytes, which differ from the expected %d", len(exported), len(expected))
+	}
 }
