@@ -26,7 +26,8 @@ valid one of another size, which the store served. Every table that fails Pebble
 
 **The manifest's copy.** Keeping the tables did not make them readable. Each write to the manifest now also goes to an unsynced
 `manifest-copy-*` file, which replaces a damaged manifest at the open (`TestDamagedManifestIsReplacedByItsCopy`). That costs one more
-write for each of its records, and one more reading of the manifest at a start.
+write for each of its records, and one more reading of the manifest at a start. The scrub reads neither file, so damage to both
+between two starts is not noticed in time.
 
 **Still open.** If the block with the store's state is damaged, or the manifest's marker is missing, the tables stay on the disk but no
 peer can fetch from them (`TestKnownIssueStoreWithDamagedStateSuppliesNoRecords`). A copy of the state in a separate file cannot be
