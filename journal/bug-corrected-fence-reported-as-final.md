@@ -16,7 +16,8 @@ The client adopted the new fence, but kept the final refusal as the call's last 
 
 ## Test
 
-`TestCorrectedFenceIsNeverAFinalRefusal` in client.
+`TestCorrectedFenceIsNeverAFinalRefusal` in client. The reproduction on real nodes now writes one batch first, because a writer's first
+batch advances the fence.
 
 ## Cost
 

@@ -21,6 +21,8 @@ and a flag left in a service file brings the bug back.
 `TestNodeWithAnEmptyDiskRefusesToRunUntilItHasTheLeadersCopy`, which runs `movetest.TestEmptyDisk`; `TestNodeWithRecordsAndNoLogRefusesToStart` and
 `TestDamagedLogEntryEndsTheProcess` in examples/embedded/kv.
 
+The reproduction on real nodes now follows the printed steps between its eight rounds, and loses no write.
+
 ## Cost
 
 A new group needs all of its members, and a replaced disk needs an operator. Each entry is 4 bytes longer.

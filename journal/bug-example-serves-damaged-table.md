@@ -23,6 +23,9 @@ encoding of a block's checksum gives an error that cannot be replaced. Closing t
 
 `DamageAtRestIsNotServed` and `DamageInUseIsNotServed` of `movetest.TestStorage`.
 
+The reproduction of a damaged value now writes with the earlier release, which has a value log, and then upgrades.
+`TestKnownIssueDamagedIndexOfAnOpenTableHidesARecord` in examples/embedded/kv shows what remains.
+
 ## Cost
 
 A start reads the whole database. Damage stops the node until an operator deletes its database.

@@ -13,8 +13,12 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
-// maxImportWrites is the number of batches in flight.
-const maxImportWrites = 16
+// The limit of batches in flight starts at 1. It rises by one with each batch that takes less than slowWriteDuration,
+// up to maxImportWrites, and falls with any other. More would wait for a slow link until their retry timeout.
+const (
+	maxImportWrites   = 16
+	slowWriteDuration = 3 * time.Second
+)
 
 type importView struct {
 	Partition    string  `json:"partition"`
@@ -99,6 +103,8 @@ type importer struct {
 
 	budget *semaphore.Weighted
 	writes []*importWrite // in flight, in input order
+	// extraWriteCount is the limit of batches in flight, minus 1.
+	extraWriteCount int
 	// pendingKeys maps the hash of each key in flight to its write. A collision only costs a wait.
 	pendingKeys map[uint64]*importWrite
 
@@ -110,7 +116,9 @@ type importer struct {
 type importWrite struct {
 	batch *importBatch
 	done  chan struct{}
-	err   error // valid once done is closed
+	// These are valid once done is closed.
+	err      error
+	duration time.Duration
 }
 
 func (m *importer) run(ctx context.Context, input io.Reader) error {
@@ -162,7 +170,7 @@ func (m *importer) writeBatches(ctx context.Context, batches <-chan *importBatch
 
 // startWrite waits for a free slot and for the writes that share a key with batch, then sends it.
 func (m *importer) startWrite(ctx context.Context, batch *importBatch) error {
-	for len(m.writes) >= maxImportWrites {
+	for len(m.writes) > m.extraWriteCount {
 		if err := m.finishOldestWrite(); err != nil {
 			return err
 		}
@@ -180,7 +188,9 @@ func (m *importer) startWrite(ctx context.Context, batch *importBatch) error {
 	go func() {
 		defer close(write.done)
 		if len(batch.mutations) > 0 {
+			startedAt := time.Now()
 			write.err = m.writeBatch(ctx, batch.mutations)
+			write.duration = time.Since(startedAt)
 		}
 	}()
 	return nil
@@ -191,6 +201,11 @@ func (m *importer) finishOldestWrite() error {
 	<-write.done
 	if write.err != nil {
 		return write.err
+	}
+	if write.duration < slowWriteDuration {
+		m.extraWriteCount = min(m.extraWriteCount+1, maxImportWrites-1)
+	} else {
+		m.extraWriteCount = max(m.extraWriteCount-1, 0)
 	}
 	m.writes[0], m.writes = nil, m.writes[1:]
 	for _, hash := range write.batch.keyHashes {
