@@ -8,12 +8,18 @@ still in `catching_up`.
 **Cause.** Batches omit rewritten keys, so the backlog levels off below the size of the change index, whose overflow was the only
 end.
 
-**Fix.** A backlog is judged in periods of at least a minute in which the changes sent reach the partition's size. Unless the lag
-ends a period an eighth below its peak, the move aborts and names both rates. Waiting has then cost as much as a new copy, so 2 TB
-outlast a burst of hours. A move with a manual cutover, or a `--max-rate` below the write rate, keeps waiting. Throttling the
-writers would complete the move, but the move is what must yield.
+**Fix.** A backlog is judged in periods of at least a minute in which the changes sent reach the partition's size. Unless a period
+lowers the lag by a quarter, the move aborts and names both rates. Waiting has then cost as much as a new copy, so 2 TB outlast a
+burst of hours. A move with a manual cutover, or a `--max-rate` below the write rate, keeps waiting. Throttling the writers would
+complete the move, but the move is what must yield.
 
-**Test.** `simulation.TestMoveThatCannotCatchUpAborts`, `TestLargeMoveOutlastsABurstOfWrites` and
-`TestMoveWithAManualCutoverWaitsForFewerWrites`.
+**Attempts.** Two versions passed the simulation and did not end on real processes. The first began a new period whenever the
+backlog ended, and a move stayed between 60 and 1,100 writes behind with batches too slow for a cutover. The second compared each
+period's last lag with its peak, and took the variation of a level backlog for a gain. Periods after the first now compare their
+mean lags.
 
-**Cost.** A small move aborts in a burst of over a minute that it used to outlast, and must be started again.
+**Test.** `mover.TestCatchUpEndsOnlyWithoutGain`, `simulation.TestMoveThatCannotCatchUpAborts`,
+`TestLargeMoveOutlastsABurstOfWrites` and `TestMoveWithAManualCutoverWaitsForFewerWrites`.
+
+**Cost.** A small move aborts in a burst of over a minute that it used to outlast, and must be started again. One that first gains
+takes several periods to end, and a new source leader starts at the first.

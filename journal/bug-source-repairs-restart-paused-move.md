@@ -16,3 +16,4 @@ destination unable to receive.
 
 **Remaining.** The copy still restarts if the destination cannot receive changes from the first repair to the last. Avoiding that
 needs a repair that copies the change index too, which was not attempted.
+`simulation.TestKnownIssueSourceRepairsRestartAMoveWhoseDestinationCannotReceive` shows it.

@@ -7,39 +7,62 @@ import (
 )
 
 const (
-	// A backlog is judged in periods that last outrunTimeout, and until the changes sent equal the partition's size. The
-	// move aborts unless a period ends with its lag 1/minGainDivisor below its peak. Waiting for fewer writes has then
-	// cost as much as a new move will.
-	outrunTimeout  = time.Minute
-	minGainDivisor = 8
+	// A backlog is judged in periods that last outrunTimeout, and until the changes sent equal the partition's size.
+	// Waiting for fewer writes has then cost as much as a new move will.
+	outrunTimeout = time.Minute
+	// Each period must lower the lag to maxLagShare. At its minimum rate, a catch-up gains a third of what it sends.
+	maxLagShare = 0.75
+	// After this long without a backlog, the next one starts a new period.
+	backlogLifetime = outrunTimeout / 2
 )
 
 // catchUpProgress describes the present period.
 type catchUpProgress struct {
-	// peakLag is in entries of the source's log.
-	peakLag, sentBytes    uint64
-	startedAt, observedAt time.Time
+	sentBytes                        uint64
+	startedAt, observedAt, backlogAt time.Time
+	// Lags are in entries of the source's log. lagSeconds is their integral, and previousLag is 0 in the first period.
+	peakLag, lagSeconds, previousLag float64
+}
+
+// recordLag returns true at the end of a period without gain. The first period compares its last lag with its peak,
+// so that a burst can end. Later ones compare their means, because the lag of a level backlog varies widely.
+func (p *catchUpProgress) recordLag(now time.Time, hasBacklog bool, lag float64, partitionBytes uint64) bool {
+	// A pause, or a wait for the destination, interrupts the observations, and adds to the lag at any speed.
+	if now.Sub(p.observedAt) > stallTimeout || now.Sub(p.backlogAt) > backlogLifetime {
+		*p = catchUpProgress{startedAt: now, observedAt: now}
+	}
+	p.lagSeconds += lag * now.Sub(p.observedAt).Seconds()
+	p.observedAt, p.peakLag = now, max(p.peakLag, lag)
+	if !hasBacklog {
+		return false
+	}
+	if p.backlogAt = now; now.Sub(p.startedAt) <= outrunTimeout || p.sentBytes <= partitionBytes {
+		return false
+	}
+	periodLag := p.lagSeconds / now.Sub(p.startedAt).Seconds()
+	hasGained := periodLag <= maxLagShare*p.previousLag
+	if p.previousLag == 0 {
+		hasGained, periodLag = lag <= maxLagShare*p.peakLag, max(periodLag, lag)
+	}
+	if hasGained {
+		*p = catchUpProgress{startedAt: now, observedAt: now, backlogAt: now, previousLag: periodLag}
+	}
+	return !hasGained
 }
 
 // abortIfOutrun follows each step of a catch-up that is lag entries behind. It leaves a move alone that waits because
 // of the operator's own setting.
 func (m *Mover) abortIfOutrun(lag uint64) {
-	progress, now, source := &m.copy.catchUp, m.calls.Now, m.sources.GetNewestReport()
-	// A pause, or a wait for the destination, adds to the lag at any speed.
-	wasInterrupted := now.Sub(progress.observedAt) > stallTimeout
-	if wasInterrupted || !m.session.HasChangeBacklog() ||
-		m.move.Spec.Options.GetHoldCutover() || m.isRateLimitBelowWriteRate() {
-		*progress = catchUpProgress{startedAt: now}
-	}
-	progress.observedAt, progress.peakLag = now, max(progress.peakLag, lag)
-	switch elapsed := now.Sub(progress.startedAt); {
-	case elapsed <= outrunTimeout || progress.sentBytes <= source.GetState().GetSummary().GetLogicalBytes():
-	case lag <= progress.peakLag-progress.peakLag/minGainDivisor:
+	progress, source := &m.copy.catchUp, m.sources.GetNewestReport()
+	switch {
+	case source == nil:
+	case m.move.Spec.Options.GetHoldCutover() || m.isRateLimitBelowWriteRate():
 		*progress = catchUpProgress{}
-	default:
+	case progress.recordLag(m.calls.Now, m.session.HasChangeBacklog(), float64(lag), source.State.Summary.GetLogicalBytes()):
+		elapsed := m.calls.Now.Sub(progress.startedAt)
 		m.abortMove("the move cannot catch up: for %s it has sent changes at %s, and the partition is written at %s; "+
 			"start it when there are fewer writes, or with a manual cutover, which waits", elapsed.Round(time.Second),
 			textformat.FormatByteRate(float64(progress.sentBytes)/elapsed.Seconds()),
-			textformat.FormatByteRate(float64(source.GetWrittenBytesPerSecond())))
+			textformat.FormatByteRate(float64(source.WrittenBytesPerSecond)))
 	}
 }

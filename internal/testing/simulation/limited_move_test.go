@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
@@ -87,4 +89,18 @@ func TestPausedMoveKeepsItsRangesWhileEachSourceReplicaIsRepaired(t *testing.T) 
 		s.waitForCommit(move, 30*time.Second)
 		s.requireRestartCount(0)
 	})
+}
+
+func TestKnownIssueSourceRepairsRestartAMoveWhoseDestinationCannotReceive(t *testing.T) {
+	s := runScenario(t, newConfig(1, 60), requestInterval, func(s *simulation) {
+		move, leader := s.pauseAndRepairFollowers()
+		s.missTruncatedWrites(leader)
+		move.setPaused(false)
+		s.waitForCommit(move, 30*time.Second)
+	})
+	var restartError error
+	if count := s.counts["copy restarted"]; count > 0 {
+		restartError = fmt.Errorf("the copy restarted %d times", count)
+	}
+	knownissue.ExpectFailure(t, restartError)
 }
