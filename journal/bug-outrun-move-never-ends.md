@@ -18,8 +18,11 @@ backlog ended, and a move stayed between 60 and 1,100 writes behind with batches
 period's last lag with its peak, and took the variation of a level backlog for a gain. Periods after the first now compare their
 mean lags.
 
+That did not end either. The logs showed that the overloaded source changed its leader every 13 to 47 s, and each new mover began at
+the first period, which may also explain the earlier runs. The mover now leaves its period in the memory of the source's replicas.
+
 **Test.** `mover.TestCatchUpEndsOnlyWithoutGain`, `simulation.TestMoveThatCannotCatchUpAborts`,
 `TestLargeMoveOutlastsABurstOfWrites` and `TestMoveWithAManualCutoverWaitsForFewerWrites`.
 
 **Cost.** A small move aborts in a burst of over a minute that it used to outlast, and must be started again. One that first gains
-takes several periods to end, and a new source leader starts at the first.
+takes several periods to end.

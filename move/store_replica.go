@@ -56,6 +56,8 @@ type StoreReplica struct {
 	isRepairing, isWaitingForFile atomic.Bool
 	// isFailing is true from a failed step, as on a full disk, until the copy advances or is idle.
 	isFailing atomic.Bool
+	// catchUp is what the leader's mover has left for its successor.
+	catchUp atomic.Pointer[clusterpb.CatchUpPeriod]
 	// isDisputed mirrors the machine's IsDisputed.
 	isDisputed atomic.Bool
 	// pendingTask is nil unless RunTask is waiting for run's goroutine.
@@ -133,6 +135,10 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 	if c == nil {
 		return
 	}
+	if request.GetCatchUp() != nil {
+		c.catchUp.Store(request.CatchUp)
+	}
+	report.CatchUp = c.catchUp.Load()
 	report.WaitingForFile, report.IsDisputed = c.isWaitingForFile.Load(), c.isDisputed.Load()
 	store := c.getOpenStore()
 	if store == nil {

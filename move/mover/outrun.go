@@ -3,6 +3,7 @@ package mover
 import (
 	"time"
 
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
 
@@ -28,7 +29,7 @@ type catchUpProgress struct {
 // so that a burst can end. Later ones compare their means, because the lag of a level backlog varies widely.
 func (p *catchUpProgress) recordLag(now time.Time, hasBacklog bool, lag float64, partitionBytes uint64) bool {
 	// A pause, or a wait for the destination, interrupts the observations, and adds to the lag at any speed.
-	if now.Sub(p.observedAt) > stallTimeout || now.Sub(p.backlogAt) > backlogLifetime {
+	if now.Sub(p.observedAt).Abs() > stallTimeout || now.Sub(p.backlogAt) > backlogLifetime {
 		*p = catchUpProgress{startedAt: now, observedAt: now}
 	}
 	p.lagSeconds += lag * now.Sub(p.observedAt).Seconds()
@@ -54,6 +55,10 @@ func (p *catchUpProgress) recordLag(now time.Time, hasBacklog bool, lag float64,
 // of the operator's own setting.
 func (m *Mover) abortIfOutrun(lag uint64) {
 	progress, source := &m.copy.catchUp, m.sources.GetNewestReport()
+	if m.sources.CatchUp == nil {
+		m.restoreCatchUp()
+	}
+	defer m.publishCatchUp()
 	switch {
 	case source == nil:
 	case m.move.Spec.Options.GetHoldCutover() || m.isRateLimitBelowWriteRate():
@@ -64,5 +69,27 @@ func (m *Mover) abortIfOutrun(lag uint64) {
 			"start it when there are fewer writes, or with a manual cutover, which waits", elapsed.Round(time.Second),
 			textformat.FormatByteRate(float64(progress.sentBytes)/elapsed.Seconds()),
 			textformat.FormatByteRate(float64(source.WrittenBytesPerSecond)))
+	}
+}
+
+// publishCatchUp leaves the period with the source's replicas. Writes that outrun a move often overload its source
+// too, which then changes its leader several times in one period.
+func (m *Mover) publishCatchUp() {
+	p := m.copy.catchUp
+	m.sources.CatchUp = &clusterpb.CatchUpPeriod{
+		MoveId: m.move.Spec.Id, SentBytes: p.sentBytes, StartedUnixMs: p.startedAt.UnixMilli(),
+		ObservedUnixMs: p.observedAt.UnixMilli(), BacklogUnixMs: p.backlogAt.UnixMilli(),
+		PeakLag: p.peakLag, LagSeconds: p.lagSeconds, PreviousLag: p.previousLag,
+	}
+}
+
+// restoreCatchUp continues the period of the previous mover. recordLag discards it if it is old, or the clocks differ.
+func (m *Mover) restoreCatchUp() {
+	if p := m.sources.GetNewestReport().GetCatchUp(); p != nil && p.MoveId == m.move.Spec.Id {
+		m.copy.catchUp = catchUpProgress{
+			sentBytes: p.SentBytes, startedAt: time.UnixMilli(p.StartedUnixMs),
+			observedAt: time.UnixMilli(p.ObservedUnixMs), backlogAt: time.UnixMilli(p.BacklogUnixMs),
+			peakLag: p.PeakLag, lagSeconds: p.LagSeconds, previousLag: p.PreviousLag,
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 // startOutrunMove starts a move whose destination receives at two thirds of the rate of startOverwrites.
@@ -50,5 +51,26 @@ func TestLargeMoveOutlastsABurstOfWrites(t *testing.T) {
 		}
 		stopWrites()
 		s.waitForCommit(move, 3*time.Minute)
+	})
+}
+
+// An overloaded source replaces its leader more often than a period ends.
+func TestMoveThatCannotCatchUpAbortsAcrossLeaderChanges(t *testing.T) {
+	runScenario(t, newOverwriteConfig(), time.Hour, func(s *simulation) {
+		defer s.startOverwrites()()
+		move := s.startOutrunMove(&bulkmoverpb.MoveOptions{})
+		move.isOutrun = true
+		s.waitUntil("the coverage is full", 5*time.Minute,
+			func() bool { return keyrange.IsFull(move.getIncomingState().GetCoverage()) })
+		for range 15 {
+			if s.runUntil(20*time.Second, func() bool { return move.hasEnded }) {
+				s.waitForAbort(move, "cannot catch up")
+				return
+			}
+			leader := move.source.getLeader()
+			leader.crashProcess(false)
+			leader.startProcess()
+		}
+		s.failf("the move has not ended under 15 leaders")
 	})
 }
