@@ -30,7 +30,6 @@ func TestCallLeavesAnAddressThatAnotherGroupReuses(t *testing.T) {
 		bulkmoverpb.Refusal_REASON_NOT_LEADER, bulkmoverpb.Refusal_REASON_MOVED,
 	} {
 		t.Run(reason.String(), func(t *testing.T) {
-			t.Parallel()
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t)
 			cluster.source.nodes[0].setHandler(refuseWith(reason, cluster.destination.getRoute(0, 0)))
@@ -45,7 +44,6 @@ func TestCallLeavesAnAddressThatAnotherGroupReuses(t *testing.T) {
 }
 
 func TestDiscoveryIgnoresFollowersOfOtherGroups(t *testing.T) {
-	t.Parallel()
 	cluster := startMockCluster(t)
 	cluster.control.stopNodes(t)
 	cluster.destination.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil))
@@ -61,7 +59,6 @@ func TestDiscoveryIgnoresFollowersOfOtherGroups(t *testing.T) {
 }
 
 func TestRedirectOfRecreatedPartitionIsFollowedWithoutControlGroup(t *testing.T) {
-	t.Parallel()
 	cluster := startMockCluster(t)
 	cluster.control.setLeader(0, respondWith(cluster.source.getRoute(0, 5)))
 	c := cluster.newWarmClient(t)
@@ -71,7 +68,6 @@ func TestRedirectOfRecreatedPartitionIsFollowedWithoutControlGroup(t *testing.T)
 }
 
 func TestClientFindsReplacedControlGroupThroughDataNodes(t *testing.T) {
-	t.Parallel()
 	cluster := startMockCluster(t)
 	running := cluster.newWarmClient(t)
 	cluster.control.stopNodes(t)
@@ -88,7 +84,6 @@ func TestClientFindsReplacedControlGroupThroughDataNodes(t *testing.T) {
 }
 
 func TestStalledCallLeavesSilentFormerOwner(t *testing.T) {
-	t.Parallel()
 	cluster := startMockCluster(t)
 	c := cluster.newWarmClient(t)
 	cluster.source.setHandler(blockUntilCancelled)

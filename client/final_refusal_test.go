@@ -57,7 +57,6 @@ func handleLookups(handler mockHandler) mockHandler {
 var handlePuts = handleRequests[*bulkmoverpb.PutRequest]
 
 func TestCallIgnoresNotFoundOfAnEarlierLookup(t *testing.T) {
-	t.Parallel()
 	cluster := startMockCluster(t)
 	refusalDecided := make(chan struct{})
 	cluster.control.setLeader(0, handleLookups(switchAfter(1, func(ctx context.Context, request any) (proto.Message, error) {

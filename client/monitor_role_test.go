@@ -12,7 +12,6 @@ import (
 )
 
 func TestMonitorRoleFindsTheNewControlLeader(t *testing.T) {
-	t.Parallel()
 	const clusterID = "own"
 	authority, err := security.CreateAuthority(t.TempDir(), clusterID, 2*time.Hour)
 	requireSuccess(t, err)

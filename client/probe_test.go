@@ -29,7 +29,6 @@ func respondSlowly(ctx context.Context, _ any) (proto.Message, error) {
 }
 
 func TestSlowCallCompletesAtLeaderWithTwoAddresses(t *testing.T) {
-	t.Parallel()
 	control := startMockGroup(t, 0, handleRequests[*bulkmoverpb.GetStatusRequest](respondSlowly))
 	aliases := strings.Split(strings.ReplaceAll(strings.Join(control.getAddresses(), ","), "127.0.0.1", "localhost"), ",")
 	_, err := newTestClient(t, aliases).Admin().GetStatus(newTestContext(t), &bulkmoverpb.GetStatusRequest{})
@@ -37,7 +36,6 @@ func TestSlowCallCompletesAtLeaderWithTwoAddresses(t *testing.T) {
 }
 
 func TestSlowCallCompletesWhileTwoFollowersServe(t *testing.T) {
-	t.Parallel()
 	cluster := startMockCluster(t)
 	c := cluster.newWarmClient(t)
 	cluster.source.setLeader(1, handlePuts(respondSlowly))
@@ -46,7 +44,6 @@ func TestSlowCallCompletesWhileTwoFollowersServe(t *testing.T) {
 }
 
 func TestCallLeavesTheOnlyConnectionOnceItStalls(t *testing.T) {
-	t.Parallel()
 	marker := []byte("stall-this-connection")
 	var hasStalled atomic.Bool
 	c := startMockCluster(t).newWarmClient(t, WithConnections(1), WithoutRelays(),
@@ -69,7 +66,6 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 }
 
 func TestSlowLinkDoesNotRestartALargeResponse(t *testing.T) {
-	t.Parallel()
 	cluster := startMockCluster(t)
 	c := cluster.newWarmClient(t, WithDialOptions(grpc.WithContextDialer(
 		func(ctx context.Context, address string) (net.Conn, error) {
@@ -88,7 +84,6 @@ func TestSlowLinkDoesNotRestartALargeResponse(t *testing.T) {
 
 // The first follower that relays the Scan loses its own path to the leader.
 func TestCallLeavesARelayThatHasLostTheLeader(t *testing.T) {
-	t.Parallel()
 	cluster := startMockCluster(t)
 	var failedRelay atomic.Value
 	forwardCalls := func(
