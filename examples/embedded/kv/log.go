@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"log"
+	"os"
 
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
@@ -17,7 +18,11 @@ const replacementSteps = "Run all other members until a write succeeds. Then sto
 	"directory by a copy of the leader's, and start both"
 
 // LogStore adds a checksum to each entry, because Bolt has none. It uses the entry's Extensions for that.
-type LogStore struct{ *raftboltdb.BoltStore }
+type LogStore struct {
+	*raftboltdb.BoltStore
+	// endFile holds an index that the log is known to reach.
+	endFile *os.File
+}
 
 func computeChecksum(entry *raft.Log) []byte {
 	header := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(entry.Type)}, entry.Index), entry.Term)
@@ -34,7 +39,10 @@ func (s LogStore) StoreLogs(entries []*raft.Log) error {
 		stored[index] = new(*entry)
 		stored[index].Extensions = computeChecksum(entry)
 	}
-	return s.BoltStore.StoreLogs(stored)
+	if err := s.BoltStore.StoreLogs(stored); err != nil || len(entries) == 0 {
+		return err
+	}
+	return s.recordEnd(entries[len(entries)-1].Index)
 }
 
 // GetLog implements raft.LogStore. It ends the process if the entry is damaged.

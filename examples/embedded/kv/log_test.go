@@ -91,3 +91,34 @@ func TestDamagedLogEntryEndsTheProcess(t *testing.T) {
 	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, data, bytes.ToUpper(data)), 0o600))
 	requireNoError(t, node.Log.GetLog(1, &raft.Log{}))
 }
+
+func TestLogThatHasLostItsEndIsRefused(t *testing.T) {
+	for _, fault := range []string{"none", "meta page", "earlier content"} {
+		config := Config{Directory: t.TempDir()}
+		path := filepath.Join(config.Directory, "log")
+		node, err := OpenNode(config)
+		requireNoError(t, err)
+		requireNoError(t, node.Log.StoreLogs([]*raft.Log{{Index: 1}, {Index: 2}}))
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		requireNoError(t, node.Log.StoreLog(&raft.Log{Index: 3}))
+		if fault != "earlier content" {
+			requireNoError(t, node.Log.DeleteRange(2, 3))
+		}
+		requireNoError(t, node.Log.Close())
+		requireNoError(t, node.Database.Close())
+		if fault == "meta page" {
+			content[64] ^= 1
+		}
+		if fault != "none" {
+			requireNoError(t, os.WriteFile(path, content, 0o600))
+		}
+		if node, err = OpenNode(config); (err == nil) != (fault == "none") {
+			t.Errorf("with the fault %q, OpenNode returned %v", fault, err)
+		}
+		if err == nil {
+			requireNoError(t, node.Log.Close())
+			requireNoError(t, node.Database.Close())
+		}
+	}
+}

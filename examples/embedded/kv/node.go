@@ -39,15 +39,26 @@ func OpenNode(config Config) (*Node, error) {
 	}
 	// The log comes first, because its lock keeps a second process from the database's files.
 	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, Timeout: time.Second}
-	log, err := raftboltdb.New(raftboltdb.Options{Path: filepath.Join(config.Directory, "log"), BoltOptions: options})
+	path := filepath.Join(config.Directory, "log")
+	if err := checkMetaPages(path); err != nil { // Opening the log would overwrite a damaged one.
+		return nil, fmt.Errorf("the log is damaged: %w. %s", err, replacementSteps)
+	}
+	entries, err := raftboltdb.New(raftboltdb.Options{Path: path, BoltOptions: options})
 	if err != nil {
 		return nil, fmt.Errorf("open and lock the log in %s: %w", config.Directory, err)
+	}
+	log := LogStore{BoltStore: entries}
+	if log.endFile, err = os.OpenFile(path+".end", os.O_CREATE|os.O_RDWR, 0o600); err != nil {
+		return nil, errors.Join(err, entries.Close())
+	}
+	if err := log.checkEnd(); err != nil {
+		return nil, errors.Join(fmt.Errorf("the log is damaged: %w. %s", err, replacementSteps), log.Close())
 	}
 	database, err := OpenDatabase(filepath.Join(config.Directory, "data"))
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	return &Node{Config: config, Database: database, Log: LogStore{log}}, nil
+	return &Node{Config: config, Database: database, Log: log}, nil
 }
 
 // GetRaftServer returns Raft's name and address for m.

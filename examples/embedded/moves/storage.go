@@ -3,6 +3,7 @@ package moves
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -53,10 +54,24 @@ func (s storage) OpenStore(id uint64) (move.Store, error) {
 	defer snapshot.Close()
 	opened.state.Store(snapshot.state)
 	if snapshot.state.FormatVersion != 0 {
-		return opened, nil
+		return opened, snapshot.checkRecords()
 	}
 	// Any key of a store without a state remains from an interrupted removal or first chunk.
 	return opened, s.RemoveStore(context.Background(), id, pacing.Unlimited{})
+}
+
+// checkRecords compares the records with the digest. After damage to its manifest or to a memtable's file, Badger opens
+// without an error, and without some of its records.
+func (v *view) checkRecords() error {
+	if v.state.IsSummaryUnknown {
+		return nil
+	}
+	summary, err := v.ComputeSummary(context.Background(), pacing.Unlimited{})
+	if err == nil && !summary.HasSameRecords(v.state.Summary) {
+		return fmt.Errorf("%w: its %d records do not match its digest of %d",
+			move.ErrDamaged, summary.KeyCount, v.state.Summary.KeyCount)
+	}
+	return err
 }
 
 // RemoveStore deletes the state first, so a crash leaves a store that opens as empty.
