@@ -93,7 +93,10 @@ func (r *Replica) CallPeer(ctx context.Context, call transfer.Call) (proto.Messa
 		err = r.waitForHistory(ctx, answer.GetState())
 	case *clusterpb.StoreReport:
 		// Reports detect failures, so one from the leader's own term does not wait. The catalog will apply its entry.
-		leadership := r.config.Group.GetLeadership()
+		var leadership Leadership
+		if r.isRunning.Load() { // A repair can begin in Restore, before the host has started its log.
+			leadership = r.config.Group.GetLeadership()
+		}
 		if leadership.NodeID == 0 || answer.GetState().GetHistory().GetTerm() != leadership.Term {
 			err = r.waitForHistory(ctx, answer.GetState())
 		}

@@ -10,7 +10,8 @@ import (
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
-// Group is the host's replicated log, as one member sees it. Its methods are called concurrently.
+// Group is the host's replicated log, as one member sees it. Its methods are called concurrently. Only
+// GetGroupAddress and ReadCommand are called before Replica.Run.
 //
 // The library is only as safe as the log, so the host has two duties that a Raft library may leave to it:
 //   - A member whose log is lost or damaged must not vote. It could elect a member that lacks committed entries.
