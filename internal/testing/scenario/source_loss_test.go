@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -98,11 +97,12 @@ func (c *testCluster) checkSalvagedCopy(name string) {
 	c.applyToNodes(c.KillNode, leader)
 	directory, err := salvage.Open(c.getNode(leader).DataDirectory, c.t.TempDir())
 	c.requireNoError(err)
-	expected := salvage.Partition{Name: name, IsRevoked: true}
-	if listed := directory.ListPartitions(); !slices.Equal(listed, []salvage.Partition{expected}) {
-		c.t.Fatalf("node %d holds %v; expected %v", leader, listed, expected)
+	listed := directory.ListPartitions()
+	if len(listed) != 1 || listed[0].Name != name || !listed[0].IsRevoked || listed[0].InCutover ||
+		listed[0].KeptMoveID != 0 || listed[0].IsPartlyReversed {
+		c.t.Fatalf("node %d holds %+v; expected only the revoked copy of %q", leader, listed, name)
 	}
-	c.requireNoError(directory.ReadPartition(c.newContext(), expected, func(view *partition.View) error {
+	c.requireNoError(directory.ReadPartition(c.newContext(), listed[0], func(view *partition.View) error {
 		state := view.GetState()
 		return checkCondition(state.Summary.KeyCount > 0 && state.Summary.HasSameRecords(state.Move.ExporterSummary),
 			"the copy is {%v}", state)
