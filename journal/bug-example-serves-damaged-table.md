@@ -19,6 +19,10 @@ another member serves it. Checking tables beside each read was rejected, because
 What remains, only for damage while the node runs: a table's index and Bloom filter are verified only when it is opened, and a damaged length or
 encoding of a block's checksum gives an error that cannot be replaced. Closing that needs a change in Badger.
 
+That is easy to hit. With incompressible values, 3 of 3 pages of random bytes hid records, because a page usually holds the end of a block. A compaction
+then drops those records from the node. The [check at the next start](bug-example-damaged-manifest.md) finds that and repairs the store. A periodic
+verification would shorten the exposure, but not end it, and has not been built.
+
 ## Test
 
 `DamageAtRestIsNotServed` and `DamageInUseIsNotServed` of `movetest.TestStorage`.
