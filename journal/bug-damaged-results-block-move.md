@@ -6,7 +6,7 @@
 
 **Cause.** A change batch carries the write results, and a repair can only fetch them from a peer. Only later writes evicted them.
 
-**Fix.** A leader that finds no intact peer for 5 s proposes their eviction, as a new field of `VerifyPartition`. Older write IDs are then
+**Fix.** A leader whose peers all answer, and cannot export the results either, proposes their eviction, as a new field of `VerifyPartition`. Older write IDs are then
 stale, so none applies twice. Each replica rewrites its metadata without the damaged table, and checks by their count that it has the rest.
 
 **Tests.** `scenario.TestPartitionMovesAfterEveryReplicaLostWriteResults` hung before. `partition.TestEvictionReplacesDamagedResults`.
@@ -16,3 +16,5 @@ stale, so none applies twice. Each replica rewrites its metadata without the dam
 **Still open.** A write that needs those results, and precedes the eviction in the log, stops its partition
 (`TestKnownIssueWriteThatNeedsDamagedResultsStopsItsStore`). Declaring it stale afterwards is unsafe: a replica whose read error was
 transient may already have applied it.
+
+A kept copy takes no log entries, so its results cannot be evicted. A model-run test saw such a copy stay damaged once.

@@ -102,6 +102,9 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 		fmt.Fprintln(in.stderr, "A repair was replacing this copy. It can be old, or hold writes that the group has discarded.")
 	}
 	return directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
+		if state := view.GetState(); state.IsDisputed || state.HasWrongRecords {
+			fmt.Fprintln(in.stderr, "The node had found that this copy differs from its digest or from another replica.")
+		}
 		// A failure of the scan must not keep the readable records from being written.
 		var scanErr error
 		err := exportRecords(in.ctx, func(yield func(*bulkmoverpb.Record, error) bool) {

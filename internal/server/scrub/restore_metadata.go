@@ -10,9 +10,10 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-// evictionDelay is how long a leader with damaged write results waits for a peer that has them.
+// evictionDelay is how long a leader with damaged write results lets the restores of its peers run first.
 const evictionDelay = 5 * time.Second
 
 // restoreMetadata replaces the damaged tables that hold no records. Damaged write results need a repair. Without an
@@ -42,7 +43,7 @@ func (s *Scrubber) evictResults(ctx context.Context, local storeCopy, store *par
 	s.config.Copies.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 		name = current.GetStore(local.GetID()).GetPartition()
 	})
-	if s.findPartition(local.GetID()).GetState() != catalog.Serving {
+	if s.findPartition(local.GetID()).GetState() != catalog.Serving || local.mayPeerHaveResults(ctx) {
 		return nil
 	}
 	local.getLogger().Warn("no replica has the write results intact; they are evicted")
@@ -52,4 +53,22 @@ func (s *Scrubber) evictResults(ctx context.Context, local storeCopy, store *par
 		VerifyPartition: &clusterpb.VerifyPartition{Partition: name, EvictsResults: true},
 	}})
 	return err
+}
+
+// mayPeerHaveResults is false only if every peer answers, and none can export its write results.
+func (c storeCopy) mayPeerHaveResults(ctx context.Context) bool {
+	return slices.ContainsFunc(c.config.Copies.GetPeers().ListAddresses(), func(address clusterpb.PeerAddress) bool {
+		report, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, address,
+			&clusterpb.WatchStoreRequest{StoreId: c.GetID()}, peerCallTimeout)
+		if err != nil || report.State == nil {
+			return err != nil
+		}
+		// The batch has every result. Its exporter frees the file after a timeout.
+		changes := &clusterpb.ExportRequest_Changes{From: report.State.AppliedIndex}
+		_, err = transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, address, &clusterpb.ExportRequest{
+			StoreId: c.GetID(), Kind: &clusterpb.ExportRequest_Changes_{Changes: changes},
+			Priority: clusterpb.Priority_PRIORITY_REPAIR,
+		}, restoreExportTimeout)
+		return err == nil
+	})
 }

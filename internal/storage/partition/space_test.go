@@ -67,6 +67,8 @@ func TestLargeBatchesCountAgainstTheMemtableLimit(t *testing.T) {
 	}
 	waitUntil(t, "the batches are within the limit",
 		func() bool { return measureHeapBytes()-initialBytes <= limitBytes*5/4 })
+	stores[0].model.applyWrite(&clusterpb.Write{Mutations: mutations})
+	stores[0].requireContent(stores[0].model)
 }
 
 // The batches come alternately from a replica that has merged its change index and one that has not.
