@@ -14,6 +14,9 @@ aborted without its source is reopened at load, and is then revoked or completed
 
 Turning `aborted` into `completed` once the commit shows was the suggested fix. Operators act on `aborted`, and a second restore could choose the other history.
 
+The first version of the revert lost the record of the previous move. A model-run test showed that its kept copy was then released, and that it could not be reversed. A commit now keeps
+that record until the delivery (`TestRevertedCommitLeavesThePreviousMoveReversible`).
+
 **Tests.** `TestSourceThatReturnsAfterRebuildRevertsItsCommit`, `TestPreparedMoveIsCancelledWithoutItsSource` and `TestCommittedMoveToRebuiltDestinationCanBeCancelled`.
 `TestPreparedMoveWaitsForItsSource` required the wait; its other half is now `TestActivatedMoveCompletesWithoutItsSource`.
 

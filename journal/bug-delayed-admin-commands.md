@@ -26,6 +26,8 @@ term and a counter, so it needs no write and no clock. The table has 1,024 objec
 `expected_creation_id` and an expected revision were the first idea. They need another field and another read for each request, and a
 `move pause` that changes nothing would not stop an earlier `move resume`.
 
+The repetition of a refused request was at first answered as superseded, which a client that had missed the refusal reported as an unknown outcome. It now gets the refusal again.
+
 A client that sets no number is ordered by arrival. A leader transfer can still arrive late at the data group, where it changes no data.
 
 **Tests.** `TestDelayedDropSparesLaterPartition`, `TestRepeatedRequestsDoNotUndoLaterOnes`, `TestRefusedRequestNeverApplies` and

@@ -1771,6 +1771,8 @@ type CommitMove struct {
 	DestinationSummary *Summary `protobuf:"bytes,4,opt,name=destination_summary,json=destinationSummary,proto3" json:"destination_summary,omitempty"`
 	// The destination nodes that were down or behind at the freeze.
 	LeftBehindNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=left_behind_node_ids,json=leftBehindNodeIds,proto3" json:"left_behind_node_ids,omitempty"`
+	// The partition's record keeps its incoming move until the delivery, in case the commit is reverted.
+	PreservesIncoming bool `protobuf:"varint,15,opt,name=preserves_incoming,json=preservesIncoming,proto3" json:"preserves_incoming,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1838,6 +1840,13 @@ func (x *CommitMove) GetLeftBehindNodeIds() []uint64 {
 		return x.LeftBehindNodeIds
 	}
 	return nil
+}
+
+func (x *CommitMove) GetPreservesIncoming() bool {
+	if x != nil {
+		return x.PreservesIncoming
+	}
+	return false
 }
 
 // AbortMove is idempotent, and also fences a move that has not started. It is rejected after a commit.
@@ -2904,14 +2913,15 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"=\n" +
 	"\bUnfreeze\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\x04R\aattempt\"\xf9\x01\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\"\xa8\x02\n" +
 	"\n" +
 	"CommitMove\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x127\n" +
 	"\asummary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12N\n" +
 	"\x13destination_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x12destinationSummary\x12/\n" +
-	"\x14left_behind_node_ids\x18\x05 \x03(\x04R\x11leftBehindNodeIds\"v\n" +
+	"\x14left_behind_node_ids\x18\x05 \x03(\x04R\x11leftBehindNodeIds\x12-\n" +
+	"\x12preserves_incoming\x18\x0f \x01(\bR\x11preservesIncoming\"v\n" +
 	"\tAbortMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +

@@ -2537,8 +2537,10 @@ type AcceptRestoreRequest struct {
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// From GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Makes the called data node start without a lost control group. It can then serve partitions that it no longer owns.
+	WithoutControlGroup bool `protobuf:"varint,2,opt,name=without_control_group,json=withoutControlGroup,proto3" json:"without_control_group,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AcceptRestoreRequest) Reset() {
@@ -2583,6 +2585,13 @@ func (x *AcceptRestoreRequest) GetSequenceNumber() uint64 {
 		return x.SequenceNumber
 	}
 	return 0
+}
+
+func (x *AcceptRestoreRequest) GetWithoutControlGroup() bool {
+	if x != nil {
+		return x.WithoutControlGroup
+	}
+	return false
 }
 
 type RemoveGroupRequest struct {
@@ -3244,10 +3253,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x17SetGroupDrainingRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12'\n" +
-	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"U\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x89\x01\n" +
 	"\x14AcceptRestoreRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12'\n" +
-	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"c\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\x122\n" +
+	"\x15without_control_group\x18\x02 \x01(\bR\x13withoutControlGroup\"c\n" +
 	"\x12RemoveGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12'\n" +

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,11 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/client"
 )
 
 func newGroupAcceptRestoreCommand() *cobra.Command {
-	var isConfirmed bool
+	var isConfirmed, isControlGroupLost bool
 	cmd := newIDCommand("group", &cobra.Command{
 		Use:   "accept-restore GROUP --yes",
 		Short: "Let a group serve from old disks, without the writes that they lack",
@@ -25,8 +23,8 @@ The acknowledged writes that all of those disks lack are lost. If no disk is a c
 lacks none. Before it serves, a data group deletes its copies of the partitions that have been moved away or dropped
 since. To keep one, save it with "bulkmover node export".
 
-For group 0, the control group, the command needs no leader. Accept that group first. If it is lost, pass every
-node of the data group in --endpoints.`,
+For group 0, the control group, the command needs no leader. Accept that group first. If it is lost for good, add
+--without-control-group, and pass every node of the data group in --endpoints.`,
 		Example: "  bulkmover group accept-restore 2 --yes",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation, group uint64) error {
@@ -34,10 +32,10 @@ node of the data group in --endpoints.`,
 			return newUsageError("accepting the restore of group %d loses the writes that its disks lack; add --yes",
 				group)
 		}
-		status, err := in.client.Admin().AcceptRestore(in.ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group})
-		if err != nil && group != 0 {
-			return in.acceptWithoutControlGroup(group, err)
+		if isControlGroupLost && group != 0 {
+			return in.acceptWithoutControlGroup(group)
 		}
+		status, err := in.client.Admin().AcceptRestore(in.ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group})
 		if err != nil || group != 0 {
 			return in.printGroup(status, err)
 		}
@@ -49,23 +47,21 @@ node of the data group in --endpoints.`,
 		return in.printGroup(cluster.Groups[0], nil)
 	})
 	cmd.Flags().BoolVar(&isConfirmed, "yes", false, "confirm the loss of writes")
+	cmd.Flags().BoolVar(&isControlGroupLost, "without-control-group", false,
+		"the control group is lost; a group on old disks then serves partitions that were moved away or dropped")
 	return cmd
 }
 
-// acceptWithoutControlGroup follows a call that failed with cause. It returns cause unless some endpoint is a node of
-// group that waits only for the control group.
-func (in *invocation) acceptWithoutControlGroup(group uint64, cause error) error {
-	if errors.Is(cause, client.ErrInvalid) {
-		return cause
-	}
+// acceptWithoutControlGroup starts each endpoint that is a node of group and waits only for the control group.
+func (in *invocation) acceptWithoutControlGroup(group uint64) error {
 	accepted := slices.DeleteFunc(slices.Clone(in.clientFlags.getEndpoints()), func(endpoint string) bool {
 		return in.callEndpoint(endpoint, func(ctx context.Context, admin bulkmoverpb.AdminClient) error {
-			_, err := admin.AcceptRestore(ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group})
+			_, err := admin.AcceptRestore(ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group, WithoutControlGroup: true})
 			return err
 		}) != nil
 	})
 	if len(accepted) == 0 {
-		return cause
+		return fmt.Errorf("no endpoint is a node of group %d that waits only for the control group", group)
 	}
 	return in.printResult(map[string]any{"id": group, "accepted_endpoints": accepted}, func(table *textTable) {
 		table.addRow("These nodes start without the control group: " + strings.Join(accepted, ", "))

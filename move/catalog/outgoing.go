@@ -116,6 +116,9 @@ func (c *Catalog) commitMove(command *clusterpb.CommitMove) error {
 		HighestId: record.HighestId,
 		Redirect:  proto.CloneOf(move.Spec.Destination),
 	}
+	if command.PreservesIncoming {
+		c.state.Partitions[move.Spec.Partition].Incoming = record.Incoming
+	}
 	return nil
 }
 
@@ -145,13 +148,25 @@ func (c *Catalog) abortUndecidedMove(move *clusterpb.OutgoingMove, reason string
 	record.State, record.OutgoingMoveId = Serving, 0
 }
 
+// recordDelivery makes a commit final. It deletes the record of the move that had brought the partition here, which
+// lets that move's source release its copy.
+func (c *Catalog) recordDelivery(move *clusterpb.OutgoingMove) {
+	move.Delivered = true
+	record := c.state.Partitions[move.Spec.Partition]
+	if incoming := record.GetIncoming(); move.Decision == Committed && record.GetState() == Absent &&
+		incoming.GetActivatedIndex() != 0 && incoming.Id < move.Spec.Id {
+		record.Incoming = nil
+	}
+}
+
 func (c *Catalog) markDelivered(command *clusterpb.MarkDelivered) error {
 	move := c.state.Moves[command.GetMoveId()]
 	if move.GetDecision() == Undecided {
 		return messagepb.NewInvalid("move %d has no decision to deliver", command.GetMoveId())
 	}
 	if !move.Delivered {
-		move.Delivered, move.CutoverMs = true, command.CutoverMs
+		c.recordDelivery(move)
+		move.CutoverMs = command.CutoverMs
 		move.Finished = move.Decision == Aborted
 	}
 	move.IsReadBack = move.IsReadBack || command.IsReadBack

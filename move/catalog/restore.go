@@ -84,7 +84,7 @@ func (c *Catalog) endOutgoingMoves(command *clusterpb.FenceStaleEpochs) Effect {
 		case c.isRevertible(move) && isAssigned && epoch < move.Epoch:
 			c.revertCommit(move, RestoreAbortReason)
 		case move.Decision == Committed:
-			move.Delivered = true
+			c.recordDelivery(move)
 		}
 		if slices.Contains(command.RemovedGroupIds, move.Spec.Destination.GetId()) {
 			// The destination held nothing at its removal, and will never answer.

@@ -39,3 +39,26 @@ func TestForgottenNameRejectsDelayedCommands(t *testing.T) {
 	c.requireRefused(invalid, newCreate("dropped", 2), newBegin("moved", 3, 0))
 	c.requireAccepted(newBegin("queued", 7, 0), newCreate("dropped", 9))
 }
+
+func TestRevertedCommitLeavesThePreviousMoveReversible(t *testing.T) {
+	c := newTestCatalog(t)
+	c.requireAccepted(newBegin("p", 5, 0), newIngest("p", 5, 1), newActivate("p", 5))
+	commitReversal := func(id uint64) {
+		spec := newSpec("p", id)
+		spec.ReversesMoveId = 5
+		c.requireAccepted(newPutMove(spec), newFreeze(id))
+		commit := newCommit(id, c.index)
+		commit.GetCommitMove().PreservesIncoming = true
+		c.requireAccepted(commit)
+	}
+	fencedWrite, revocation := newWrite("p"), newAbort("p", 6)
+	fencedWrite.GetWrite().Fence, revocation.GetAbortMove().IsRevoked = encodeFence(c.GetPartition("p")), true
+	commitReversal(6)
+	c.requireAccepted(revocation)
+	c.requireRefused(invalid, fencedWrite)
+	commitReversal(7)
+	c.requireAccepted(newMarkDelivered(7))
+	if incoming := c.GetPartition("p").Incoming; incoming != nil {
+		t.Fatalf("after the delivery, the record has the incoming move {%v}", incoming)
+	}
+}

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
@@ -36,12 +38,13 @@ func (c *Catalog) isRevertible(move *clusterpb.OutgoingMove) bool {
 
 // revertCommit aborts move, which is revertible and revoked, and serves its store again.
 func (c *Catalog) revertCommit(move *clusterpb.OutgoingMove, reason string) {
+	name, freezeIndex := move.Spec.Partition, move.Attempt
 	move.Decision, move.AbortReason, move.Attempt = Aborted, reason, 0
-	name := move.Spec.Partition
 	c.state.Partitions[name] = &clusterpb.PartitionRecord{
 		State: Serving, StoreId: move.StoreId, Epoch: move.Epoch - 1, HighestId: c.getHighestID(name),
-		// The commit has erased the partition's fence. With this ID, the new one differs from every earlier one.
-		Incoming: &clusterpb.IncomingMove{Id: move.Spec.Id},
+		// The commit has erased the partition's fence. The freeze's index is above that of every earlier one.
+		FenceIndex: freezeIndex,
+		Incoming:   cmp.Or(c.state.Partitions[name].GetIncoming(), &clusterpb.IncomingMove{Id: move.Spec.Id}),
 	}
 }
 

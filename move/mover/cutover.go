@@ -266,7 +266,7 @@ func (m *Mover) commitIfPrepared(current *attempt) {
 	}
 	commit := &clusterpb.CommitMove{
 		MoveId: m.move.Spec.Id, Attempt: current.index, Summary: current.summary, DestinationSummary: m.destination.getState(leader).Summary,
-		LeftBehindNodeIds: current.leftBehindNodeIDs,
+		LeftBehindNodeIds: current.leftBehindNodeIDs, PreservesIncoming: true,
 	}
 	m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: commit}}, nil)
 }

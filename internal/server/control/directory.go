@@ -288,12 +288,9 @@ func (s *session) proposeDrop(entry *clusterpb.DirectoryEntry, owner *group) err
 }
 
 // proposeUntilAnswered returns once owner has applied or rejected command, which belongs to the intent of entry, or
-// once owner was removed or the session has ended.
+// once the session has ended.
 func (s *session) proposeUntilAnswered(entry *clusterpb.DirectoryEntry, owner *group, command *clusterpb.Command) error {
 	for {
-		if _, err := s.getGroup(owner.id); err != nil {
-			return newUnrepeatable("group %d was removed", owner.id)
-		}
 		err := s.authorizeOperation(owner, entry.OperationId)
 		if err == nil {
 			err = owner.proposeCommand(s.ctx, command)

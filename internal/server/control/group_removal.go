@@ -49,7 +49,7 @@ func (a *orderedAction) removeGroup(
 		if a.removedGroupIDs[id] {
 			return nil
 		}
-		if err := a.checkOwnsNothing(id, request.Force); err != nil {
+		if err := a.checkOwnsNothing(id); err != nil {
 			return err
 		}
 		for _, record := range a.listMovesOfGroup(id) {
@@ -61,11 +61,6 @@ func (a *orderedAction) removeGroup(
 		}
 		if err := a.checkHoldsNothing(id, poll, request.Force); err != nil {
 			return err
-		}
-		for name, entry := range a.entries {
-			if entry.Group == id {
-				changes.entries[name] = nil
-			}
 		}
 		changes.editGroup(a.groups[id].record).Removed = true
 		return nil
@@ -114,7 +109,7 @@ func (s *session) checkHoldsNothing(id uint64, poll groupPoll, force bool) error
 // the retained copy could otherwise be the only one. A source that returns redirects, and deletes its copy itself.
 func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs []uint64, err error) {
 	s.mutex.RLock()
-	records, isUnavailable, err := s.listMovesOfGroup(id), s.outages.includes(id), s.checkOwnsNothing(id, true)
+	records, isUnavailable, err := s.listMovesOfGroup(id), s.outages.includes(id), s.checkOwnsNothing(id)
 	s.mutex.RUnlock()
 	if err != nil || !isUnavailable {
 		return nil, nil
@@ -185,15 +180,15 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 	return nil
 }
 
-// checkOwnsNothing requires mutex. force passes over the unfinished creations and drops of an unavailable group.
-func (s *session) checkOwnsNothing(id uint64, force bool) error {
+// checkOwnsNothing also counts an unconfirmed creation or drop, since the group could return and serve that partition.
+// It requires mutex.
+func (s *session) checkOwnsNothing(id uint64) error {
 	if err := s.checkDataGroup(id); err != nil {
 		return err
 	}
 	for name, entry := range s.entries {
 		switch {
 		case entry.Group != id:
-		case force && s.outages.includes(id) && entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
 		case s.outages.includes(id):
 			return bulkmoverpb.NewInvalid(
 				"%s. It still owns partition %q; start its nodes, or rebuild it as docs/lost-quorum.md describes",

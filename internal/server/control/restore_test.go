@@ -208,8 +208,8 @@ func TestUnavailableGroupIsRemovedOnlyByForce(t *testing.T) {
 		_, err := c.getLeader().DropPartition(newShortContext(t), &bulkmoverpb.PartitionRequest{Name: "p"})
 		return bulkmoverpb.GetRefusal(err) == nil
 	})
-	mustCall(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 1, Force: true})
-	requireRefusal(c, (*Service).Lookup, &bulkmoverpb.LookupRequest{Partition: "p"}, reasonNotFound, "does not exist")
+	// The group could return and serve the partition beside a later one of its name.
+	requireRefusal(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 1, Force: true}, reasonInvalid, "still owns")
 	c.stopGroup(2)
 	requireRefusal(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 2}, reasonInvalid, "cannot confirm")
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -108,7 +109,11 @@ func (a *orderedAction) commitChanges(build func(changes *changeSet) error) erro
 		if a.sequenceNumber == 0 {
 			a.sequenceNumber = a.sequence.issueNumber()
 		}
-		if a.sequenceNumber < a.getMinSequenceNumber() {
+		switch minNumber := a.getMinSequenceNumber(); {
+		case minNumber == a.sequenceNumber+1:
+			// No attempt has applied, or will. build normally repeats the refusal that the caller has missed.
+			return cmp.Or(build(changes), bulkmoverpb.NewInvalid("an earlier attempt of the request was refused; repeat it"))
+		case minNumber > a.sequenceNumber:
 			return bulkmoverpb.ConvertToStatus(messagepb.NewSupersededRefusal(a.sequenceNumber))
 		}
 		a.setMinSequenceNumber(changes, a.sequenceNumber)

@@ -74,8 +74,9 @@ func TestRefusedRequestNeverApplies(t *testing.T) {
 	move := c.startMove("p", 2, nil)
 	drop := &bulkmoverpb.PartitionRequest{Name: "p", SequenceNumber: c.getSequenceNumber()}
 	requireRefusal(c, (*Service).DropPartition, drop, reasonInvalid, "during move")
+	requireRefusal(c, (*Service).DropPartition, drop, reasonInvalid, "during move")
 	c.completeMove(move)
-	requireRefusal(c, (*Service).DropPartition, drop, reasonInvalid, "superseded")
+	requireRefusal(c, (*Service).DropPartition, drop, reasonInvalid, "earlier attempt of the request was refused")
 	drop.SequenceNumber = c.getSequenceNumber() + 1
 	requireRefusal(c, (*Service).DropPartition, drop, reasonInvalid, "was not returned")
 }

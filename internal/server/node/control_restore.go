@@ -32,7 +32,7 @@ func (n *node) interceptAcceptRestore(
 	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (any, error) {
 	if accept, ok := request.(*bulkmoverpb.AcceptRestoreRequest); ok && accept.Group == n.config.Group &&
-		accept.SequenceNumber == 0 && n.replica.WaiveControlCheck() {
+		accept.WithoutControlGroup && n.replica.WaiveControlCheck() {
 		return n.replica.DescribeGroup(), nil
 	}
 	return handler(ctx, request)

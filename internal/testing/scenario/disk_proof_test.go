@@ -96,8 +96,14 @@ func TestRebootedGroupIsAcceptedWithoutControlGroup(t *testing.T) {
 			return checkCondition(strings.Contains(reason, "control group"), "node %d has the reason %q", id, reason)
 		})
 	}
-	if output, err := exec.CommandContext(c.newContext(), binaryPath, "group", "accept-restore", fmt.Sprint(sourceGroup),
-		"--yes", "--endpoints", strings.Join(endpoints, ",")).CombinedOutput(); err != nil {
+	arguments := []string{
+		"group", "accept-restore", fmt.Sprint(sourceGroup), "--yes", "--endpoints", strings.Join(endpoints, ","),
+	}
+	if output, err := exec.CommandContext(c.newContext(), binaryPath, arguments...).CombinedOutput(); err == nil {
+		t.Fatalf("accept-restore succeeded without --without-control-group: %s", output)
+	}
+	arguments = append(arguments, "--without-control-group")
+	if output, err := exec.CommandContext(c.newContext(), binaryPath, arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("accept-restore ended with %v: %s", err, output)
 	}
 	c.waitUntil(func() error {
