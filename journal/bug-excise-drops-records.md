@@ -26,4 +26,4 @@ Pebble refuses a loose remainder that begins at its own last key. A span that wo
 
 **Cost.** The call uses `go:linkname` and a copy of one struct's layout; `TestExciseMatchesPebbleVersion` stops an unchecked upgrade.
 Pebble guesses the size of a cut table, which affects only compaction scores and chunk boundaries. A chunk that falls within a compacted
-table now lands one level higher and is rewritten once more; that was not measured. No format changes.
+table now lands one level higher and is rewritten once more; a default move [shows no cost](cost-of-safety-fixes.md). No format changes.

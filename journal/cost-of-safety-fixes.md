@@ -1,0 +1,13 @@
+# The cost of the safety fixes to a move
+
+The fixes from commit bfa0e97 to f8db1ef were measured together, not one by one. The two commits ran alternately on a quiet machine of 32
+cores, with the command of [a move on one machine](../docs/performance.md#a-move-on-one-machine).
+
+| Commit | MB/s | Bytes written per stored byte | Destination's baseline p99 of writes, ms | Destination ratio | Write gap, ms |
+| --- | --- | --- | --- | --- | --- |
+| bfa0e97 | 153, 157, 160 | 1.02 to 1.03 | 8.3, 7.2, 7.3 | 2.46, 3.98, 2.52 | 40, 45, 41 |
+| f8db1ef | 165, 151, 159 | 1.02 | 7.6, 7.3, 8.8 | 3.81, 2.95, 3.39 | 43, 44, 46 |
+
+Every difference is within the spread of the runs. The whole benchmark took 111 to 115 s instead of 98 to 106 s, probably because
+`partition verify` now reads a partition twice. These moves deferred their compactions, so they do not show the cost of ingesting without
+splitting tables on a nearly full disk.
