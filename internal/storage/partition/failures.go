@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -67,6 +68,19 @@ func attributeIngestError(err error) error {
 	return err
 }
 
+// detectMissingDirectory marks the store as damaged if cause, from the creation of a file, is due to the loss of its
+// directory. It does nothing if the parent is missing too, as on a detached volume: the store's files may then return,
+// and a repair could create no replacement.
+func (s *Store) detectMissingDirectory(cause error) {
+	if !errors.Is(cause, os.ErrNotExist) || s.isClosed.Load() {
+		return
+	}
+	fs := s.engine.fs
+	if names, err := fs.List(fs.PathDir(s.directory)); err == nil && !slices.Contains(names, fs.PathBase(s.directory)) {
+		s.markDamaged(fmt.Errorf("directory %s is missing: %w", s.directory, cause))
+	}
+}
+
 func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 	return &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.markFileDamaged(info.Path, info.Details) },
@@ -74,6 +88,7 @@ func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 			if errors.Is(err, pebble.ErrCancelledCompaction) {
 				return
 			}
+			s.detectMissingDirectory(err)
 			if err = s.classifyError(err); s.IsDamaged() || errors.Is(err, ErrRangeDamaged) {
 				time.Sleep(retryDelay) // Pebble retries at once, and fails before it creates a file.
 				return

@@ -74,6 +74,7 @@ func (r *Restore) createFile() (path string, file vfs.File, err error) {
 	path = r.getPath(r.fileCount)
 	r.fileCount++
 	file, err = r.store.engine.fs.Create(path, vfs.WriteCategoryUnspecified)
+	r.store.detectMissingDirectory(err)
 	return path, file, err
 }
 

@@ -246,6 +246,7 @@ func (s *Store) saveScrubProgress(progress *ScrubProgress) error {
 	}
 	defer s.release()
 	if err := durablefs.WriteJSON(s.engine.fs, s.getScrubPath(), progress); err != nil {
+		s.detectMissingDirectory(err)
 		s.scrub.tables = nil
 		return err
 	}
