@@ -42,7 +42,7 @@ func (c *StoreReplica) runRepair() error {
 	calls := transfer.NewCalls(startedAt)
 	running := repair.New(calls, config)
 	var loggedReason string
-	_ = transfer.Run(c.ctx, calls, c.executeRepairCall, func() bool {
+	_ = transfer.Run(c.ctx, calls, c.newRepairExecutor(), func() bool {
 		if reason := running.WaitReason; reason != "" && reason != loggedReason {
 			loggedReason = reason
 			c.logger.Warn("the repair is waiting", "reason", reason)
@@ -110,6 +110,20 @@ func (c *StoreReplica) fetchMissingFile(index uint64, ingest *clusterpb.Ingest, 
 		return nil
 	}
 	return notify.Sleep(c.ctx, repair.FetchRetryInterval)
+}
+
+// newRepairExecutor returns the executor of one repair. It logs the first download that fails for lack of disk space.
+func (c *StoreReplica) newRepairExecutor() func(context.Context, transfer.Call) (proto.Message, error) {
+	var isLogged atomic.Bool
+	return func(ctx context.Context, call transfer.Call) (proto.Message, error) {
+		response, err := c.executeRepairCall(ctx, call)
+		if request, isDownload := call.Request.(*clusterpb.StageFileRequest); isDownload && err != nil {
+			if reason := c.replica.config.Storage.CheckSpaceForStaging(request.Priority); reason != nil && !isLogged.Swap(true) {
+				c.logger.Warn("the repair is waiting", "reason", reason)
+			}
+		}
+		return response, err
+	}
 }
 
 func (c *StoreReplica) executeRepairCall(ctx context.Context, call transfer.Call) (proto.Message, error) {
