@@ -21,7 +21,7 @@ serves.
 
 **Tests.** `TestReplicaThatMissedTheLastWriteIsFoundByItsDigest`, `TestRestoreThatLosesRecordsIsFoundByTheRescan`,
 `TestRescanFindsWrongRecordsDurably`, `TestDisputeSurvivesARestartWhileThePartitionIsOwned`, `TestPeerCanRequestARescan`,
-`TestKnownIssueCorrectCopyIsUnavailableBesideAWrongOneAndAnOutage`.
+`TestKnownIssueCorrectCopyIsUnavailableBesideAWrongOneAndAnOutage`, `TestKnownIssueWrongReplicaAnswersUntilDigestsAreCompared`.
 
 **Cost.** A rescan reads the whole store at the pacing rate, and a restart begins it again. A move's source keeps its copy meanwhile. A dispute whose
 third replica is lost needs an operator.

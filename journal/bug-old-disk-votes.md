@@ -32,7 +32,7 @@ a generation, which rises whenever an unproven log becomes proven or a restore i
 A timeout on the floor was rejected, because it reopens symptom 1. A replica that waits for the floor reports that after 10 s.
 
 **Tests.** `TestOldDiskWithoutWitnessesFormsNoMajority`, `TestGroupRestoredWithoutControlGroupServesNothing`,
-`TestClusterRecoversFromRebootOfEveryHost`, and `replica/log_proof_test.go`.
+`TestClusterRecoversFromRebootOfEveryHost`, `TestLongestLogThatCannotStandBlocksNoVoteAfterCrash`, and `replica/log_proof_test.go`.
 
 **Cost.** One 16-byte write to tmpfs for each log sync. A reboot while another voter is down needs that voter or the operator; so does any restart
 in a container with a private `/dev/shm`. After a whole group's power loss the control group is needed too. After a power loss, a node that has the longest log
@@ -45,4 +45,4 @@ Its extra entry cannot be told from a committed one that a peer's old disk has l
 - With the control group lost, nothing could end a rebooted data group's wait. A node that waits only for that group now takes `accept-restore` itself
   (`TestRebootedGroupIsAcceptedWithoutControlGroup`). With a data node lost too, only `node export` is left, as before.
 - The override aborts the moves out of the group, although its disks may be current. A waiver that keeps them was considered and not built: an old disk can have lost a move's
-  commit, and the partition would then have two owners. That cost stays.
+  commit, and the partition would then have two owners. That cost stays; see [the options](bug-accepted-reboot-aborts-moves.md).

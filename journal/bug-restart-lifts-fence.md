@@ -12,3 +12,6 @@ had the same weakness if its witness was down at the restart.
 an accepted restore removes it.
 
 **Test.** `TestFenceSurvivesRestartUntilRestoreIsAccepted`. **Cost.** One more field in the metadata, whose version is unchanged.
+
+The original case relied on an old disk that went undetected, which is now fenced. A copy that adds `group accept-restore` to its set-up, with the
+same assertions, passed in 2 of 2 runs.
