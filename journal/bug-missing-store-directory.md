@@ -12,6 +12,9 @@ If the parent is missing too, the store keeps retrying: its files may return, an
 
 **Failed attempt.** A check after Pebble's background errors alone passed the original case, but not a run on separate processes in which no flush was due.
 
-**Tests.** `TestStoreIsDamagedIfOnlyItsOwnDirectoryIsMissing` and `TestMissingDirectoryIsFoundWithoutAFlush` failed before the fix.
+**Tests.** `TestStoreIsDamagedIfOnlyItsOwnDirectoryIsMissing` and `TestMissingDirectoryIsFoundWithoutAFlush` failed before the fix. The original
+case, and a stricter one that deletes the leader's directory, each passed in 3 of 3 runs. `TestFollowerThatCannotFlushBoundsItsLogAndIsRepaired` and
+`TestLeaderInWriteStallHandsOverAndExitsOnOneSignal` used this bug to make flushes fail. They now leave a dangling link in the directory's place, which
+gives the same error and starts no repair.
 
 **Cost and limit.** A directory that is renamed and then renamed back can cause a full copy. An idle store notices only at its next scrub.

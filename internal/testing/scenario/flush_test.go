@@ -1,13 +1,11 @@
 package scenario
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 )
 
-// The follower's flushes fail because its store's directory is renamed. Its log must stay bounded, and
+// The follower's flushes fail because its store's directory is detached. Its log must stay bounded, and
 // a crash then loses a write that is in neither its log nor its store, which a repair must restore.
 func TestFollowerThatCannotFlushBoundsItsLogAndIsRepaired(t *testing.T) {
 	c := startCluster(t)
@@ -15,9 +13,7 @@ func TestFollowerThatCannotFlushBoundsItsLogAndIsRepaired(t *testing.T) {
 	c.requireNoError(c.client.Put(c.newContext(), "unflushed", []byte("first"), []byte("value")))
 	c.checkReplicas("unflushed", destinationGroup)
 	follower := c.getFollower(destinationGroup)
-	storeDirectory, renamed :=
-		c.listFiles(follower, "stores/*")[0], filepath.Join(c.getNode(follower).DataDirectory, "renamed")
-	c.requireNoError(os.Rename(storeDirectory, renamed))
+	attachStore := c.detachStore(follower)
 	c.requireNoError(c.client.Put(c.newContext(), "unflushed", []byte("second"), []byte("value")))
 
 	checkPeaks := c.sampleResources(logRetentionBytes)
@@ -28,7 +24,7 @@ func TestFollowerThatCannotFlushBoundsItsLogAndIsRepaired(t *testing.T) {
 	}
 
 	c.applyToNodes(c.KillNode, follower)
-	c.requireNoError(os.Rename(renamed, storeDirectory))
+	attachStore()
 	c.applyToNodes(c.StartNode, follower)
 	c.checkReplicas("unflushed", destinationGroup)
 	c.checkPartition(model, destinationGroup)

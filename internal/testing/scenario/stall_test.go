@@ -3,15 +3,13 @@ package scenario
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-// The leader's flushes fail because its store's directory is renamed, so its memtables fill and Pebble
+// The leader's flushes fail because its store's directory is detached, so its memtables fill and Pebble
 // blocks the store's next write. The log retention is too long for a checkpoint.
 func TestLeaderInWriteStallHandsOverAndExitsOnOneSignal(t *testing.T) {
 	const valueCount = 160 // The memtables of a store hold 128 MiB.
@@ -19,9 +17,7 @@ func TestLeaderInWriteStallHandsOverAndExitsOnOneSignal(t *testing.T) {
 	c.createPartition("stalled", sourceGroup)
 	c.checkReplicas("stalled", sourceGroup)
 	leader := c.getLeader(sourceGroup)
-	storeDirectory, renamed :=
-		c.listFiles(leader, "stores/*")[0], filepath.Join(c.getNode(leader).DataDirectory, "renamed")
-	c.requireNoError(os.Rename(storeDirectory, renamed))
+	attachStore := c.detachStore(leader)
 	for index := range valueCount {
 		c.waitUntil(func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), statusTimeout)
@@ -33,7 +29,7 @@ func TestLeaderInWriteStallHandsOverAndExitsOnOneSignal(t *testing.T) {
 	if err := c.TerminateNode(leader); err == nil || !strings.Contains(err.Error(), "did not close its files") {
 		t.Fatalf("SIGTERM gave %v; expected an exit with the store open", err)
 	}
-	c.requireNoError(os.Rename(renamed, storeDirectory))
+	attachStore()
 	c.applyToNodes(c.StartNode, leader)
 	c.checkReplicas("stalled", sourceGroup)
 	described, err := c.admin.GetPartition(c.newContext(), &bulkmoverpb.PartitionRequest{Name: "stalled"})
