@@ -81,7 +81,7 @@ func (m *Mover) stepCopy() {
 	if !hasChunksLeft {
 		lag := getIncrease(state.Move.GetChangesThrough(), m.sources.GetNewestReport().GetState().GetAppliedIndex())
 		m.copy.stragglers.recordLag(m.calls.Now, m.session.HasChangeBacklog(), lag)
-		m.abortIfOutrun(lag)
+		m.abortIfOutrun(m.session.HasChangeBacklog(), lag)
 		m.stepCatchUp()
 		return
 	}

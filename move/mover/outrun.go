@@ -15,6 +15,9 @@ const (
 	maxLagShare = 0.75
 	// After this long without a backlog, the next one starts a new period.
 	backlogLifetime = outrunTimeout / 2
+	// The lag counts log entries, so small writes can raise it while the backlog's bytes fall. Writes below this share
+	// of the sending rate do not outrun a move.
+	minOutrunWriteShare = 0.25
 )
 
 // catchUpProgress describes the present period.
@@ -53,7 +56,7 @@ func (p *catchUpProgress) recordLag(now time.Time, hasBacklog bool, lag float64,
 
 // abortIfOutrun follows each step of a catch-up that is lag entries behind. It leaves a move alone that waits because
 // of the operator's own setting.
-func (m *Mover) abortIfOutrun(lag uint64) {
+func (m *Mover) abortIfOutrun(hasBacklog bool, lag uint64) {
 	progress, source := &m.copy.catchUp, m.sources.GetNewestReport()
 	if m.sources.CatchUp == nil {
 		m.restoreCatchUp()
@@ -63,11 +66,15 @@ func (m *Mover) abortIfOutrun(lag uint64) {
 	case source == nil:
 	case m.move.Spec.Options.GetHoldCutover() || m.isRateLimitBelowWriteRate():
 		*progress = catchUpProgress{}
-	case progress.recordLag(m.calls.Now, m.session.HasChangeBacklog(), float64(lag), source.State.Summary.GetLogicalBytes()):
+	case progress.recordLag(m.calls.Now, hasBacklog, float64(lag), source.State.Summary.GetLogicalBytes()):
 		elapsed := m.calls.Now.Sub(progress.startedAt)
+		sentBytesPerSecond := float64(progress.sentBytes) / elapsed.Seconds()
+		if float64(source.WrittenBytesPerSecond) < minOutrunWriteShare*sentBytesPerSecond {
+			return
+		}
 		m.abortMove("the move cannot catch up: for %s it has sent changes at %s, and the partition is written at %s; "+
 			"start it when there are fewer writes, or with a manual cutover, which waits", elapsed.Round(time.Second),
-			textformat.FormatByteRate(float64(progress.sentBytes)/elapsed.Seconds()),
+			textformat.FormatByteRate(sentBytesPerSecond),
 			textformat.FormatByteRate(float64(source.WrittenBytesPerSecond)))
 	}
 }
