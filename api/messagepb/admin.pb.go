@@ -579,8 +579,10 @@ type GroupInventory struct {
 	IncomingMoveIds map[string]uint64 `protobuf:"bytes,4,rep,name=incoming_move_ids,json=incomingMoveIds,proto3" json:"incoming_move_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The number of names that the catalog remembers without holding the partition.
 	AbsentNameCount uint64 `protobuf:"varint,5,opt,name=absent_name_count,json=absentNameCount,proto3" json:"absent_name_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The store_count at which the leader refuses a creation or a move; 0 if unknown.
+	MaxStoreCount uint64 `protobuf:"varint,6,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupInventory) Reset() {
@@ -644,6 +646,13 @@ func (x *GroupInventory) GetIncomingMoveIds() map[string]uint64 {
 func (x *GroupInventory) GetAbsentNameCount() uint64 {
 	if x != nil {
 		return x.AbsentNameCount
+	}
+	return 0
+}
+
+func (x *GroupInventory) GetMaxStoreCount() uint64 {
+	if x != nil {
+		return x.MaxStoreCount
 	}
 	return 0
 }
@@ -3050,14 +3059,15 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x0f \x01(\bR\bdraining\x12*\n" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
-	"\tconflicts\x18\x15 \x03(\tR\tconflicts\"\xea\x02\n" +
+	"\tconflicts\x18\x15 \x03(\tR\tconflicts\"\x92\x03\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
 	"\vstore_count\x18\x03 \x01(\x04R\n" +
 	"storeCount\x12]\n" +
 	"\x11incoming_move_ids\x18\x04 \x03(\v21.bulkmover.v1.GroupInventory.IncomingMoveIdsEntryR\x0fincomingMoveIds\x12*\n" +
-	"\x11absent_name_count\x18\x05 \x01(\x04R\x0fabsentNameCount\x1aB\n" +
+	"\x11absent_name_count\x18\x05 \x01(\x04R\x0fabsentNameCount\x12&\n" +
+	"\x0fmax_store_count\x18\x06 \x01(\x04R\rmaxStoreCount\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\b\n" +

@@ -51,6 +51,7 @@ func (s peerServer) GetGroupStatus(
 	status := s.replica.DescribeGroup()
 	status.LeaderNodeId, status.Load, status.LeaderCoreCount = s.config.ID, total, uint32(s.load.coreCount)
 	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { status.Inventory = current.GetInventory() })
+	status.Inventory.MaxStoreCount = uint64(s.resources.StoreCount)
 	partitions := s.listOwnedPartitions()
 	status.PartitionCount, status.LogicalBytes = uint64(len(partitions)), s.sumLogicalBytes(partitions)
 	for _, name := range sortByRequestRate(loads) {

@@ -31,8 +31,11 @@ type group struct {
 	// exclusion says why the group may receive no partition, as in "has no leader"; "" if it may.
 	exclusion string
 	// coreCount is that of the leader.
-	coreCount  uint32
-	partitions []*partition
+	coreCount uint32
+	// storeCount includes kept copies, and open and planned moves into the group. An outgoing move does not lower it,
+	// since a source frees its store only after the cutover. maxStoreCount is the leader's limit, or 0 if unknown.
+	storeCount, maxStoreCount uint64
+	partitions                []*partition
 	// load and logicalBytes are the sums over partitions.
 	load         float64
 	logicalBytes uint64
@@ -63,6 +66,7 @@ func newCluster(
 			continue
 		}
 		added := &group{id: reported.Id, exclusion: findExclusion(reported), coreCount: reported.LeaderCoreCount}
+		added.storeCount, added.maxStoreCount = countStores(reported, status.Moves), reported.Inventory.GetMaxStoreCount()
 		groups[added.id], c.groups = added, append(c.groups, added)
 	}
 	destinations := map[string]uint64{}
@@ -85,6 +89,19 @@ func newCluster(
 	}
 	return c
 }
+
+// countStores adds to the stores of reported those that openMoves have yet to create there.
+func countStores(reported *bulkmoverpb.GroupStatus, openMoves []*bulkmoverpb.Move) uint64 {
+	storeCount := reported.Inventory.GetStoreCount()
+	for _, move := range openMoves {
+		if move.DestinationGroup == reported.Id && reported.Inventory.GetIncomingMoveIds()[move.Partition] != move.Id {
+			storeCount++
+		}
+	}
+	return storeCount
+}
+
+func (g *group) isAtStoreLimit() bool { return g.maxStoreCount != 0 && g.storeCount >= g.maxStoreCount }
 
 func findExclusion(reported *bulkmoverpb.GroupStatus) string {
 	if reported.Draining {
@@ -132,10 +149,10 @@ func (c *Cluster) ExcludeGroup(id uint64) error {
 	return err
 }
 
-// selectDestination returns the group with the lowest getCost that has space for moved, or nil.
+// selectDestination returns the group with the lowest getCost that can take moved, or nil.
 func (c *Cluster) selectDestination(moved *partition, getCost func(*group) float64) (selected *group) {
 	for _, candidate := range c.groups {
-		if candidate.id != moved.Group && candidate.exclusion == "" &&
+		if candidate.id != moved.Group && candidate.exclusion == "" && !candidate.isAtStoreLimit() &&
 			(selected == nil || getCost(candidate) < getCost(selected)) && c.hasSpaceFor(moved, candidate) {
 			selected = candidate
 		}
@@ -154,6 +171,7 @@ func (c *Cluster) addMove(moved *partition, source, destination *group) {
 		source.addPartition(each)
 	}
 	destination.addPartition(moved)
+	destination.storeCount++
 	c.space.Reserve(destination.id, moved.getRequiredBytes())
 	c.moves = append(c.moves, Move{
 		Partition: moved.Name, CreationID: moved.CreationId, SourceGroup: source.id, DestinationGroup: destination.id,

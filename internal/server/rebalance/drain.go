@@ -60,6 +60,9 @@ func (c *Cluster) describeRefusals(moved *partition) string {
 		space, _ := c.space.GetSpace(other.id)
 		shortage := fmt.Sprintf("needs %s of disk space and has %s",
 			humanize.Bytes(moved.getRequiredBytes()), humanize.Bytes(space.AvailableBytes))
+		if other.isAtStoreLimit() {
+			shortage = fmt.Sprintf("would exceed its partition limit of %d", other.maxStoreCount)
+		}
 		fmt.Fprintf(&text, "; group %d %s", other.id, cmp.Or(other.exclusion, shortage))
 	}
 	if len(others) > maxDescribedCount {
