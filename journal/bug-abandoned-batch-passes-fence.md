@@ -21,7 +21,17 @@ guarantees that do hold.
 
 ## Test
 
-`TestFirstBatchesCarryAFenceFromAfterTheWritersCreation` in client.
+`TestFirstBatchesCarryAFenceFromAfterTheWritersCreation` in client. `scenario.TestNewWriterFencesBatchesThatWereAbandonedEarlier` checks both
+guarantees on real nodes.
+
+## Still open
+
+The first release promised: "Once a new writer exists, no delayed batch of an earlier one applies." A batch applies only with the current fence, and no
+fence returns. So the sentence is false exactly when the earlier writer obtains a fence after the new one has advanced it, which takes a `Batch` call
+that is running then or starts later. That call either adopts the fence from a refusal or, as the writer's first, advances the fence itself. Its next
+attempt can apply, however late, until the fence changes again. `scenario.TestKnownIssueDelayedBatchOfARunningWriterPassesANewFence` shows both ways.
+
+Stopping the earlier writer at its first refusal would close the first way, but concurrent imports of one partition are promised too.
 
 ## Cost
 

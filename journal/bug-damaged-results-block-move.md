@@ -18,3 +18,4 @@ stale, so none applies twice. Each replica rewrites its metadata without the dam
 transient may already have applied it.
 
 A kept copy takes no log entries, so its results cannot be evicted. A model-run test saw such a copy stay damaged once.
+`scenario.TestKnownIssueKeptCopyCannotEvictDamagedWriteResults` shows it. Without the test's restart, a replica repaired its copy from a peer, presumably from that peer's cache.

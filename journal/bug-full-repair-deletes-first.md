@@ -17,3 +17,7 @@ store is behind the log.
 **Tests.** `TestFullRepairKeepsTheOldStoreUntilItHasFinished`, `repair.TestCopyIsGivenUpOnlyOnSufficientEvidence`.
 
 **Cost.** A full repair uses disk space for both stores. With one usable peer, it waits if it lacks that space or if that peer has another digest.
+
+**Still open.** No replica fetches from a superseded store. A block that is intact only there stays unreadable, and the repair that needs it does not
+finish (`scenario.TestKnownIssueBlockIntactOnlyInASupersededStoreIsNotFetched`). An operator can read it with `node export --superseded`. A fix must
+prove, by a rescan against the digest, that no later write has changed the range.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -16,13 +17,15 @@ import (
 	"github.com/porchester-graph/bulkmover/client"
 )
 
-// batchHoldingProxy routes a client to itself, forwards its other calls, and never answers a batch.
+// batchHoldingProxy routes a client to itself, forwards its other calls, and never answers a batch that it holds.
 type batchHoldingProxy struct {
 	bulkmoverpb.UnimplementedKVServer
 	bulkmoverpb.UnimplementedDirectoryServer
 	upstream    *client.Client
 	address     string
 	heldBatches chan *bulkmoverpb.BatchRequest
+	// remainingForwardCount is the number of batches to forward before one is held.
+	remainingForwardCount atomic.Int64
 }
 
 func (c *testCluster) startBatchHoldingProxy() *batchHoldingProxy {
@@ -58,6 +61,9 @@ func (p *batchHoldingProxy) AdvanceFence(
 func (p *batchHoldingProxy) Batch(
 	ctx context.Context, request *bulkmoverpb.BatchRequest,
 ) (*bulkmoverpb.WriteResponse, error) {
+	if p.remainingForwardCount.Add(-1) >= 0 {
+		return bulkmoverpb.NewKVClient(p.upstream).Batch(ctx, request)
+	}
 	p.heldBatches <- request
 	<-ctx.Done()
 	return nil, ctx.Err()

@@ -1,0 +1,96 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
+)
+
+const fencedPartition, fencedKey = "fenced", "key"
+
+// proxiedWriter is a FencedWriter whose batches a test can delay.
+type proxiedWriter struct {
+	*client.FencedWriter
+	cluster *testCluster
+	proxy   *batchHoldingProxy
+}
+
+func (c *testCluster) newFencedWriter(owner *client.Client) *client.FencedWriter {
+	writer, err := owner.NewFencedWriter(c.newContext(), fencedPartition)
+	c.requireNoError(err)
+	return writer
+}
+
+func (c *testCluster) newProxiedWriter() proxiedWriter {
+	proxy := c.startBatchHoldingProxy()
+	owner, err := client.New([]string{proxy.address})
+	c.requireNoError(err)
+	c.t.Cleanup(owner.Close)
+	return proxiedWriter{c.newFencedWriter(owner), c, proxy}
+}
+
+func newFencedMutations(value string) []*bulkmoverpb.Mutation {
+	return []*bulkmoverpb.Mutation{{Key: []byte(fencedKey), Value: []byte(value)}}
+}
+
+// abandonBatch lets forwardCount attempts of a batch reach the nodes, ends the call during the next, and returns that.
+func (w proxiedWriter) abandonBatch(forwardCount int64) *bulkmoverpb.BatchRequest {
+	w.proxy.remainingForwardCount.Store(forwardCount)
+	ctx, cancel := context.WithCancel(w.cluster.newContext())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- w.Batch(ctx, newFencedMutations("abandoned")) }()
+	select {
+	case batch := <-w.proxy.heldBatches:
+		cancel()
+		if err := <-result; !errors.Is(err, client.ErrOutcomeUnknown) {
+			w.cluster.t.Fatalf("the cancelled batch returned %v; expected ErrOutcomeUnknown", err)
+		}
+		return batch
+	case err := <-result:
+		w.cluster.t.Fatalf("the batch returned %v before attempt %d", err, forwardCount+1)
+		return nil
+	}
+}
+
+// checkBatchIsFenced delivers batch, and returns an error if it applies.
+func (c *testCluster) checkBatchIsFenced(batch *bulkmoverpb.BatchRequest) error {
+	_, err := bulkmoverpb.NewKVClient(c.client).Batch(c.newContext(), batch)
+	if len(bulkmoverpb.GetRefusal(err).GetCurrentFence()) > 0 {
+		return nil
+	}
+	c.requireNoError(err)
+	return errors.New("the earlier writer's delayed batch has applied")
+}
+
+func TestNewWriterFencesBatchesThatWereAbandonedEarlier(t *testing.T) {
+	c := startCluster(t)
+	c.createPartition(fencedPartition, sourceGroup)
+	earlier := c.newProxiedWriter()
+	beforeCreation := earlier.abandonBatch(0)
+	later := c.newFencedWriter(c.client)
+	c.requireNoError(c.checkBatchIsFenced(beforeCreation))
+
+	beforeFirstBatch := earlier.abandonBatch(1)
+	c.requireNoError(later.Batch(c.newContext(), newFencedMutations("later")))
+	c.requireNoError(c.checkBatchIsFenced(beforeFirstBatch))
+}
+
+// See journal/bug-abandoned-batch-passes-fence.md.
+func TestKnownIssueDelayedBatchOfARunningWriterPassesANewFence(t *testing.T) {
+	c := startCluster(t)
+	c.createPartition(fencedPartition, sourceGroup)
+	earlier := c.newProxiedWriter()
+	// The earlier writer's first batch advances the fence. Its second adopts the fence from the refusal of one attempt.
+	for refusalCount := range int64(2) {
+		later := c.newFencedWriter(c.client)
+		c.requireNoError(later.Batch(c.newContext(), newFencedMutations("first")))
+		delayed := earlier.abandonBatch(refusalCount)
+		c.requireNoError(later.Batch(c.newContext(), newFencedMutations("second")))
+		knownissue.ExpectFailure(t, c.checkBatchIsFenced(delayed))
+	}
+}
