@@ -26,3 +26,8 @@ the first period, which may also explain the earlier runs. The mover now leaves 
 
 **Cost.** A small move aborts in a burst of over a minute that it used to outlast, and must be started again. One that first gains
 takes several periods to end.
+
+**Still open.** The original case expects an end within 120 s, and its move is still catching up then: the copy and two periods take
+longer. `simulation.TestKnownIssueNarrowlyOutrunMoveTakesMinutesToEnd` shows it. In that simulation, under 30 MB/s of writes, moves at
+20, 24 and 27 MB/s aborted after 140, 197 and 195 s, and one at 29 MB/s completed after 110 s. A shorter period would risk aborting
+such a move.
