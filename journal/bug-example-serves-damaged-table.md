@@ -16,20 +16,19 @@ Every table is verified when it is opened, and every block when it is read. Badg
 so the example replaces those error values by ones that end the process. A damaged value in an earlier release's value log now does the same, and
 another member serves it. Checking tables beside each read was rejected, because it cannot cover a compaction.
 
-What remains, only for damage while the node runs: a table's index and Bloom filter are verified only when it is opened, and a damaged length or
-encoding of a block's checksum gives an error that cannot be replaced. Closing that needs a change in Badger.
-
-That is easy to hit. With incompressible values, 3 of 3 pages of random bytes hid records, because a page usually holds the end of a block. A compaction
-then drops those records from the node. The [check at the next start](bug-example-damaged-manifest.md) finds that and repairs the store. A periodic
-verification would shorten the exposure, but not end it, and has not been built.
+A damaged index, Bloom filter or checksum length gives neither error, and an overwritten page usually holds such a length. A table's iterator does keep
+its failure in an unexported field. `SeekItems` reads that by reflection after the seek and after the last item, and compares the current block with its
+index entry. Point reads use an iterator too, and so no Bloom filter. Comparing only the entry's key was not enough: two changed bits shifted the whole
+list of entries, so its length and the entry's offset are also checked. [Compactions remain open](bug-example-compacts-damaged-table.md).
 
 ## Test
 
 `DamageAtRestIsNotServed` and `DamageInUseIsNotServed` of `movetest.TestStorage`.
 
 The reproduction of a damaged value now writes with the earlier release, which has a value log, and then upgrades.
-`TestKnownIssueDamagedIndexOfAnOpenTableHidesARecord` in examples/embedded/kv shows what remains.
+`TestDamageToAnOpenTableGivesNoWrongResult` in examples/embedded/kv overwrites each part of an open table, and changes each bit of its index.
 
 ## Cost
 
-A start reads the whole database. Damage stops the node until an operator deletes its database.
+A start reads the whole database. Damage stops the node until an operator deletes its database. A point read, and so each written key, seeks twice in
+every table whose range has the key. The check depends on unexported fields of Badger.

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log"
 	"os"
@@ -23,12 +24,32 @@ const (
 	blockCacheBytes = 1
 )
 
+// restorationSteps replaces a member's database.
+const restorationSteps = "While the other members run, delete the subdirectory data, and nothing else, and start the " +
+	"node again; it then restores its records"
+
+func exitWithDamage(cause string) {
+	log.Fatalf("the database is damaged: %s. %s", cause, restorationSteps)
+}
+
+// addRecoverySteps returns the error or the panic of open, with steps. Badger and Raft panic at some damaged files.
+func addRecoverySteps(steps string, open func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+		if err != nil {
+			err = fmt.Errorf("%w. If the cause is a damaged or missing file: %s", err, steps)
+		}
+	}()
+	return open()
+}
+
 // fatalDamage is an error that ends the process when it is formatted.
 type fatalDamage string
 
 func (cause fatalDamage) Error() string {
-	log.Fatalf("the database is damaged: %s. While the other members run, delete the subdirectory data, and nothing "+
-		"else, and start the node again; it then restores its records", string(cause))
+	exitWithDamage(string(cause))
 	return ""
 }
 

@@ -20,18 +20,19 @@ var ErrUnreadableValue = errors.New("the value cannot be read")
 func VisitItems(
 	transaction *badger.Txn, prefix, start, end []byte, visit func(key []byte, item *badger.Item) (bool, error),
 ) error {
-	iterator := transaction.NewIterator(badger.IteratorOptions{Prefix: prefix})
-	defer iterator.Close()
-	for iterator.Seek(slices.Concat(prefix, start)); iterator.Valid(); iterator.Next() {
-		key := iterator.Item().Key()[len(prefix):]
-		if len(end) > 0 && bytes.Compare(key, end) >= 0 {
-			break
+	options := badger.IteratorOptions{Prefix: prefix}
+	return SeekItems(transaction, options, slices.Concat(prefix, start), func(iterator *badger.Iterator) error {
+		for ; iterator.Valid(); iterator.Next() {
+			key := iterator.Item().Key()[len(prefix):]
+			if len(end) > 0 && bytes.Compare(key, end) >= 0 {
+				break
+			}
+			if shouldContinue, err := visit(key, iterator.Item()); err != nil || !shouldContinue {
+				return err
+			}
 		}
-		if shouldContinue, err := visit(key, iterator.Item()); err != nil || !shouldContinue {
-			return err
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // VisitValue calls visit with the value of item, which is valid until visit returns.
@@ -47,16 +48,18 @@ func VisitValue(item *badger.Item, visit func(value []byte)) error {
 }
 
 // ReadRecord returns the record at prefix followed by key, which is a deletion if there is none.
+// It avoids Txn.Get, which hides a failed read. Each call sorts the transaction's own writes, so prefer a read-only one.
 func ReadRecord(transaction *badger.Txn, prefix, key []byte) (Record, error) {
-	item, err := transaction.Get(slices.Concat(prefix, key))
-	if errors.Is(err, badger.ErrKeyNotFound) {
-		return Record{Key: key, IsDeleted: true}, nil
-	}
-	if err != nil {
-		return Record{}, err
-	}
-	record := Record{Key: key}
-	err = VisitValue(item, func(value []byte) { record.Value = bytes.Clone(value) })
+	record, fullKey := Record{Key: key, IsDeleted: true}, slices.Concat(prefix, key)
+	// The newest version comes first. Without AllVersions, the iterator would read past all older ones.
+	options := badger.IteratorOptions{Prefix: fullKey, AllVersions: true}
+	err := SeekItems(transaction, options, fullKey, func(iterator *badger.Iterator) error {
+		if !iterator.Valid() || !bytes.Equal(iterator.Item().Key(), fullKey) || iterator.Item().IsDeletedOrExpired() {
+			return nil
+		}
+		record.IsDeleted = false
+		return VisitValue(iterator.Item(), func(value []byte) { record.Value = bytes.Clone(value) })
+	})
 	return record, err
 }
 

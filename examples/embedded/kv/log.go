@@ -8,6 +8,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"sync"
 
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
@@ -22,6 +23,8 @@ type LogStore struct {
 	*raftboltdb.BoltStore
 	// endFile holds an index that the log is known to reach.
 	endFile *os.File
+	// electionStateMutex serializes the calls of Set.
+	electionStateMutex *sync.Mutex
 }
 
 func computeChecksum(entry *raft.Log) []byte {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/dgraph-io/badger/v4"
@@ -47,14 +48,21 @@ func OpenNode(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open and lock the log in %s: %w", config.Directory, err)
 	}
-	log := LogStore{BoltStore: entries}
+	log := LogStore{BoltStore: entries, electionStateMutex: &sync.Mutex{}}
 	if log.endFile, err = os.OpenFile(path+".end", os.O_CREATE|os.O_RDWR, 0o600); err != nil {
 		return nil, errors.Join(err, entries.Close())
 	}
 	if err := log.checkEnd(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the log is damaged: %w. %s", err, replacementSteps), log.Close())
 	}
-	database, err := OpenDatabase(filepath.Join(config.Directory, "data"))
+	if err := log.initializeElectionState(); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	var database *badger.DB
+	err = addRecoverySteps(restorationSteps, func() (err error) {
+		database, err = OpenDatabase(filepath.Join(config.Directory, "data"))
+		return err
+	})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
@@ -93,8 +101,10 @@ func (n *Node) StartRaft(machine raft.FSM) error {
 	if err := n.formGroup(transport, bootstrap); err != nil {
 		return err
 	}
-	n.Raft, err = raft.NewRaft(config, logCleaningMachine{machine, n.Log, snapshots}, n.Log, n.Log, snapshots, transport)
-	return err
+	return addRecoverySteps(replacementSteps, func() (err error) {
+		n.Raft, err = raft.NewRaft(config, logCleaningMachine{machine, n.Log, snapshots}, n.Log, n.Log, snapshots, transport)
+		return err
+	})
 }
 
 // Propose commits entry, and returns the result of the state machine's Apply. After an error, it may still commit.

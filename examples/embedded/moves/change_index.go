@@ -62,7 +62,7 @@ func (s *store) deleteTrimmedChanges(from, through uint64) {
 		return
 	}
 	prefix, start, end := newPrefix(s.id, changeTag), encodeIndex(from+1), encodeIndex(through+1)
-	if err := deleteKeys(context.Background(), s.database, prefix, start, end, pacing.Unlimited{}); err != nil {
+	if err := deleteKeys(context.Background(), s.database, s.flushMutex, prefix, start, end, pacing.Unlimited{}); err != nil {
 		slog.Error("deleting trimmed changes failed", "store", s.id, "error", err)
 	}
 }

@@ -3,7 +3,6 @@ package moves
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -19,9 +18,10 @@ import (
 
 // Each key in the database starts with a store's ID, as 8 big-endian bytes, and one of these tags.
 const (
-	changeTag = 'c' // A log index follows.
-	recordTag = 'r' // The client's key follows.
-	stateTag  = 's'
+	changeTag  = 'c' // A log index follows.
+	recordTag  = 'r' // The client's key follows.
+	stateTag   = 's'
+	surplusTag = 'x' // See checkRecords.
 )
 
 func newPrefix(storeID uint64, tag ...byte) []byte {
@@ -54,60 +54,64 @@ func (s storage) OpenStore(id uint64) (move.Store, error) {
 	defer snapshot.Close()
 	opened.state.Store(snapshot.state)
 	if snapshot.state.FormatVersion != 0 {
-		return opened, snapshot.checkRecords()
+		return opened, s.checkRecords(snapshot)
 	}
 	// Any key of a store without a state remains from an interrupted removal or first chunk.
 	return opened, s.RemoveStore(context.Background(), id, pacing.Unlimited{})
 }
 
-// checkRecords compares the records with the digest. After damage to its manifest or to a memtable's file, Badger opens
-// without an error, and without some of its records.
-func (v *view) checkRecords() error {
-	if v.state.IsSummaryUnknown {
-		return nil
-	}
-	summary, err := v.ComputeSummary(context.Background(), pacing.Unlimited{})
-	if err == nil && !summary.HasSameRecords(v.state.Summary) {
-		return fmt.Errorf("%w: its %d records do not match its digest of %d",
-			move.ErrDamaged, summary.KeyCount, v.state.Summary.KeyCount)
-	}
-	return err
-}
-
 // RemoveStore deletes the state first, so a crash leaves a store that opens as empty.
 func (s storage) RemoveStore(ctx context.Context, id uint64, pacer pacing.Pacer) error {
-	if err := deleteKeys(ctx, s.database, newPrefix(id, stateTag), nil, nil, pacer); err != nil {
+	if err := deleteKeys(ctx, s.database, s.flushMutex, newPrefix(id, stateTag), nil, nil, pacer); err != nil {
 		return err
 	}
-	return deleteKeys(ctx, s.database, newPrefix(id), nil, nil, pacer)
+	return deleteKeys(ctx, s.database, s.flushMutex, newPrefix(id), nil, nil, pacer)
 }
 
 // deleteKeys deletes the keys in [start, end) after prefix, in as many transactions as that needs. Badger's DropPrefix
 // is faster, but refuses the writes of all other stores meanwhile.
-func deleteKeys(ctx context.Context, database *badger.DB, prefix, start, end []byte, pacer pacing.Pacer) error {
-	snapshot, batch := database.NewTransaction(false), database.NewWriteBatch()
+func deleteKeys(
+	ctx context.Context, database *badger.DB, flushMutex *sync.RWMutex, prefix, start, end []byte, pacer pacing.Pacer,
+) error {
+	const maxBatchKeys = 8192 // About 8 MiB at kv.MaxKeyBytes.
+	var keys [][]byte
+	deleteBatch := func(transaction *badger.Txn) error {
+		for _, key := range keys {
+			if err := transaction.Delete(key); err != nil {
+				return err
+			}
+		}
+		keys = nil
+		return nil
+	}
+	snapshot := database.NewTransaction(false)
 	defer snapshot.Discard()
-	defer batch.Cancel()
 	err := kv.VisitItems(snapshot, prefix, start, end, func(key []byte, item *badger.Item) (bool, error) {
 		if err := pacer.Wait(ctx, int(item.EstimatedSize())); err != nil {
 			return false, err
 		}
-		return true, batch.Delete(slices.Concat(prefix, key))
+		if keys = append(keys, slices.Concat(prefix, key)); len(keys) < maxBatchKeys {
+			return true, nil
+		}
+		return true, updateDatabase(database, flushMutex, deleteBatch)
 	})
 	if err != nil {
 		return err
 	}
-	return batch.Flush()
+	return updateDatabase(database, flushMutex, deleteBatch)
 }
 
 func (s storage) ListStores() (ids []uint64, err error) {
-	err = s.database.View(func(transaction *badger.Txn) error {
-		iterator := transaction.NewIterator(badger.IteratorOptions{})
-		defer iterator.Close()
-		for iterator.Seek(newPrefix(1)); iterator.Valid(); iterator.Seek(newPrefix(ids[len(ids)-1], 0xff)) {
-			ids = append(ids, binary.BigEndian.Uint64(iterator.Item().Key()))
-		}
-		return nil
-	})
+	snapshot := s.database.NewTransaction(false)
+	defer snapshot.Discard()
+	for start := newPrefix(1); start != nil && err == nil; {
+		err = kv.SeekItems(snapshot, badger.IteratorOptions{}, start, func(iterator *badger.Iterator) error {
+			if start = nil; iterator.Valid() {
+				id := binary.BigEndian.Uint64(iterator.Item().Key())
+				ids, start = append(ids, id), newPrefix(id, 0xff)
+			}
+			return nil
+		})
+	}
 	return ids, err
 }

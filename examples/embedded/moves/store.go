@@ -17,8 +17,8 @@ import (
 	"example.com/embedded/kv"
 )
 
-// formatVersion is that of a store's keys and values.
-const formatVersion = 1
+// formatVersion is that of a store's keys and values. Only a store of version 1 can gain a surplus: see checkRecords.
+const formatVersion = 2
 
 // store implements move.Store. It is one copy of one partition.
 type store struct {
@@ -36,14 +36,23 @@ type mutation struct {
 	*store
 	transaction *badger.Txn
 	next        *clusterpb.StoreState
+	// snapshot holds the records before the mutation, and writtenHashes the hashes of those that it has written.
+	snapshot      *badger.Txn
+	writtenHashes map[string]digest.Record
+}
+
+// updateDatabase commits a transaction, but not during prepareFiles.
+func updateDatabase(database *badger.DB, flushMutex *sync.RWMutex, update func(*badger.Txn) error) error {
+	flushMutex.RLock()
+	defer flushMutex.RUnlock()
+	return database.Update(update)
 }
 
 func (s *store) runMutation(next *clusterpb.StoreState, mutate func(mutation) error) error {
-	s.flushMutex.RLock()
-	defer s.flushMutex.RUnlock()
 	previousFloor := s.GetState().ChangeIndexFloor
-	err := s.database.Update(func(transaction *badger.Txn) error {
-		current := mutation{s, transaction, next}
+	err := updateDatabase(s.database, s.flushMutex, func(transaction *badger.Txn) error {
+		current := mutation{s, transaction, next, s.database.NewTransaction(false), map[string]digest.Record{}}
+		defer current.snapshot.Discard()
 		if err := current.trimChangeIndex(); err != nil {
 			return err
 		}
@@ -68,12 +77,18 @@ func (s *store) runMutation(next *clusterpb.StoreState, mutate func(mutation) er
 func (m mutation) writeRecords(records []kv.Record) error {
 	prefix := newPrefix(m.id, recordTag)
 	for _, record := range records {
-		previous, err := kv.ReadRecord(m.transaction, prefix, record.Key)
-		if err != nil {
-			return markDamage(err)
+		previousHash, isWritten := m.writtenHashes[string(record.Key)]
+		if !isWritten {
+			previous, err := kv.ReadRecord(m.snapshot, prefix, record.Key)
+			if err != nil {
+				return markDamage(err)
+			}
+			previousHash = hashRecord(previous)
 		}
-		hashRecord(previous).SubtractFrom(m.next.Summary)
-		hashRecord(record).AddTo(m.next.Summary)
+		hash := hashRecord(record)
+		previousHash.SubtractFrom(m.next.Summary)
+		hash.AddTo(m.next.Summary)
+		m.writtenHashes[string(record.Key)] = hash
 		if err := kv.WriteRecord(m.transaction, prefix, record); err != nil {
 			return err
 		}

@@ -1,0 +1,25 @@
+# An upgrade made a partition with reappeared keys unreadable
+
+Found by a model-run test of the example.
+
+## How it showed
+
+Deleted keys had reappeared on all three nodes under the first release. After the upgrade, the partition answered only 503.
+
+## Cause
+
+The [check at a start](bug-example-damaged-manifest.md) took every replica for damaged, so none could supply a repair.
+
+## Fix
+
+The first check of a store of format version 1 accepts more records than the digest counts, logs that, and stores the difference. Later checks accept
+exactly that difference. Accepting any surplus was rejected, because a lost table of deletions also gives one.
+
+## Test
+
+`TestOnlyTheSurplusOfAnEarlierReleaseIsAccepted` in examples/embedded/moves.
+
+## Cost
+
+The example's stores have format version 2, which the first release refuses. Keys that reappeared before the upgrade stay readable, even if only one
+replica has them. Deleting that node's `data` subdirectory repairs it.
