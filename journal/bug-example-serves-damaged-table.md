@@ -31,4 +31,5 @@ The reproduction of a damaged value now writes with the earlier release, which h
 ## Cost
 
 A start reads the whole database. Damage stops the node until an operator deletes its database. A point read, and so each written key, seeks twice in
-every table whose range has the key. The check depends on unexported fields of Badger.
+every table whose range has the key: 49 instead of 15 µs with three tables, in one run on a loaded machine.
+The check depends on unexported fields of Badger.
