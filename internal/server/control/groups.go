@@ -3,6 +3,9 @@ package control
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -48,8 +51,10 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 	// The request omits the control group's membership, since the nodes may yet be refused.
 	leader := clustergrpc.NewPeerClient(s.Pool.NewGroupCaller(listPeerAddresses(id, nodes)))
 	status, err := leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{})
+	// The node can notice the deadline before ctx does.
+	hasTimedOut := ctx.Err() != nil || grpcstatus.Code(err) == codes.DeadlineExceeded
 	switch {
-	case getReason(err) == bulkmoverpb.Refusal_REASON_WRONG_NODE, err != nil && ctx.Err() == nil &&
+	case getReason(err) == bulkmoverpb.Refusal_REASON_WRONG_NODE, err != nil && !hasTimedOut &&
 		bulkmoverpb.GetRefusal(err) == nil:
 		return bulkmoverpb.NewInvalid("nodes %s do not answer as group %d: %s", formatNodes(nodes), id, getMessage(err))
 	case err != nil:
