@@ -98,3 +98,9 @@ simulator function. Most changes are renames.
 | `TestEachServiceChecksTheCertificate`, `TestHTTPPathsCheckTheCertificate` | As strict. Monitors may now read the status, and `CancelMove` keeps the case of a call for administrators. |
 | `TestSourceLeaderExportsChunksOnlyWithoutTwoFollowers`, `TestRequestedOrFrozenLeaderStaysUnlessItIsFarSlower`, `TestEstimateMove` | As strict: exact counts for the new rule, or the same cases |
 | `TestFollowerWaitsLongerForAnOverloadedLeader`, `TestLargeNodeCachesTheIndexOfTwoTerabytes`, `TestPageRefreshesInBrowser` | Stricter |
+
+## A counter that included the move
+
+`TestScrubFindsAndRestoresDamageInColdData` failed under load, with up to 1.1 MB "to replace one table". In 72 samples every restore
+fetched one table. The rest had been fetched before the damage, by a replica that fell behind in the move. That happened to 10 of 96
+replicas on commit bfa0e97, and to 15 of 96 after the safety fixes. `requirePartialRepairs` now counts from the damage, with the same limit.

@@ -190,7 +190,7 @@ func TestReplicasWithDifferentDamagedBlocksRestoreEachOther(t *testing.T) {
 			}
 			records.checkRecords(destinationGroup)
 			c.checkReplicas(records.partition, destinationGroup)
-			c.requirePartialRepairs()
+			c.requirePartialRepairs(nil) // The restart has reset the counters.
 		})
 	}
 }
@@ -199,24 +199,33 @@ func TestScrubFindsAndRestoresDamageInColdData(t *testing.T) {
 	c := startCluster(t, "--scrub-interval", "1s")
 	records := c.newDamageRecordSet()
 	records.moveAndReleaseSource()
+	bytesBeforeDamage := c.getRepairBytes()
 	for position, nodeID := range listInitialMembers(destinationGroup) {
 		records.damageRecord(nodeID, 500+position*17)
 	}
 	for _, nodeID := range listInitialMembers(destinationGroup) {
 		c.waitForRestore(nodeID)
 	}
-	c.requirePartialRepairs()
+	c.requirePartialRepairs(bytesBeforeDamage)
 	c.checkReplicas(records.partition, destinationGroup)
 	records.checkRecords(destinationGroup)
 }
 
-// requirePartialRepairs requires that no destination node has fetched a quarter of the partition.
-func (c *testCluster) requirePartialRepairs() {
-	c.t.Helper()
+// getRepairBytes returns what each destination node has fetched from its peers since its start. That includes the
+// files of a move that were committed before they reached that node.
+func (c *testCluster) getRepairBytes() map[uint64]uint64 {
+	bytesByNode := map[uint64]uint64{}
 	for _, nodeID := range listInitialMembers(destinationGroup) {
-		if repairBytes := c.getReplicaStatus(
-			nodeID,
-		).Node.ReceivedRepairBytes; repairBytes > damageRecordCount*valueBytes/4 {
+		bytesByNode[nodeID] = c.getReplicaStatus(nodeID).Node.ReceivedRepairBytes
+	}
+	return bytesByNode
+}
+
+// requirePartialRepairs requires that no destination node has fetched a quarter of the partition since the damage.
+func (c *testCluster) requirePartialRepairs(bytesBeforeDamage map[uint64]uint64) {
+	c.t.Helper()
+	for nodeID, totalBytes := range c.getRepairBytes() {
+		if repairBytes := totalBytes - bytesBeforeDamage[nodeID]; repairBytes > damageRecordCount*valueBytes/4 {
 			c.t.Errorf("node %d received %d bytes to replace one table", nodeID, repairBytes)
 		}
 	}

@@ -217,10 +217,11 @@ func TestReplicaWithDamagedWriteResultsFetchesThem(t *testing.T) {
 	records.moveAndReleaseSource()
 
 	damaged := c.getFollower(destinationGroup)
+	bytesBeforeDamage := c.getRepairBytes()
 	c.damagePattern(damaged, id.Nonce)
 	c.waitForRestore(damaged)
 	c.waitUntilCurrent(destinationGroup)
-	c.requirePartialRepairs()
+	c.requirePartialRepairs(bytesBeforeDamage)
 	c.runCommand("leader transfer %d --to %d", destinationGroup, damaged)
 	if repeated, err := service.Put(c.newContext(), request); err != nil || repeated.Version != first.Version {
 		t.Fatalf("the repeated Put returned {%v} with error %v, expected version %d", repeated, err, first.Version)
