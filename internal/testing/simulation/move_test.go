@@ -166,8 +166,11 @@ func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
 			runScenario(t, config, requestInterval, func(s *simulation) {
 				overwrites := &workload{interval: 5 * time.Millisecond, largeKeyProbability: 1}
 				s.startWorkload(s.models[0], overwrites)
-				move := s.startFirstMove(&bulkmoverpb.MoveOptions{HoldCutover: true})
+				move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 				s.runFor(45 * time.Second)
+				// A short hold restarts the minute after which an outrun move aborts.
+				move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = true })
+				s.runFor(2 * time.Second)
 				move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = false })
 				s.runFor(45 * time.Second)
 				s.requireEvents("rewritten key omitted from a change batch")
