@@ -108,3 +108,17 @@ func TestWriteThatLeftAConnectionIsRepeatedUntilItsDeadline(t *testing.T) {
 		})
 	}
 }
+
+// A creation is not sent again, so leaving its connection could only make its outcome unknown.
+func TestCreationOutlastsAShortStallOfItsConnection(t *testing.T) {
+	t.Parallel()
+	const name = "delay-this-connection"
+	control := startMockGroup(t, 0, func(context.Context, any) (proto.Message, error) { return &bulkmoverpb.Empty{}, nil })
+	admin := newTestClient(t, control.getAddresses(), withWriteFilter(func() func([]byte) bool {
+		return func(data []byte) bool {
+			return !bytes.Contains(data, []byte(name)) || notify.Sleep(t.Context(), 2*minAbandonedWriteAge) == nil
+		}
+	})).Admin()
+	_, err := admin.CreatePartition(newTestContext(t), &bulkmoverpb.CreatePartitionRequest{Name: name, Group: 1})
+	requireSuccess(t, err)
+}

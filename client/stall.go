@@ -21,6 +21,9 @@ const (
 	minStallTimeout, maxStallTimeout = 100 * time.Millisecond, 250 * time.Millisecond
 	// minAbandonedWriteAge gives a former leader time to answer a write that cannot be repeated.
 	minAbandonedWriteAge = 800 * time.Millisecond
+	// An admin call that cannot be repeated ends with an unknown outcome once it leaves its connection or relay, so it
+	// waits out any pause that is shorter than minAdminPathTimeout.
+	minAdminPathTimeout = 10 * time.Second
 	// A congested link pauses a connection for its retransmission timeouts. Sending a large request again would add to
 	// the congestion, so it waits out a pause as long as it would take at minPathBytesPerSecond.
 	minPathBytesPerSecond = 1 << 20
@@ -105,6 +108,9 @@ func (w *stallWatcher) start() {
 	// The doubling lets a call complete in the end, even if it pauses every connection that carries it.
 	w.pathTimeout = w.stallTimeout<<min(w.pathChangeCount, maxPathChangeDoublings) +
 		time.Duration(w.requestBytes)*time.Second/minPathBytesPerSecond
+	if w.entry == nil && w.minAge > 0 {
+		w.pathTimeout = max(w.pathTimeout, minAdminPathTimeout)
+	}
 	w.probeIfDue(time.Now())
 	w.client.stalls.addWatcher(w)
 }
