@@ -33,3 +33,7 @@ The reproduction of a damaged value now writes with the earlier release, which h
 A start reads the whole database. Damage stops the node until an operator deletes its database. A point read, and so each written key, seeks twice in
 every table whose range has the key: 49 instead of 15 µs with three tables, in one run on a loaded machine.
 The check depends on unexported fields of Badger.
+
+A model-run test of the store then measured about 2.5 ms for each new key between two values of 1 MB. 4,096 such keys took 10 s instead of
+0.15 s, and 15 of 16 batches timed out. The check stays, because the old behavior gave wrong answers. A verified copy of each Bloom filter
+would remove most of this cost.
