@@ -101,7 +101,9 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 	if requested.IsSuperseded {
 		fmt.Fprintln(in.stderr, "A repair was replacing this copy. It can be old, or hold writes that the group has discarded.")
 	}
-	return directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
+	hasOutput := false
+	err := directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
+		hasOutput = true
 		if state := view.GetState(); state.IsDisputed || state.HasWrongRecords {
 			fmt.Fprintln(in.stderr, "The node had found that this copy differs from its digest or from another replica.")
 		}
@@ -121,6 +123,10 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 			fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n",
 				formatRecordCount(state.Summary.KeyCount), state.AppliedIndex, state.Summary.FormatDigest())
 		}
-		return markIncompleteExport(in.stdout, err)
+		return err
 	})
+	if !hasOutput {
+		return err
+	}
+	return markIncompleteExport(in.stdout, err)
 }

@@ -185,6 +185,7 @@ func (d *Directory) ListPartitions() []Partition {
 }
 
 // ReadPartition calls read with the partition as of LastIndex. It fails if the node's copy is incomplete.
+// If damage keeps a command from applying, it calls read with the state before that command, and then fails.
 // It may be called once for each partition.
 func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read func(*partition.View) error) error {
 	storeDirectory, err := d.copySubdirectory(selected.getRelativePath())
@@ -198,9 +199,13 @@ func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read 
 		return err
 	}
 	defer store.Close()
-	if err := d.replayStore(ctx, selected, store); err != nil {
-		return fmt.Errorf("cannot bring this node's copy of partition %q to log index %d: %w",
-			selected.Name, d.LastIndex, err)
+	replayErr := d.replayStore(ctx, selected, store)
+	if replayErr != nil {
+		replayErr = fmt.Errorf("cannot bring this node's copy of partition %q to log index %d: %w",
+			selected.Name, d.LastIndex, replayErr)
+		if !errors.Is(replayErr, partition.ErrRangeDamaged) {
+			return replayErr
+		}
 	}
 	if selected.IsRevoked && !keyrange.IsFull(store.GetState().Coverage) {
 		return fmt.Errorf("the move of partition %q was cancelled before it had copied every key range", selected.Name)
@@ -210,7 +215,7 @@ func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read 
 		return err
 	}
 	defer view.Close()
-	return read(view)
+	return errors.Join(read(view), replayErr)
 }
 
 func (d *Directory) replayStore(ctx context.Context, selected Partition, store *partition.Store) error {

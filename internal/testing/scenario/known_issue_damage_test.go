@@ -22,10 +22,15 @@ import (
 func (c *testCluster) waitForTableContent(nodeID uint64, pathPattern string, expected []byte) {
 	c.t.Helper()
 	c.waitUntil(func() error {
-		return checkCondition(slices.ContainsFunc(c.listFiles(nodeID, pathPattern), func(path string) bool {
-			content, _ := os.ReadFile(path) // A compaction may have removed the file.
-			return bytes.Contains(content, expected)
-		}), "no file %s of node %d contains %x", pathPattern, nodeID, expected)
+		return checkCondition(c.hasFileContent(nodeID, pathPattern, expected),
+			"no file %s of node %d contains %x", pathPattern, nodeID, expected)
+	})
+}
+
+func (c *testCluster) hasFileContent(nodeID uint64, pathPattern string, expected []byte) bool {
+	return slices.ContainsFunc(c.listFiles(nodeID, pathPattern), func(path string) bool {
+		content, _ := os.ReadFile(path) // A compaction may have removed the file.
+		return bytes.Contains(content, expected)
 	})
 }
 
