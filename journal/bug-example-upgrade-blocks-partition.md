@@ -23,3 +23,7 @@ exactly that difference. Accepting any surplus was rejected, because a lost tabl
 
 The example's stores have format version 2, which the first release refuses. Keys that reappeared before the upgrade stay readable, even if only one
 replica has them. Deleting that node's `data` subdirectory repairs it.
+
+**A second route.** A model-run test of the store found that a move or a repair of such a partition made the library rescan it, which
+stopped every replica. `ComputeSummary` now leaves out the accepted surplus, and `TestOnlyTheSurplusOfAnEarlierReleaseIsAccepted` checks
+that. The move still aborts and the repair cannot finish, so the records must be copied to a new partition first.

@@ -20,6 +20,12 @@ import (
 func SeekItems(
 	transaction *badger.Txn, options badger.IteratorOptions, start []byte, read func(*badger.Iterator) error,
 ) error {
+	// Badger panics at some damaged indexes. net/http would recover from that, and the node would keep leading.
+	defer func() {
+		if cause := recover(); cause != nil {
+			exitWithDamage(fmt.Sprintf("a read has panicked: %v", cause))
+		}
+	}()
 	iterator := transaction.NewIterator(options)
 	defer iterator.Close()
 	root := reflect.ValueOf(iterator).Elem().FieldByName("iitr")

@@ -53,14 +53,19 @@ func (f tableFixture) overwriteBytes(t *testing.T, offset int, content []byte) {
 	requireNoError(t, err)
 }
 
-// countWrongResults reads, and scans from, each key. It counts the wrong results, and the errors and panics.
+// countWrongResults reads, and scans from, each key. It counts the wrong results, and the errors and exits.
 func (f tableFixture) countWrongResults() (wrongCount, failureCount int) {
 	checkRead := func(expected []byte, read func(*badger.Txn) ([]byte, error)) {
 		transaction := f.database.NewTransaction(false)
 		defer transaction.Discard()
 		defer func() {
-			if recover() != nil {
+			// Only the panic of panickingWriter stands for an exit. net/http would recover from any other.
+			switch recover().(type) {
+			case nil:
+			case string:
 				failureCount++
+			default:
+				wrongCount++
 			}
 		}()
 		if actual, err := read(transaction); err != nil {

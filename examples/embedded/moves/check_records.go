@@ -27,7 +27,7 @@ func (s storage) checkRecords(snapshot *view) error {
 	if snapshot.state.IsSummaryUnknown {
 		return nil
 	}
-	actual, err := snapshot.ComputeSummary(context.Background(), pacing.Unlimited{})
+	actual, err := snapshot.scanRecords(context.Background(), pacing.Unlimited{})
 	if err != nil {
 		return err
 	}
@@ -43,6 +43,22 @@ func (s storage) checkRecords(snapshot *view) error {
 	slog.Warn("deleted keys have reappeared under an earlier release; write the correct records to a new partition",
 		"store", snapshot.id, "keys", surplus.KeyCount)
 	return nil
+}
+
+// ComputeSummary leaves out the surplus that checkRecords has accepted. Otherwise a rescan would stop every replica.
+func (v *view) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
+	actual, err := v.scanRecords(ctx, pacer)
+	if err != nil || actual.HasSameRecords(v.state.Summary) {
+		return actual, err
+	}
+	surplus := &clusterpb.Summary{}
+	stored, err := kv.ReadRecord(v.transaction, newPrefix(v.id, surplusTag), nil)
+	if err := errors.Join(err, proto.Unmarshal(stored.Value, surplus)); err != nil {
+		return nil, err
+	}
+	remainder := subtractSummary(actual, surplus)
+	remainder.Version = actual.Version
+	return remainder, nil
 }
 
 // loadOrStoreSurplus returns the store's accepted surplus. At the first check of a store of format version 1, that

@@ -10,6 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 
 	"example.com/embedded/kv"
@@ -67,6 +68,13 @@ func TestOnlyTheSurplusOfAnEarlierReleaseIsAccepted(t *testing.T) {
 		}
 		addKeysAndOpen(test.initialKeys, test.isDamagedInitially)
 		if opened := addKeysAndOpen(test.laterKeys, test.isDamagedLater); !test.isDamagedLater {
+			// The library rescans a store after a digest mismatch, and stops serving it if this differs.
+			snapshot, err := opened.OpenView()
+			requireNoError(t, err)
+			scanned, err := snapshot.ComputeSummary(t.Context(), pacing.Unlimited{})
+			if snapshot.Close(); err != nil || !scanned.HasSameRecords(state.Summary) {
+				t.Errorf("the rescan returned {%v}, error %v; expected {%v}", scanned, err, state.Summary)
+			}
 			// The deletions make the digest's key count wrap around.
 			records := []kv.Record{{Key: []byte("a"), IsDeleted: true}, {Key: []byte("b"), IsDeleted: true}}
 			writeRecords := func(m mutation) error { return m.writeRecords(records) }

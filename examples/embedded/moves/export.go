@@ -162,7 +162,7 @@ func (v *view) ExportChanges(
 	return batch, buffer, err
 }
 
-func (v *view) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
+func (v *view) scanRecords(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
 	summary := &clusterpb.Summary{Version: v.state.Summary.Version}
 	for _, covered := range v.state.Coverage {
 		err := v.visitRecords(ctx, covered, pacer, func(record kv.Record) bool {
