@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -65,8 +64,8 @@ type call struct {
 	options           []grpc.CallOption
 	// write is set for kindIdentifiedWrite, once the call runs.
 	write *identifiedWrite
-	// fence is set for the batch of a FencedWriter, and receives the partition's fence when that has changed.
-	fence *atomic.Pointer[[]byte]
+	// fenced is set for the batch of a FencedWriter.
+	fenced *fencedAttempt
 
 	disableRetries     bool
 	retryTimeout       time.Duration
@@ -100,6 +99,9 @@ func (c *call) run(ctx context.Context) error {
 				c.last.err = bulkmoverpb.NewInvalid("%v", errClosed)
 			}
 			return c.fail(nil)
+		}
+		if err := c.attachFence(ctx); err != nil {
+			return err
 		}
 		owner := c.resolveGroup(ctx)
 		var target *node

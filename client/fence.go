@@ -4,61 +4,53 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-// FencedWriter writes batches that an earlier writer's delayed batch cannot overwrite. A batch is given up when its
-// call returns ErrOutcomeUnknown or its process ends. One that another FencedWriter gave up before NewFencedWriter was
-// called has applied, or never will, once that returns. One that it gave up before this writer's first Batch was
-// called applies before all of this writer's batches, or never. Writers that are still running continue.
+// fenceHoldFactor times the duration of a refused attempt is enough to advance the fence and to repeat that attempt.
+const fenceHoldFactor = 3
+
+// FencedWriter writes batches that cannot apply late. A batch is given up when its call returns ErrOutcomeUnknown or
+// its process ends. It has applied, or never will, once a later call of NewFencedWriter, or of any FencedWriter's Batch,
+// has succeeded for the partition. Writers that are still running continue, one at a time.
 //
 // A FencedWriter is safe for concurrent use.
 type FencedWriter struct {
 	client    *Client
 	partition string
-	fence     atomic.Pointer[[]byte]
-	// hasStarted is true once the first Batch has advanced the fence, which it does while it holds startLock.
-	hasStarted atomic.Bool
-	startLock  *semaphore.Weighted
+	// isShared is true for a writer from NewSharedFencedWriter.
+	isShared bool
+	// fence is nil if the next attempt must advance the fence, which it does while it holds advanceLock. Unless isShared,
+	// it is a fence that no other writer has obtained, and that no batch carries which was given up.
+	fence       atomic.Pointer[[]byte]
+	advanceLock *semaphore.Weighted
+	// holdMs is the hold_ms of the next AdvanceFence.
+	holdMs atomic.Uint32
 }
 
 // NewFencedWriter advances the fence of partition and returns a writer for it.
 func (c *Client) NewFencedWriter(ctx context.Context, partition string) (*FencedWriter, error) {
-	writer := &FencedWriter{client: c, partition: partition, startLock: semaphore.NewWeighted(1)}
-	if err := writer.advanceFence(ctx); err != nil {
+	// The first Batch obtains another fence, because a shared writer can adopt this one before this call returns.
+	_, err := bulkmoverpb.NewKVClient(c).AdvanceFence(ctx, &bulkmoverpb.AdvanceFenceRequest{Partition: partition})
+	if err != nil {
 		return nil, err
 	}
-	return writer, nil
+	return &FencedWriter{client: c, partition: partition, advanceLock: semaphore.NewWeighted(1)}, nil
 }
 
-func (w *FencedWriter) advanceFence(ctx context.Context) error {
-	response, err := bulkmoverpb.NewKVClient(w.client).
-		AdvanceFence(ctx, &bulkmoverpb.AdvanceFenceRequest{Partition: w.partition})
+// NewSharedFencedWriter is NewFencedWriter for loaders that write different keys of one partition in parallel. Such a
+// writer uses the other writers' fence instead of waiting for them. So only a later call that creates a writer, and no
+// Batch, stops a batch that it has given up.
+func (c *Client) NewSharedFencedWriter(ctx context.Context, partition string) (*FencedWriter, error) {
+	writer, err := c.NewFencedWriter(ctx, partition)
 	if err == nil {
-		w.fence.Store(&response.Fence)
+		writer.isShared = true
 	}
-	return err
-}
-
-// startWriting advances the fence before the first batch. A running writer may have adopted the fence of
-// NewFencedWriter, and have given up a batch that carries it since.
-func (w *FencedWriter) startWriting(ctx context.Context) error {
-	if err := w.startLock.Acquire(ctx, 1); err != nil {
-		return newCallError(bulkmoverpb.NewUnavailable("the writer has not advanced its fence yet"), false, err)
-	}
-	defer w.startLock.Release(1)
-	if w.hasStarted.Load() {
-		return nil
-	}
-	err := w.advanceFence(ctx)
-	if failure, isCallError := errors.AsType[*callError](err); isCallError {
-		return newCallError(failure.status.Err(), false, failure.cause) // The batch itself was not sent.
-	}
-	w.hasStarted.Store(err == nil)
-	return err
+	return writer, err
 }
 
 // Batch applies all of mutations, in order, or none.
@@ -67,15 +59,79 @@ func (w *FencedWriter) Batch(ctx context.Context, mutations []*bulkmoverpb.Mutat
 	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
 		return newCallError(err, false, nil)
 	}
-	if !w.hasStarted.Load() {
-		if err := w.startWriting(ctx); err != nil {
-			return err
-		}
-	}
-	request.Fence = *w.fence.Load()
 	batch := w.client.newCall(bulkmoverpb.KV_Batch_FullMethodName, kindIdentifiedWrite, w.partition, request,
 		&bulkmoverpb.WriteResponse{})
-	// After another writer's start or a move, the call sends the refused batch again with the current fence.
-	batch.fence = &w.fence
-	return batch.run(ctx)
+	batch.fenced = &fencedAttempt{writer: w}
+	err := batch.run(ctx)
+	if errors.Is(err, ErrOutcomeUnknown) {
+		w.fence.CompareAndSwap(batch.fenced.fence, nil)
+	}
+	return err
+}
+
+// obtainFence returns the writer's fence, and first advances it if needed. Its retry timeout counts from startedAt.
+func (w *FencedWriter) obtainFence(ctx context.Context, startedAt time.Time) (*[]byte, error) {
+	if fence := w.fence.Load(); fence != nil {
+		return fence, nil
+	}
+	if err := w.advanceLock.Acquire(ctx, 1); err != nil {
+		return nil, newCallError(bulkmoverpb.NewUnavailable("the writer has not advanced its fence yet"), false, err)
+	}
+	defer w.advanceLock.Release(1)
+	if fence := w.fence.Load(); fence != nil {
+		return fence, nil
+	}
+	request := &bulkmoverpb.AdvanceFenceRequest{Partition: w.partition, HoldMs: w.holdMs.Load()}
+	response := &bulkmoverpb.AdvanceFenceResponse{}
+	advance := w.client.newCall(bulkmoverpb.KV_AdvanceFence_FullMethodName, kindIdempotentWrite, w.partition,
+		request, response)
+	advance.startedAt = startedAt
+	if err := advance.run(ctx); err != nil {
+		return nil, err
+	}
+	w.holdMs.CompareAndSwap(request.HoldMs, 0)
+	w.fence.Store(&response.Fence)
+	return &response.Fence, nil
+}
+
+// fencedAttempt describes the latest attempt of a FencedWriter's batch.
+type fencedAttempt struct {
+	writer    *FencedWriter
+	fence     *[]byte
+	startedAt time.Time
+	// staleCount counts the batch's attempts that were refused for their fence.
+	staleCount int
+}
+
+// attachFence prepares the next attempt of a FencedWriter's batch. Its error ends the call.
+func (c *call) attachFence(ctx context.Context) error {
+	if c.fenced == nil {
+		return nil
+	}
+	fence, err := c.fenced.writer.obtainFence(ctx, c.startedAt)
+	if failure, hasFailed := errors.AsType[*callError](err); hasFailed {
+		// The error's class must describe the batch, not the AdvanceFence.
+		if c.mayHaveApplied {
+			return newUnknownOutcomeError(failure.status.Err(), failure.cause)
+		}
+		return newCallError(failure.status.Err(), false, failure.cause)
+	}
+	c.fenced.fence, c.fenced.startedAt = fence, time.Now()
+	c.request.(*bulkmoverpb.BatchRequest).Fence = *fence
+	return nil
+}
+
+// recordStaleFence handles the refusal of the attempt because the partition has currentFence.
+func (a *fencedAttempt) recordStaleFence(currentFence []byte) {
+	w := a.writer
+	a.staleCount++
+	if w.isShared {
+		w.fence.CompareAndSwap(a.fence, &currentFence)
+		return
+	}
+	holdMs := uint32(min(fenceHoldFactor*time.Since(a.startedAt)+time.Millisecond, bulkmoverpb.MaxFenceHold).Milliseconds())
+	for previous := w.holdMs.Load(); previous < holdMs && !w.holdMs.CompareAndSwap(previous, holdMs); {
+		previous = w.holdMs.Load()
+	}
+	w.fence.CompareAndSwap(a.fence, nil)
 }

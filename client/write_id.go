@@ -135,15 +135,14 @@ func (c *call) recordWritePosition() {
 }
 
 // adoptCorrection takes what the refusal in result says that the request should have carried: a recent write position,
-// or the partition's fence. That refusal is then never final. It reports whether to repeat the attempt at once.
+// or another fence. That refusal is then never final. It reports whether to repeat the attempt at once.
 func (c *call) adoptCorrection(result *outcome) bool {
 	refusal := result.refusal
-	if fence := refusal.GetCurrentFence(); len(fence) > 0 && c.fence != nil {
-		c.fence.Store(&fence)
-		c.request.(*bulkmoverpb.BatchRequest).Fence = fence
+	if fence := refusal.GetCurrentFence(); len(fence) > 0 && c.fenced != nil {
+		c.fenced.recordStaleFence(fence)
 		result.err = bulkmoverpb.NewUnavailable("%s", result.getMessage())
 		result.refusal = bulkmoverpb.GetRefusal(result.err)
-		return true
+		return c.fenced.staleCount == 1 || c.fenced.writer.isShared || !c.hasRetryTimeoutExpired()
 	}
 	if refusal.GetReason() != bulkmoverpb.Refusal_REASON_STALE_WRITE_ID || c.write == nil || c.write.isSupplied {
 		return false

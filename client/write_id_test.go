@@ -108,8 +108,14 @@ func TestFencedBatchKeepsItsIDWhenTheFenceChanges(t *testing.T) {
 		}
 		return nil, nil
 	}
-	cluster.source.setHandler(handleRequests[*bulkmoverpb.BatchRequest](
-		recorder.wrapHandler(switchAfter(1, failWith(errMockUnknownOutcome), checkFence))))
+	handleBatch := recorder.wrapHandler(switchAfter(1, failWith(errMockUnknownOutcome), checkFence))
+	handleAdvance := switchAfter(1, respondWith(nil), respondWith(&bulkmoverpb.AdvanceFenceResponse{Fence: fence}))
+	cluster.source.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
+		if _, isAdvance := request.(*bulkmoverpb.AdvanceFenceRequest); isAdvance {
+			return handleAdvance(ctx, request)
+		}
+		return handleRequests[*bulkmoverpb.BatchRequest](handleBatch)(ctx, request)
+	})
 	requireSuccess(t, writer.Batch(newTestContext(t), []*bulkmoverpb.Mutation{{Key: testKey}}))
 	recorder.requireOneWrite(t)
 }

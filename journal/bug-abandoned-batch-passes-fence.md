@@ -4,35 +4,35 @@ Found by a model-run check of recorded requests.
 
 ## How it showed
 
-A running writer adopted a new writer's fence, and gave up a delayed batch before `NewFencedWriter` had returned. That batch then applied over the new
-writer's.
+A running writer adopted a new writer's fence, and gave up a delayed batch. That batch then applied over the new writer's. A writer's abandoned batch
+could also follow its own next one.
 
 ## Cause
 
-Running writers continue by adopting each new fence, so a fence excludes only the batches that were given up before it was advanced.
+Running writers continued by adopting each new fence, so a fence excluded only the batches that were given up before it was advanced. Concurrent
+`AdvanceFence` calls could return one fence too, because the leader read it from the catalog after the apply.
+
+## Attempts
+
+- A second advance before the writer's first batch made the reproduction pass, but the running writer adopted that fence as well.
+- Stopping a writer at its first refusal was not built. Running writers are promised to continue, and a move changes the fence too.
 
 ## Fix
 
-A writer advances the fence again before its first batch. No batch that was given up before that call can follow any of its own.
+A fence belongs to one writer, until that gives up a batch. A refused writer advances the fence itself, and each call returns the fence of its own log
+entry. A batch applies only with the current fence, and no fence returns, so no batch that was given up can follow a later one of any writer.
 
-The earlier wording, that such a batch is decided once `NewFencedWriter` returns, cannot hold while running writers continue. Whatever the last step
-of that function is, another writer can adopt its fence, send a batch and end before the response arrives. The documentation now states both
-guarantees that do hold.
+Writers then refuse each other's batches, and a fast one could starve a slow one. So a refused writer asks for `hold_ms`, three times the duration of
+its refused attempt, and the leader spaces such calls. That schedule is in memory, and no answer depends on it.
+
+A running writer can still send a batch while the response to another's `NewFencedWriter` is in transit. Nothing distinguishes that from its next batch.
 
 ## Test
 
-`TestFirstBatchesCarryAFenceFromAfterTheWritersCreation` in client. `scenario.TestNewWriterFencesBatchesThatWereAbandonedEarlier` checks both
-guarantees on real nodes.
-
-## Still open
-
-The first release promised: "Once a new writer exists, no delayed batch of an earlier one applies." A batch applies only with the current fence, and no
-fence returns. So the sentence is false exactly when the earlier writer obtains a fence after the new one has advanced it, which takes a `Batch` call
-that is running then or starts later. That call either adopts the fence from a refusal or, as the writer's first, advances the fence itself. Its next
-attempt can apply, however late, until the fence changes again. `scenario.TestKnownIssueDelayedBatchOfARunningWriterPassesANewFence` shows both ways.
-
-Stopping the earlier writer at its first refusal would close the first way, but concurrent imports of one partition are promised too.
+`scenario/fenced_writer_test.go`, on real nodes, and `replica.TestFenceHoldsOfOnePartitionDoNotOverlap`.
 
 ## Cost
 
-One more `AdvanceFence` for each writer.
+One `AdvanceFence` after each move or abandoned batch, and a new request field. Concurrent writers alternate, and resend the batches in flight at each
+change. One whose upload takes over 30 s waits until the others pause. `import` promises less, and keeps the parallel behavior through
+`NewSharedFencedWriter`.

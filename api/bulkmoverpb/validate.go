@@ -31,6 +31,9 @@ func ValidateRequest(request any) (partition string, err error) {
 		}
 	case *AdvanceFenceRequest:
 		partition = request.GetPartition()
+		if limit := MaxFenceHold.Milliseconds(); int64(request.GetHoldMs()) > limit {
+			err = NewInvalid("hold_ms is %d; the limit is %d", request.GetHoldMs(), limit)
+		}
 	case *GetWritePositionRequest:
 		partition = request.GetPartition()
 	case *CreatePartitionRequest:

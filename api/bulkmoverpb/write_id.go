@@ -1,9 +1,14 @@
 package bulkmoverpb
 
 import (
+	"time"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
+
+// MaxFenceHold is the limit of AdvanceFenceRequest.hold_ms.
+const MaxFenceHold = 30 * time.Second
 
 // validateWriteID checks the WriteID of request, if it has one.
 func validateWriteID(request any) error {

@@ -837,8 +837,11 @@ func (x *BatchRequest) GetWriteId() *WriteID {
 }
 
 type AdvanceFenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// For writers that compete for the fence; at most 30,000. Unless it is 0, the call waits until the holds of earlier
+	// calls have ended, or is refused with REASON_OVERLOADED, and later such calls wait this long for it.
+	HoldMs        uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,9 +883,16 @@ func (x *AdvanceFenceRequest) GetPartition() string {
 	return ""
 }
 
+func (x *AdvanceFenceRequest) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
 type AdvanceFenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An opaque value for BatchRequest.fence.
+	// An opaque value for BatchRequest.fence. No other call returns the same.
 	Fence         []byte `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1712,9 +1722,10 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\fR\x05fence\x120\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"3\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"L\n" +
 	"\x13AdvanceFenceRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\",\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x17\n" +
+	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\",\n" +
 	"\x14AdvanceFenceResponse\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\fR\x05fence\"P\n" +
 	"\rWriteResponse\x12\x18\n" +

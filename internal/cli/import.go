@@ -53,7 +53,7 @@ func runImport(in *invocation) error {
 		return err
 	}
 	// The fence stops the batches that an interrupted import left in flight from overwriting this one's.
-	writer, err := in.client.NewFencedWriter(in.ctx, partition)
+	writer, err := in.client.NewSharedFencedWriter(in.ctx, partition)
 	if err != nil {
 		return err
 	}

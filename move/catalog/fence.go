@@ -10,20 +10,21 @@ import (
 )
 
 // encodeFence returns the fence of a partition that the group owns: the ID of the move or creation that made
-// the group its owner, and the log index of the last AdvanceFence since then. The cluster uses no ID twice,
+// the group its owner, and fenceIndex, the log index of an AdvanceFence since then. The cluster uses no ID twice,
 // so a fence never returns, and a move does not need to carry it.
-func encodeFence(record *clusterpb.PartitionRecord) []byte {
+func encodeFence(record *clusterpb.PartitionRecord, fenceIndex uint64) []byte {
 	fence := make([]byte, 0, messagepb.FenceBytes)
 	fence = binary.BigEndian.AppendUint64(fence, cmp.Or(record.Incoming.GetId(), record.StoreId))
-	return binary.BigEndian.AppendUint64(fence, record.FenceIndex)
+	return binary.BigEndian.AppendUint64(fence, fenceIndex)
 }
 
-// GetFence returns the fence of partition name, or the refusal for a read of it.
-func (c *Catalog) GetFence(name string) ([]byte, error) {
+// GetFence returns the fence that the AdvanceFence at log index fenceIndex gave partition name, or the refusal for a
+// read of it.
+func (c *Catalog) GetFence(name string, fenceIndex uint64) ([]byte, error) {
 	if _, err := c.ResolveRead(name); err != nil {
 		return nil, err
 	}
-	return encodeFence(c.state.Partitions[name]), nil
+	return encodeFence(c.state.Partitions[name], fenceIndex), nil
 }
 
 func (c *Catalog) advanceFence(index uint64, command *clusterpb.AdvanceFence) error {
@@ -41,7 +42,8 @@ func (c *Catalog) admitWrite(write *clusterpb.Write) (Effect, error) {
 		return Effect{}, err
 	}
 	if len(write.GetFence()) > 0 {
-		if fence := encodeFence(c.state.Partitions[write.Partition]); !bytes.Equal(write.Fence, fence) {
+		record := c.state.Partitions[write.Partition]
+		if fence := encodeFence(record, record.FenceIndex); !bytes.Equal(write.Fence, fence) {
 			return Effect{}, messagepb.NewStaleFenceRefusal(write.Partition, fence)
 		}
 	}

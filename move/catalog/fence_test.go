@@ -21,7 +21,7 @@ func TestEarlierFenceIsNeverAcceptedAgain(t *testing.T) {
 	var earlierFences [][]byte
 	requireNewFence := func() {
 		t.Helper()
-		fence, err := c.GetFence("p")
+		fence, err := c.GetFence("p", c.state.Partitions["p"].FenceIndex)
 		if err != nil {
 			t.Fatal(err)
 		}

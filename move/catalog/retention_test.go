@@ -52,7 +52,7 @@ func TestRevertedCommitLeavesThePreviousMoveReversible(t *testing.T) {
 		c.requireAccepted(commit)
 	}
 	fencedWrite, revocation := newWrite("p"), newAbort("p", 6)
-	fencedWrite.GetWrite().Fence, revocation.GetAbortMove().IsRevoked = encodeFence(c.GetPartition("p")), true
+	fencedWrite.GetWrite().Fence, revocation.GetAbortMove().IsRevoked = encodeFence(c.GetPartition("p"), 0), true
 	commitReversal(6)
 	c.requireAccepted(revocation)
 	c.requireRefused(invalid, fencedWrite)

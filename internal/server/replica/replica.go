@@ -149,6 +149,7 @@ type Replica struct {
 	// unflushed is a truncation point that the stores are not durable through, or nil. It stays until they are.
 	unflushed  atomic.Pointer[flushRequest]
 	succession succession
+	fences     fenceSchedule
 }
 
 // Open loads the replica's durable state and starts to open its stores.

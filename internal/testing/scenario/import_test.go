@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -26,6 +27,8 @@ type batchHoldingProxy struct {
 	heldBatches chan *bulkmoverpb.BatchRequest
 	// remainingForwardCount is the number of batches to forward before one is held.
 	remainingForwardCount atomic.Int64
+	// forwardDelay is the time.Duration for which each forwarded batch waits.
+	forwardDelay atomic.Int64
 }
 
 func (c *testCluster) startBatchHoldingProxy() *batchHoldingProxy {
@@ -62,6 +65,7 @@ func (p *batchHoldingProxy) Batch(
 	ctx context.Context, request *bulkmoverpb.BatchRequest,
 ) (*bulkmoverpb.WriteResponse, error) {
 	if p.remainingForwardCount.Add(-1) >= 0 {
+		time.Sleep(time.Duration(p.forwardDelay.Load()))
 		return bulkmoverpb.NewKVClient(p.upstream).Batch(ctx, request)
 	}
 	p.heldBatches <- request

@@ -3,11 +3,17 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
-	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 const fencedPartition, fencedKey = "fenced", "key"
@@ -75,22 +81,76 @@ func TestNewWriterFencesBatchesThatWereAbandonedEarlier(t *testing.T) {
 	later := c.newFencedWriter(c.client)
 	c.requireNoError(c.checkBatchIsFenced(beforeCreation))
 
-	beforeFirstBatch := earlier.abandonBatch(1)
+	beforeFirstBatch := earlier.abandonBatch(0)
 	c.requireNoError(later.Batch(c.newContext(), newFencedMutations("later")))
 	c.requireNoError(c.checkBatchIsFenced(beforeFirstBatch))
 }
 
 // See journal/bug-abandoned-batch-passes-fence.md.
-func TestKnownIssueDelayedBatchOfARunningWriterPassesANewFence(t *testing.T) {
+func TestDelayedBatchOfARunningWriterNeverFollowsAnotherWritersBatch(t *testing.T) {
 	c := startCluster(t)
 	c.createPartition(fencedPartition, sourceGroup)
 	earlier := c.newProxiedWriter()
-	// The earlier writer's first batch advances the fence. Its second adopts the fence from the refusal of one attempt.
+	// The earlier writer's first batch advances the fence. Its second does so after the refusal of one attempt.
 	for refusalCount := range int64(2) {
 		later := c.newFencedWriter(c.client)
 		c.requireNoError(later.Batch(c.newContext(), newFencedMutations("first")))
 		delayed := earlier.abandonBatch(refusalCount)
 		c.requireNoError(later.Batch(c.newContext(), newFencedMutations("second")))
-		knownissue.ExpectFailure(t, c.checkBatchIsFenced(delayed))
+		c.requireNoError(c.checkBatchIsFenced(delayed))
+		earlier.proxy.remainingForwardCount.Store(math.MaxInt64)
+		c.requireNoError(earlier.Batch(c.newContext(), newFencedMutations("third")))
 	}
+}
+
+func TestAbandonedBatchNeverFollowsALaterBatchOfItsOwnWriter(t *testing.T) {
+	c := startCluster(t)
+	c.createPartition(fencedPartition, sourceGroup)
+	writer := c.newProxiedWriter()
+	delayed := writer.abandonBatch(0)
+	writer.proxy.remainingForwardCount.Store(math.MaxInt64)
+	c.requireNoError(writer.Batch(c.newContext(), newFencedMutations("later")))
+	c.requireNoError(c.checkBatchIsFenced(delayed))
+}
+
+func TestConcurrentAdvancesReturnDistinctFences(t *testing.T) {
+	c := startCluster(t)
+	c.createPartition(fencedPartition, sourceGroup)
+	ctx := c.newContext()
+	var calls errgroup.Group
+	var fences sync.Map
+	for range 64 {
+		calls.Go(func() error {
+			response, err := bulkmoverpb.NewKVClient(c.client).
+				AdvanceFence(ctx, &bulkmoverpb.AdvanceFenceRequest{Partition: fencedPartition})
+			if err != nil {
+				return err
+			}
+			if _, isDuplicate := fences.LoadOrStore(string(response.Fence), true); isDuplicate {
+				return fmt.Errorf("two calls returned fence %x", response.Fence)
+			}
+			return nil
+		})
+	}
+	c.requireNoError(calls.Wait())
+}
+
+// Each batch of the slow writer arrives after many of the fast one, which would otherwise always advance the fence first.
+func TestSlowFencedWriterProgressesBesideAFastOne(t *testing.T) {
+	c := startCluster(t)
+	c.createPartition(fencedPartition, sourceGroup)
+	slow, fast, ctx := c.newProxiedWriter(), c.newFencedWriter(c.client), c.newContext()
+	slow.proxy.remainingForwardCount.Store(math.MaxInt64)
+	slow.proxy.forwardDelay.Store(int64(200 * time.Millisecond))
+	var fastBatches errgroup.Group
+	var hasSlowBatchEnded atomic.Bool
+	fastBatches.Go(func() (err error) {
+		for err == nil && !hasSlowBatchEnded.Load() {
+			err = fast.Batch(ctx, newFencedMutations("fast"))
+		}
+		return err
+	})
+	err := slow.Batch(ctx, newFencedMutations("slow"))
+	hasSlowBatchEnded.Store(true)
+	c.requireNoError(errors.Join(err, fastBatches.Wait()))
 }
