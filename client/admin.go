@@ -16,9 +16,8 @@ import (
 const movePollInterval = 100 * time.Millisecond
 
 // Admin returns the administration API, routed to the control group's leader. Calls are repeated
-// after an unknown outcome, except CreatePartition and DropPartition. A request whose request_id
-// is empty gets a random one, which makes that safe. One whose sequence_number is 0 gets a new one, so that a delayed
-// attempt cannot undo a later call.
+// after an unknown outcome, except AcceptRestore. To make that safe, an empty request_id gets a random
+// value, and a sequence_number of 0 a new one, so that a delayed attempt cannot undo a later call.
 func (c *Client) Admin() bulkmoverpb.AdminClient {
 	return bulkmoverpb.NewAdminClient(c)
 }
@@ -58,6 +57,10 @@ func runInSequence(ctx context.Context, template call, request sequencedRequest)
 		numbered.Set(numbered.Descriptor().Fields().ByName("sequence_number"),
 			protoreflect.ValueOfUint64(issued.SequenceNumber))
 		routed.request = numbered.Interface()
+		if issued.SequenceNumber != 0 && routed.method != bulkmoverpb.Admin_AcceptRestore_FullMethodName {
+			// The control group recognizes a repeated creation or drop by its number.
+			routed.kind = kindIdempotentWrite
+		}
 		err := routed.run(ctx)
 		if !bulkmoverpb.GetRefusal(err).GetSuperseded() {
 			return err

@@ -232,8 +232,13 @@ func TestGroupChangesGetRequestID(t *testing.T) {
 	}
 }
 
-func TestCreateAndDropAreNotRepeated(t *testing.T) {
+func TestCreateAndDropAreNotRepeatedWithoutASequenceNumber(t *testing.T) {
 	control := startMockGroup(t, 0, failWith(errMockUnknownOutcome))
+	for _, node := range control.nodes {
+		// No node redirects, so every call that arrives is an attempt that may have applied.
+		node.setHandler(failWith(errMockUnknownOutcome))
+		node.lacksSequenceNumbers.Store(true)
+	}
 	admin := newTestClient(t, control.getAddresses()).Admin()
 	_, err := admin.CreatePartition(newTestContext(t),
 		&bulkmoverpb.CreatePartitionRequest{Name: testPartition, Group: 1})
@@ -241,6 +246,23 @@ func TestCreateAndDropAreNotRepeated(t *testing.T) {
 	requireCallCount(t, control, "CreatePartition", 1)
 	_, err = admin.DropPartition(newTestContext(t), &bulkmoverpb.PartitionRequest{Name: testPartition})
 	requireErrorClass(t, err, ErrOutcomeUnknown)
+	requireCallCount(t, control, "DropPartition", 1)
+}
+
+func TestDropIsRepeatedWithTheSameSequenceNumber(t *testing.T) {
+	control := startMockGroup(t, 0, respondWith(nil))
+	numbers := make(chan uint64, 2)
+	handler := switchAfter(1, failWith(errMockUnknownOutcome), respondWith(nil))
+	control.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
+		numbers <- request.(sequencedRequest).GetSequenceNumber()
+		return handler(ctx, request)
+	})
+	admin := newTestClient(t, control.getAddresses()).Admin()
+	_, err := admin.DropPartition(newTestContext(t), &bulkmoverpb.PartitionRequest{Name: testPartition})
+	requireSuccess(t, err)
+	if first, second := <-numbers, <-numbers; first == 0 || first != second {
+		t.Errorf("the sequence numbers are %d and %d; expected one nonzero number", first, second)
+	}
 }
 
 func TestRefusalAfterUnknownOutcomeStaysUnknown(t *testing.T) {

@@ -36,6 +36,8 @@ type mockNode struct {
 	writePositionError error
 	// isControlNode makes the node refuse every KV call, so that no search mistakes it for the owner of a partition.
 	isControlNode atomic.Bool
+	// lacksSequenceNumbers makes the node answer GetSequenceNumber as an earlier release does.
+	lacksSequenceNumbers atomic.Bool
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -110,6 +112,9 @@ func (n *mockNode) callHandler(ctx context.Context, method string, request any) 
 		return &bulkmoverpb.GetWritePositionResponse{WritePosition: n.writePosition.Load()}, n.writePositionError
 	}
 	if method == "GetSequenceNumber" {
+		if n.lacksSequenceNumbers.Load() {
+			return bulkmoverpb.UnimplementedAdminServer{}.GetSequenceNumber(ctx, nil)
+		}
 		return &bulkmoverpb.GetSequenceNumberResponse{SequenceNumber: uint64(n.getCounter(method).Load())}, nil
 	}
 	response, err := (*n.handler.Load())(ctx, request)

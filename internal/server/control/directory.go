@@ -101,10 +101,15 @@ func (a *orderedAction) createPartition(
 			return err
 		}
 		switch entry := a.entries[request.Name]; {
+		case entry == nil && a.isRepeated():
+			return bulkmoverpb.NewInvalid("group %d has rejected the creation of partition %q", request.Group, request.Name)
 		case entry == nil:
 		case entry.State == clusterpb.DirectoryEntry_STATE_DROPPING:
 			return bulkmoverpb.NewInvalid("partition %q still exists: group %d has not confirmed its drop",
 				entry.Name, entry.Group)
+		case a.isRepeated() && entry.Group == request.Group:
+			created, intent = entry, a.intents[entry.OperationId]
+			return nil
 		default:
 			return bulkmoverpb.NewInvalid("partition %q already exists in group %d", entry.Name, entry.Group)
 		}
@@ -149,7 +154,9 @@ func (a *orderedAction) dropPartition(
 	var intent *partitionIntent
 	err := a.commitChanges(func(changes *changeSet) (err error) {
 		entry := a.entries[request.Name]
-		if entry == nil {
+		if entry == nil && a.isRepeated() {
+			return nil
+		} else if entry == nil {
 			return newNotFound("partition %q does not exist", request.Name)
 		}
 		if id, isMoving := a.openMoveIDByPartition[entry.Name]; isMoving {
@@ -192,14 +199,22 @@ func newPartitionIntent() *partitionIntent {
 	return &partitionIntent{finished: make(chan struct{})}
 }
 
+// waitForIntent returns the result of intent, which is nil if the operation has already succeeded.
 func (s *session) waitForIntent(ctx context.Context, intent *partitionIntent, operation, name string) error {
+	if intent == nil {
+		return nil
+	}
 	ctx, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
 	select {
 	case <-intent.finished:
 		return intent.err
 	case <-ctx.Done():
-		return newOutcomeUnknown("the %s of partition %q is recorded but not confirmed; it continues when the "+
+		newError := newDeferredByOutage
+		if s.ctx.Err() != nil {
+			newError = newOutcomeUnknown // The client asks the next leader.
+		}
+		return newError("the %s of partition %q is recorded but not confirmed; it continues when the "+
 			"partition's group and the control group are available", operation, name)
 	}
 }

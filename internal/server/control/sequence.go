@@ -103,6 +103,9 @@ func (a *orderedAction) getMinSequenceNumber() uint64 {
 	return max(a.minSequenceNumbers[a.object], a.minSequenceNumbers[evictedObjects])
 }
 
+// isRepeated reports whether an earlier attempt of this request was the last to change object. It requires mutex.
+func (a *orderedAction) isRepeated() bool { return a.minSequenceNumbers[a.object] == a.sequenceNumber }
+
 // commitChanges is runTransaction, unless a later request has superseded this one.
 func (a *orderedAction) commitChanges(build func(changes *changeSet) error) error {
 	err := a.runTransaction(func(changes *changeSet) error {
