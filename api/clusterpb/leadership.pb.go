@@ -34,8 +34,10 @@ type DelayReport struct {
 	LoadDependentNs int64 `protobuf:"varint,4,opt,name=load_dependent_ns,json=loadDependentNs,proto3" json:"load_dependent_ns,omitempty"`
 	// On a leader, the part of its delay that any other leader would have too.
 	RoleNs int64 `protobuf:"varint,5,opt,name=role_ns,json=roleNs,proto3" json:"role_ns,omitempty"`
-	// The largest part of the delay; see NodeStatus.slow_reason.
-	Cause         string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The largest part of the delay; NodeStatus.slow_reason lists the parts.
+	Cause string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The expected delay of each part, in the order of that list.
+	CauseNs       []int64 `protobuf:"varint,8,rep,packed,name=cause_ns,json=causeNs,proto3" json:"cause_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *DelayReport) GetCause() string {
 		return x.Cause
 	}
 	return ""
+}
+
+func (x *DelayReport) GetCauseNs() []int64 {
+	if x != nil {
+		return x.CauseNs
+	}
+	return nil
 }
 
 // LeadershipReport is what a replica contributes to its group's choice of a leader.
@@ -203,7 +212,7 @@ var File_clusterpb_leadership_proto protoreflect.FileDescriptor
 
 const file_clusterpb_leadership_proto_rawDesc = "" +
 	"\n" +
-	"\x1aclusterpb/leadership.proto\x12\x14bulkmover.cluster.v1\"\xdc\x01\n" +
+	"\x1aclusterpb/leadership.proto\x12\x14bulkmover.cluster.v1\"\xf7\x01\n" +
 	"\vDelayReport\x12\x19\n" +
 	"\bleast_ns\x18\x01 \x01(\x03R\aleastNs\x12\x17\n" +
 	"\amean_ns\x18\x02 \x01(\x03R\x06meanNs\x12\x1b\n" +
@@ -211,7 +220,8 @@ const file_clusterpb_leadership_proto_rawDesc = "" +
 	"\fsustained_ns\x18\a \x01(\x03R\vsustainedNs\x12*\n" +
 	"\x11load_dependent_ns\x18\x04 \x01(\x03R\x0floadDependentNs\x12\x17\n" +
 	"\arole_ns\x18\x05 \x01(\x03R\x06roleNs\x12\x14\n" +
-	"\x05cause\x18\x06 \x01(\tR\x05cause\"\xe4\x01\n" +
+	"\x05cause\x18\x06 \x01(\tR\x05cause\x12\x19\n" +
+	"\bcause_ns\x18\b \x03(\x03R\acauseNs\"\xe4\x01\n" +
 	"\x10LeadershipReport\x127\n" +
 	"\x05delay\x18\x01 \x01(\v2!.bulkmover.cluster.v1.DelayReportR\x05delay\x12#\n" +
 	"\rrejected_term\x18\x02 \x01(\x04R\frejectedTerm\x12*\n" +

@@ -702,9 +702,9 @@ type NodeStatus struct {
 	Scrub       *ScrubStatus `protobuf:"bytes,25,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	// How much the node's machine would delay a request, by its own measurement over the last seconds.
 	DelayMs float64 `protobuf:"fixed64,30,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
-	// Empty unless the node would serve clearly worse than another voter of its group. Otherwise the largest part of
-	// delay_ms: steal_time, scheduling, log_sync, disk_read, network, commit, apply, late_flush, damaged_table,
-	// lagging_partition or full_disk.
+	// Empty unless the node would serve clearly worse than another voter of its group. Otherwise the part of delay_ms
+	// in which they differ most: steal_time, scheduling, log_sync, disk_read, network, commit, apply, late_flush,
+	// damaged_table, lagging_partition or full_disk.
 	SlowReason string `protobuf:"bytes,31,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	// Whether the node is a voter that could serve every partition that its group owns, as /readyz reports.
 	Ready bool `protobuf:"varint,40,opt,name=ready,proto3" json:"ready,omitempty"`

@@ -131,5 +131,6 @@ func runNode(ctx context.Context, config node.Config, faults faultinject.Config)
 	defer injector.Close()
 	config.FS = injector.WrapFS(durablefs.NewSystemFS())
 	config.Dial, config.WrapListener = injector.Dial, injector.WrapListener
+	config.IsStealTimeHidden = injector.IsStealTimeHidden
 	return node.Run(ctx, config)
 }

@@ -41,8 +41,8 @@ type CPUProbe struct {
 	queueing, peakQueueing time.Duration
 }
 
-// Run measures until ctx ends.
-func (p *CPUProbe) Run(ctx context.Context) error {
+// Run measures until ctx ends. It records no steal time while isStealTimeHidden, which may be nil, returns true.
+func (p *CPUProbe) Run(ctx context.Context, isStealTimeHidden func() bool) error {
 	stealAt := time.Now()
 	stolen, demanded := readStealTime()
 	for ctx.Err() == nil {
@@ -56,6 +56,9 @@ func (p *CPUProbe) Run(ctx context.Context) error {
 		if interval := time.Since(stealAt); interval >= stealInterval {
 			previousStolen, previousDemanded := stolen, demanded
 			stolen, demanded = readStealTime()
+			if isStealTimeHidden != nil && isStealTimeHidden() {
+				previousStolen = stolen
+			}
 			p.recordStealTime(interval, stolen-previousStolen, demanded-previousDemanded)
 			stealAt = time.Now()
 		}

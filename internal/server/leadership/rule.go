@@ -142,7 +142,7 @@ type Judge struct {
 	leaderDelay, ownDelay int64
 	// roleDelay is 0 unless this replica leads.
 	roleDelay int64
-	// requestedDelay is nil, or the leader's report from when it was requested.
+	// requestedDelay is nil, or the lasting delay that the leader had when it was requested.
 	requestedDelay *clusterpb.DelayReport
 	// stalledAt has the latest sampleCount at which a node was a leader that stalled for one of leaderOnlyCauses.
 	stalledAt map[uint64]int
@@ -162,8 +162,9 @@ func (j *Judge) Decide(view *View) (successorID uint64, verdict Verdict) {
 	leader := view.GetDelay(view.LeaderID)
 	if !view.IsRequested {
 		j.requestedDelay = nil
-	} else if j.requestedDelay == nil {
-		j.requestedDelay = leader
+	} else if j.requestedDelay == nil && leader != nil {
+		// The mean would include a burst, or a delay that began while the request was on its way.
+		j.requestedDelay = &clusterpb.DelayReport{MeanNs: leader.GetLeastNs(), MedianNs: leader.GetMedianNs()}
 	}
 	successorID = view.FindSuccessor(func(m Member) bool { return Compare(leader, m.Delay) == Stalled })
 	if successorID != 0 {

@@ -251,3 +251,23 @@ func TestReportNamesTheLargestCause(t *testing.T) {
 		t.Errorf("the report is %v; expected 14 ms, of which 9 ms are log_sync", report)
 	}
 }
+
+func TestRequestDoesNotAcceptADelayThatHasJustBegun(t *testing.T) {
+	g := newModelGroup()
+	// The leader learns of the request through a status exchange, which takes a few samples.
+	g.run(4*SampleInterval, newSteadySamples(LogSync, 50, 0, 1))
+	g.isRequested = true
+	g.run(time.Minute, newSteadySamples(LogSync, 50, 0, 1))
+	g.requireOneHandover(t, 2, time.Second)
+}
+
+func TestCauseOfADifferenceIgnoresTheDelayThatBothReplicasHave(t *testing.T) {
+	var slow, other History
+	for range LongWindow {
+		slow.Add(Sample{StealTime: 55 * time.Millisecond, LogSync: 45 * time.Millisecond})
+		other.Add(Sample{StealTime: 55 * time.Millisecond})
+	}
+	if cause := FindCauseOfDifference(slow.NewReport(), other.NewReport()); cause != "log_sync" {
+		t.Errorf("the cause is %q; expected log_sync", cause)
+	}
+}

@@ -109,15 +109,27 @@ func (h *History) NewReport() *clusterpb.DelayReport {
 	latest := &h.samples[LongWindow-1]
 	report := h.summarize(StealTime, LateFlush, latest.sumCauses(LateFlush, causeCount))
 	report.LoadDependentNs = int64(GetExpectedDelay(h.summarize(Scheduling, LateFlush, 0)))
-	var largest time.Duration
 	for cause := range causeCount {
 		delay := latest[cause]
 		if cause < LateFlush {
 			delay = GetExpectedDelay(h.summarize(cause, cause+1, 0))
 		}
-		if delay > largest {
-			largest, report.Cause = delay, cause.String()
+		report.CauseNs = append(report.CauseNs, int64(delay))
+	}
+	report.Cause = FindCauseOfDifference(report, nil)
+	return report
+}
+
+// FindCauseOfDifference returns the name of the cause in which judged exceeds other the most, or "" if it does in none.
+func FindCauseOfDifference(judged, other *clusterpb.DelayReport) (name string) {
+	var judgedNs, otherNs [causeCount]int64
+	copy(judgedNs[:], judged.GetCauseNs())
+	copy(otherNs[:], other.GetCauseNs())
+	var largestNs int64
+	for cause := range causeCount {
+		if differenceNs := judgedNs[cause] - otherNs[cause]; differenceNs > largestNs {
+			largestNs, name = differenceNs, cause.String()
 		}
 	}
-	return report
+	return name
 }

@@ -83,6 +83,8 @@ type Config struct {
 	Dial         transport.DialFunc
 	WrapListener func(net.Listener) net.Listener
 	Logger       *slog.Logger
+	// IsStealTimeHidden, unless nil, reports whether the node emulates a machine without a hypervisor.
+	IsStealTimeHidden func() bool
 }
 
 // Validate checks the values that need no access to the system.

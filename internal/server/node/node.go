@@ -178,7 +178,7 @@ func runOnce(
 		},
 		NewWarmer:     func(name string) move.Warmer { return n.warming.NewMove(name) },
 		ScrubInterval: config.ScrubInterval,
-		DiskProbe:     diskProbe, WarmSuccessor: n.warmSuccessor,
+		DiskProbe:     diskProbe, WarmSuccessor: n.warmSuccessor, IsStealTimeHidden: config.IsStealTimeHidden,
 		IsControlGroup: config.Group == controlGroupID, CheckNewGroup: n.checkNewGroup, SyncMarker: marker,
 	}
 	if config.Group != controlGroupID {

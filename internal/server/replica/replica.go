@@ -75,6 +75,8 @@ type Config struct {
 	SyncMarker *syncmarker.Marker
 	// DiskProbe times the Engine's reads from the disk. It is nil if nothing does.
 	DiskProbe *leadership.DiskProbe
+	// IsStealTimeHidden is the argument of leadership.CPUProbe.Run.
+	IsStealTimeHidden func() bool
 	// WarmSuccessor returns once the cache of node nodeID is warm, or after timeout. It may be nil.
 	WarmSuccessor func(ctx context.Context, nodeID uint64, timeout time.Duration)
 	// An election starts after a time drawn from [ElectionTimeout, 2*ElectionTimeout).

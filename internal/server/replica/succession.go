@@ -58,7 +58,7 @@ func (r *Replica) runLeadershipRule(ctx context.Context) error {
 		rejection = leaderRejection{Replica: r}
 	)
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.Go(func() error { return meter.cpu.Run(ctx) })
+	workers.Go(func() error { return meter.cpu.Run(ctx, r.config.IsStealTimeHidden) })
 	workers.Go(func() error { return r.runHandovers(ctx) })
 	workers.Go(func() error {
 		return notify.RunPeriodically(ctx, r.getSampleInterval(), func() error {
@@ -136,7 +136,7 @@ func (r *Replica) getSlowReason(delay *clusterpb.DelayReport) string {
 	if latest := r.succession.decision.Load(); latest != nil {
 		for _, other := range latest.view.Members {
 			if leadership.Compare(delay, other.Delay) != leadership.Comparable {
-				return delay.GetCause()
+				return leadership.FindCauseOfDifference(delay, other.Delay)
 			}
 		}
 	}

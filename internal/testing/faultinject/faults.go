@@ -46,6 +46,9 @@ type Faults struct {
 	DiskBytesPerSecond uint64        `json:"disk_bytes_per_second,omitempty"`
 	SyncDelay          time.Duration `json:"sync_delay_ns,omitempty"`
 
+	// HideStealTime makes the node measure no steal time, which a test could otherwise not control.
+	HideStealTime bool `json:"hide_steal_time,omitempty"`
+
 	// DataDirectory is the absolute path that the faults below refer to.
 	DataDirectory string `json:"data_directory,omitempty"`
 	// DiskCapacityBytes, unless 0, is the size of a disk that holds only DataDirectory.

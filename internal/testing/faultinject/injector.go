@@ -139,6 +139,9 @@ func (i *Injector) Close() {
 	})
 }
 
+// IsStealTimeHidden returns the current Faults.HideStealTime.
+func (i *Injector) IsStealTimeHidden() bool { return i.faults.Load().HideStealTime }
+
 func (i *Injector) isPassThrough() bool {
 	return i.profile == profile{} && i.config.FaultFile == ""
 }

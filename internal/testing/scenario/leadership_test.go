@@ -102,8 +102,17 @@ func TestLeaderWhoseReadsHangHandsOver(t *testing.T) {
 	}
 }
 
+// startClusterWithoutOtherDelays is for a test whose fault is a finite delay. The rule judges the ratio of two nodes'
+// delays, so it rightly ignores that fault if all nodes have a larger delay. The test therefore runs before the parallel
+// ones, and its group measures no steal time.
+func startClusterWithoutOtherDelays(t *testing.T) *testCluster {
+	c := startClusterIn(t, t.TempDir())
+	c.setFaults(faultinject.Faults{HideStealTime: true}, listInitialMembers(sourceGroup)...)
+	return c
+}
+
 func TestLeaderWithSlowSyncsAndBlockedStandardErrorHandsOver(t *testing.T) {
-	c := startCluster(t)
+	c := startClusterWithoutOtherDelays(t)
 	model := c.loadPartition("p", sourceGroup, partitionBytes/24)
 	leader := listInitialMembers(sourceGroup)[0]
 	reader, writer, err := os.Pipe()
@@ -125,19 +134,19 @@ func TestLeaderWithSlowSyncsAndBlockedStandardErrorHandsOver(t *testing.T) {
 
 	c.requestLeader(leader)
 	stopTraffic := c.startTraffic(model)
-	c.setFaults(faultinject.Faults{SyncDelay: 150 * time.Millisecond}, leader)
+	c.setFaults(faultinject.Faults{SyncDelay: 150 * time.Millisecond, HideStealTime: true}, leader)
 	c.waitForSuccessor(leader)
 	c.waitForSlowReason(leader, "log_sync")
 	c.checkWriteGap("slow syncs", stopTraffic())
 }
 
 func TestSlowerLeaderHandsOver(t *testing.T) {
-	c := startCluster(t)
+	c := startClusterWithoutOtherDelays(t)
 	model := c.loadPartition("p", sourceGroup, partitionBytes/24)
 	stopTraffic := c.startTraffic(model)
 	leader := c.getLeader(sourceGroup)
 	// This delay is too short for a stall.
-	c.setFaults(faultinject.Faults{SyncDelay: 45 * time.Millisecond}, leader)
+	c.setFaults(faultinject.Faults{SyncDelay: 45 * time.Millisecond, HideStealTime: true}, leader)
 	c.waitForSuccessor(leader)
 	c.waitForSlowReason(leader, "log_sync")
 	c.checkWriteGap("a slower leader", stopTraffic())
