@@ -31,5 +31,5 @@ The change index cannot replace step 4: it is trimmed, and does not map a table 
 
 **Cost.** Step 4 reads the whole store at 40 MiB/s at most, and only while no copy can export a key. Three new fields in the peer protocol.
 
-**Still open** (`TestKnownIssueCrosswiseDamageInTwoLevelsLeavesKeysUnreadable`). A key stays unreadable if, in every replica, a damaged block of its own or a higher level spans it, and step 4 fails in
-each. That step fails while any damaged block of the replica holds a current record, or two of them overlap. Nothing is deleted meanwhile.
+Step 4 fails while any damaged block of the replica holds a current record, or two of them overlap. That left crosswise damage in two levels
+unreadable, until [a later fix](bug-intact-block-in-unusable-copy.md).

@@ -29,6 +29,7 @@ valid one of another size, which the store served. Every table that fails Pebble
 write for each of its records, and one more reading of the manifest at a start. The scrub reads neither file, so damage to both
 between two starts is not noticed in time.
 
-**Still open.** If the block with the store's state is damaged, or the manifest's marker is missing, the tables stay on the disk but no
-peer can fetch from them (`TestKnownIssueStoreWithDamagedStateSuppliesNoRecords`). A copy of the state in a separate file cannot be
-written atomically with a flush. A second state key in a table of its own would work, for one more file and sync in every flush; it is not built.
+**Marker files and the state.** Pebble's two marker files hold nothing that cannot be derived, so the open creates missing ones again
+(`TestStoreOpensWithoutItsMarkerFiles`). A store whose state block is damaged is still copied in full, but its peers can
+[fetch from it](bug-intact-block-in-unusable-copy.md). A copy of the state in a separate file was rejected, because it cannot be written
+atomically with a flush. A second state key in a table of its own would cost a file and a sync in every flush.

@@ -10,14 +10,19 @@
 tries another exporter, and starts over only if two differ or a majority had refuted its digest. Replacing the store range by range was rejected: that
 does not work for one that cannot be opened, and a wrong exporter would destroy it.
 
-If the disk or the host's `Storage` cannot hold both, the old store is deleted first, but only while two peers have usable copies without known
-damage. Unknown damage to the same block of both would then lose it. A record that survives only in the superseded store is not served, since that
-store is behind the log.
+My first version still deleted the old store first on a disk that could not hold both, while two peers knew of no damage. A model's review
+objected that this is no proof: damage stays unknown for up to a week. The repair now waits for space. The old store also outlasts a
+replacement that has a damaged table or a pending rescan.
 
-**Tests.** `TestFullRepairKeepsTheOldStoreUntilItHasFinished`, `repair.TestCopyIsGivenUpOnlyOnSufficientEvidence`.
+| Option for a full disk | Why not |
+| --- | --- |
+| Delete after both peers have read all of their records | A scan of 2 TB and the copy that follows take a day, in which the old store protects nothing. |
+| Delete each range once its replacement is durable | The digest is known only at the end, and a repair that starts over deletes those replacements. |
 
-**Cost.** A full repair uses disk space for both stores. With one usable peer, it waits if it lacks that space or if that peer has another digest.
+A host without `SupersedingStorage` cannot hold both at all. Its repair takes the first option: it asks two peers for a rescan, and waits for both.
 
-**Still open.** No replica fetches from a superseded store. A block that is intact only there stays unreadable, and the repair that needs it does not
-finish (`scenario.TestKnownIssueBlockIntactOnlyInASupersededStoreIsNotFetched`). An operator can read it with `node export --superseded`. A fix must
-prove, by a rescan against the digest, that no later write has changed the range.
+**Tests.** `TestFullRepairKeepsTheOldStoreUntilItHasFinished`, `TestRepairOnAFullDiskKeepsTheOldStore`, `TestOnlyASuccessfulRescanIsReportedAsVerified`,
+`repair.TestCopyIsGivenUpOnlyOnSufficientEvidence`. [Another entry](bug-intact-block-in-unusable-copy.md) covers fetching from the old store.
+
+**Cost.** A full repair needs disk space for both stores. Without it the group has one copy less until an operator frees space, or moves the
+old store to another disk. With one usable peer, the repair also waits if that peer has another digest.

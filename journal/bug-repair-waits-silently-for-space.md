@@ -9,8 +9,5 @@
 **Fix.** After a failed download, the repair asks the storage whether it has space, and logs the refusal once per attempt, as "the repair is
 waiting". `TestRepairLogsItsWaitForDiskSpace` failed before the fix.
 
-**Still open.** The superseded store is deleted even if that does not lift the disk above the margin
-(`TestKnownIssueRepairDeletesOldStoreAlthoughDiskStaysBelowMargin`). That happens only while two peers have copies without known damage.
-The repair cannot tell whether the deletion helps: a host reports 0 available bytes at any depth below its margin, and no size for a superseded
-store. Never deleting below the margin was rejected, because a large store that has filled its disk would then never be repaired. A fix needs both
-numbers in the host's interface.
+At first the deletion stayed, so that a large store that has filled its disk could be repaired without an operator. Now the superseded store
+is [never deleted early](bug-full-repair-deletes-first.md) (`TestRepairOnAFullDiskKeepsTheOldStore`).

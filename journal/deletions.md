@@ -30,8 +30,9 @@ A model-labelled audit, from a search for every removal, rename, range deletion,
 | `dropPartition`, and a creation that replaces a store | The operator's command, which the catalog orders by its ID |
 | `disownPartition`, `endOutgoingMoves` | After `accept-restore`, by what the directory shows |
 | `removeOrphans` | A current catalog does not list the store. |
-| `SupersedeStore` | Only a rename |
-| `RemoveSupersededStore` | The replacement is usable and durable. **Weaker:** on a disk that cannot hold both, it is enough that two peers know of no damage. |
+| `SupersedeStore` | Only a rename, unless the store has no table |
+| `RemoveSupersededStore` | The replacement has a peer's digest, is durable, and has no known damage and no pending rescan. |
+| `RemoveStore` in a host that cannot supersede | **Weaker:** two peers have just read all of their records, and found their digest. |
 | Staging's collection | The file is applied durably, or no command needs it. A missing file is fetched again, or a repair replaces its command. |
 
 ## Errors that Pebble could swallow

@@ -64,7 +64,7 @@ type Storage interface {
 // SupersedingStorage is a Storage that can keep a store while a repair copies it again in full. Each ID has at most
 // one superseded store, which OpenStore and RemoveStore ignore, and ListStores includes.
 //
-// With any other Storage such a repair must delete the store first, so it waits until two peers have intact copies.
+// With any other Storage such a repair must delete the store first, so it waits until two peers have verified theirs.
 type SupersedingStorage interface {
 	// SupersedeStore makes store id, which is closed and may not exist, the superseded one, atomically and durably.
 	SupersedeStore(id uint64) error

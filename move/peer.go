@@ -205,6 +205,9 @@ func (s peerService) Export(
 		return local.openView(ctx, request.MinIndex)
 	}
 	pacer := pacing.Counting{Pacer: s.config.Budget.NewReadPacer(request), AdmittedBytes: readBytes}
+	if request.OmitsDamage || request.FromSuperseded {
+		return local.exportUnverified(ctx, request, pacer)
+	}
 	period := local.usable.Load()
 	response, err := s.config.Bulk.Export(ctx, request, openView, pacer)
 	local.recordDamage(period, err)

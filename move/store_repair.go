@@ -35,6 +35,10 @@ func (c *StoreReplica) runRepair() error {
 		return err
 	}
 	defer c.replica.repairSlots.Release(1)
+	// An operator may have moved the superseded store to another disk.
+	if err := c.findSuperseded(); err != nil {
+		return err
+	}
 	startedAt, config := time.Now(), c.getRepairConfig()
 	config.QueuedDuration = startedAt.Sub(queuedAt)
 	c.logger.Info("repair started", "applied_index", c.describeLocal().State.GetAppliedIndex(),
@@ -144,9 +148,6 @@ func (c *StoreReplica) executeRepairCall(ctx context.Context, call transfer.Call
 func (c *StoreReplica) applyRepair(ctx context.Context, request *clusterpb.ApplyRepairRequest) error {
 	if index := request.GetRestartIndex(); index != 0 {
 		return c.restartRepair(ctx, index)
-	}
-	if request.GetRemoveSuperseded() {
-		return c.removeSuperseded()
 	}
 	store := c.getOpenStore()
 	if store == nil {

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
@@ -59,8 +58,8 @@ func TestRepairLogsItsWaitForDiskSpace(t *testing.T) {
 	waitUntil(t, "a log record with the reason", func() bool { return recordCount.Load() > 0 })
 }
 
-// See journal/bug-repair-waits-silently-for-space.md.
-func TestKnownIssueRepairDeletesOldStoreAlthoughDiskStaysBelowMargin(t *testing.T) {
+// The peer knows of no damage, and then fails to export.
+func TestRepairOnAFullDiskKeepsTheOldStore(t *testing.T) {
 	directory, peer := createStore(t), &emptiedPeer{index: testLastIndex + 1}
 	replica, closeReplica := openReplica(t, vfs.Default, directory)
 	defer closeReplica()
@@ -78,9 +77,28 @@ func TestKnownIssueRepairDeletesOldStoreAlthoughDiskStaysBelowMargin(t *testing.
 	waitUntil(t, "the start of a full copy", peer.hasFailedChunk.Load)
 	hasSuperseded, err := full.HasSupersededStore(testStoreID)
 	requireNoError(t, err)
-	var violation error
 	if !hasSuperseded {
-		violation = errors.New("the superseded store is deleted, and the disk still has no space for its replacement")
+		t.Error("the superseded store is deleted before its replacement has arrived")
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+func TestOnlyASuccessfulRescanIsReportedAsVerified(t *testing.T) {
+	for _, missingKeyCount := range []uint64{0, 1} {
+		replica := openWithHistory(t, newHistory(1, 1), false)
+		local := replica.GetCopy(testStoreID)
+		updateState(t, local, func(state *clusterpb.StoreState) { state.Summary.KeyCount += missingKeyCount })
+		report := &clusterpb.StoreReport{}
+		if local.FillReport(nil, report); report.IsRecentlyVerified {
+			t.Error("the copy is reported as verified before a rescan")
+		}
+		startRun(t, replica, followerGroup{})
+		waitUntil(t, "the end of a rescan", func() bool {
+			report, _ = replica.GetPeerService().WatchStore(t.Context(),
+				&clusterpb.WatchStoreRequest{StoreId: testStoreID, RequestsRescan: true})
+			return report.GetIsRecentlyVerified() || local.IsRepairing()
+		})
+		if report.GetIsRecentlyVerified() != (missingKeyCount == 0) {
+			t.Errorf("with %d missing keys, the report is %v", missingKeyCount, report)
+		}
+	}
 }

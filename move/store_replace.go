@@ -65,12 +65,6 @@ func (c *StoreReplica) findSuperseded() error {
 	return err
 }
 
-func (c *StoreReplica) removeSuperseded() error {
-	c.supersededMutex.Lock()
-	defer c.supersededMutex.Unlock()
-	return c.removeSupersededLocked()
-}
-
 func (c *StoreReplica) removeSupersededLocked() error {
 	err := c.replica.deleteSupersededFiles(c.ctx, c.id)
 	if err == nil {
@@ -86,14 +80,16 @@ func (r *Replica) deleteSupersededFiles(ctx context.Context, id uint64) error {
 	return nil
 }
 
-// collectSuperseded starts to delete the superseded store, if its replacement is usable and durable.
+// collectSuperseded starts to delete the superseded store, if its replacement is usable, durable and verified.
 func (c *StoreReplica) collectSuperseded() {
 	if !c.hasSuperseded.Load() || !c.supersededMutex.TryLock() {
 		return
 	}
 	c.replica.running.Go(func() {
 		defer c.supersededMutex.Unlock()
-		if store := c.GetStore(); store == nil || store.GetDurableIndex() == 0 {
+		report := &clusterpb.StoreReport{}
+		c.FillReport(nil, report)
+		if store := c.GetStore(); store == nil || store.GetDurableIndex() == 0 || !isVerifiedCopy(report) {
 			return
 		}
 		if err := c.removeSupersededLocked(); err != nil && c.ctx.Err() == nil {

@@ -68,8 +68,10 @@ type StoreReplica struct {
 	// latest store whose records a scan has found to differ from its digest, or nil.
 	isRescanRequested     atomic.Bool
 	storeWithWrongRecords atomic.Pointer[Store]
+	// verifiedUntil is when the latest requested rescan stops counting as recent, or nil.
+	verifiedUntil atomic.Pointer[time.Time]
 	// hasSuperseded is true while the storage keeps a store that a repair has superseded. supersededMutex is held
-	// while that store is created or deleted.
+	// while that store is created, read or deleted.
 	hasSuperseded   atomic.Bool
 	supersededMutex sync.Mutex
 	// truncatedIndex is the index of a command of the store through which the log has been truncated, or 0.
@@ -152,6 +154,8 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 	if store.FillReport(request, report); report.State == nil || state.PendingRescanCount > 0 {
 		report.ReadBackIndex = 0
 	}
+	verifiedUntil := c.verifiedUntil.Load()
+	report.IsRecentlyVerified = verifiedUntil != nil && time.Now().Before(*verifiedUntil) && isVerifiedCopy(report)
 	// A copy that the damage stops waits for the file that replaces the table.
 	report.WaitingForFile = report.WaitingForFile || report.HasDamagedTable && c.isFailing.Load()
 }

@@ -12,7 +12,16 @@ import (
 // another way. A rescan recomputes it from the records. One follows each event that can lose records, and the store
 // serves meanwhile.
 
-const rescanInterval = time.Second
+const (
+	rescanInterval = time.Second
+	// A requested rescan counts as recent for minVerifiedDuration, or for its own duration if that is longer.
+	minVerifiedDuration = time.Minute
+)
+
+// isVerifiedCopy reports whether report is of a usable copy without known damage, a dispute or a pending rescan.
+func isVerifiedCopy(report *clusterpb.StoreReport) bool {
+	return report.GetState() != nil && report.State.PendingRescanCount == 0 && !report.HasDamagedTable && !report.IsDisputed
+}
 
 // runRescans rescans the stores that need it, one at a time.
 func (r *Replica) runRescans(ctx context.Context) {
@@ -38,12 +47,18 @@ func (c *StoreReplica) rescanIfDue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	state := view.GetState()
+	state, isRequested, startedAt := view.GetState(), c.isRescanRequested.Load(), time.Now()
 	scanned, err := c.scanView(ctx, period, view)
+	if err == nil && isRequested && scanned.HasSameRecords(state.Summary) {
+		err = c.checkFiles(ctx, view)
+	}
 	if view.Close(); err != nil || !scanned.HasSameRecords(state.Summary) {
 		return err
 	}
-	c.isRescanRequested.Store(false)
+	if isRequested {
+		c.isRescanRequested.Store(false)
+		c.verifiedUntil.Store(new(time.Now().Add(max(minVerifiedDuration, time.Since(startedAt)))))
+	}
 	c.logger.Info("the records match the store's digest", "index", state.AppliedIndex)
 	return c.RunTask(ctx, period.store, func(func()) error {
 		return period.store.UpdateState(func(current *clusterpb.StoreState) error {

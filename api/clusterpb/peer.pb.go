@@ -1502,9 +1502,11 @@ type StoreReport struct {
 	// The term of the entry at catalog_index.
 	CatalogTerm uint64 `protobuf:"varint,20,opt,name=catalog_term,json=catalogTerm,proto3" json:"catalog_term,omitempty"`
 	// That of the latest WatchStoreRequest which had one.
-	CatchUp       *CatchUpPeriod `protobuf:"bytes,30,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatchUp *CatchUpPeriod `protobuf:"bytes,30,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// Whether a rescan that a peer requested has recently read every record, and has found the copy's digest.
+	IsRecentlyVerified bool `protobuf:"varint,31,opt,name=is_recently_verified,json=isRecentlyVerified,proto3" json:"is_recently_verified,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1682,6 +1684,13 @@ func (x *StoreReport) GetCatchUp() *CatchUpPeriod {
 		return x.CatchUp
 	}
 	return nil
+}
+
+func (x *StoreReport) GetIsRecentlyVerified() bool {
+	if x != nil {
+		return x.IsRecentlyVerified
+	}
+	return false
 }
 
 // ChangeBacklog measures the writes to a store after a log index.
@@ -1864,8 +1873,12 @@ type ExportRequest struct {
 	MinBytesPerSecond uint64 `protobuf:"varint,8,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
 	// Requests next_readable_key instead of an error if the start of the range is damaged.
 	ReportsDamage bool `protobuf:"varint,9,opt,name=reports_damage,json=reportsDamage,proto3" json:"reports_damage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Takes damaged blocks as empty. The chunk can then lack records or have old values, so the receiver must verify it.
+	OmitsDamage bool `protobuf:"varint,10,opt,name=omits_damage,json=omitsDamage,proto3" json:"omits_damage,omitempty"`
+	// Exports as for omits_damage, from the store that a full repair has superseded.
+	FromSuperseded bool `protobuf:"varint,11,opt,name=from_superseded,json=fromSuperseded,proto3" json:"from_superseded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -1968,6 +1981,20 @@ func (x *ExportRequest) GetMinBytesPerSecond() uint64 {
 func (x *ExportRequest) GetReportsDamage() bool {
 	if x != nil {
 		return x.ReportsDamage
+	}
+	return false
+}
+
+func (x *ExportRequest) GetOmitsDamage() bool {
+	if x != nil {
+		return x.OmitsDamage
+	}
+	return false
+}
+
+func (x *ExportRequest) GetFromSuperseded() bool {
+	if x != nil {
+		return x.FromSuperseded
 	}
 	return false
 }
@@ -2403,7 +2430,6 @@ type ApplyRepairRequest struct {
 	//	*ApplyRepairRequest_RestartIndex
 	//	*ApplyRepairRequest_Transfer
 	//	*ApplyRepairRequest_Finish
-	//	*ApplyRepairRequest_RemoveSuperseded
 	Kind          isApplyRepairRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2473,15 +2499,6 @@ func (x *ApplyRepairRequest) GetFinish() *StoreState {
 	return nil
 }
 
-func (x *ApplyRepairRequest) GetRemoveSuperseded() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*ApplyRepairRequest_RemoveSuperseded); ok {
-			return x.RemoveSuperseded
-		}
-	}
-	return false
-}
-
 type isApplyRepairRequest_Kind interface {
 	isApplyRepairRequest_Kind()
 }
@@ -2500,18 +2517,11 @@ type ApplyRepairRequest_Finish struct {
 	Finish *StoreState `protobuf:"bytes,3,opt,name=finish,proto3,oneof"`
 }
 
-type ApplyRepairRequest_RemoveSuperseded struct {
-	// Deletes the superseded copy, because its replacement needs the disk space.
-	RemoveSuperseded bool `protobuf:"varint,4,opt,name=remove_superseded,json=removeSuperseded,proto3,oneof"`
-}
-
 func (*ApplyRepairRequest_RestartIndex) isApplyRepairRequest_Kind() {}
 
 func (*ApplyRepairRequest_Transfer) isApplyRepairRequest_Kind() {}
 
 func (*ApplyRepairRequest_Finish) isApplyRepairRequest_Kind() {}
-
-func (*ApplyRepairRequest_RemoveSuperseded) isApplyRepairRequest_Kind() {}
 
 // The reads of one partition. The two lists have equal lengths.
 type WarmCacheRequest_Reads struct {
@@ -2778,7 +2788,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpeak_lag\x18\x06 \x01(\x01R\apeakLag\x12\x1f\n" +
 	"\vlag_seconds\x18\a \x01(\x01R\n" +
 	"lagSeconds\x12!\n" +
-	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\xe4\a\n" +
+	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\x96\b\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2803,7 +2813,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\vis_disputed\x18\x13 \x01(\bR\n" +
 	"isDisputed\x12!\n" +
 	"\fcatalog_term\x18\x14 \x01(\x04R\vcatalogTerm\x12>\n" +
-	"\bcatch_up\x18\x1e \x01(\v2#.bulkmover.cluster.v1.CatchUpPeriodR\acatchUp\"\x81\x01\n" +
+	"\bcatch_up\x18\x1e \x01(\v2#.bulkmover.cluster.v1.CatchUpPeriodR\acatchUp\x120\n" +
+	"\x14is_recently_verified\x18\x1f \x01(\bR\x12isRecentlyVerified\"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
@@ -2813,7 +2824,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x124\n" +
 	"\x05range\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x05range\"L\n" +
 	"\x12SplitRangeResponse\x126\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\xe1\x04\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x1e.bulkmover.cluster.v1.KeyRangeR\x06ranges\"\xad\x05\n" +
 	"\rExportRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x126\n" +
@@ -2823,7 +2834,10 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fmax_chunk_bytes\x18\x06 \x01(\x04R\rmaxChunkBytes\x12!\n" +
 	"\finline_chunk\x18\a \x01(\bR\vinlineChunk\x12/\n" +
 	"\x14min_bytes_per_second\x18\b \x01(\x04R\x11minBytesPerSecond\x12%\n" +
-	"\x0ereports_damage\x18\t \x01(\bR\rreportsDamage\x1a\xaf\x01\n" +
+	"\x0ereports_damage\x18\t \x01(\bR\rreportsDamage\x12!\n" +
+	"\fomits_damage\x18\n" +
+	" \x01(\bR\vomitsDamage\x12'\n" +
+	"\x0ffrom_superseded\x18\v \x01(\bR\x0efromSuperseded\x1a\xaf\x01\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1f\n" +
 	"\vmax_through\x18\x02 \x01(\x04R\n" +
@@ -2860,12 +2874,11 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fcompleted_bytes\x18\x01 \x01(\x04R\x0ecompletedBytes\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
 	"isFinished\x12<\n" +
-	"\x06export\x18\x03 \x01(\v2$.bulkmover.cluster.v1.ExportResponseR\x06export\"\xec\x01\n" +
+	"\x06export\x18\x03 \x01(\v2$.bulkmover.cluster.v1.ExportResponseR\x06export\"\xbd\x01\n" +
 	"\x12ApplyRepairRequest\x12%\n" +
 	"\rrestart_index\x18\x01 \x01(\x04H\x00R\frestartIndex\x12<\n" +
 	"\btransfer\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.TransferH\x00R\btransfer\x12:\n" +
-	"\x06finish\x18\x03 \x01(\v2 .bulkmover.cluster.v1.StoreStateH\x00R\x06finish\x12-\n" +
-	"\x11remove_superseded\x18\x04 \x01(\bH\x00R\x10removeSupersededB\x06\n" +
+	"\x06finish\x18\x03 \x01(\v2 .bulkmover.cluster.v1.StoreStateH\x00R\x06finishB\x06\n" +
 	"\x04kind*c\n" +
 	"\bPriority\x12\x11\n" +
 	"\rPRIORITY_MOVE\x10\x00\x12\x13\n" +
@@ -3015,7 +3028,6 @@ func file_clusterpb_peer_proto_init() {
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
-		(*ApplyRepairRequest_RemoveSuperseded)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -7,12 +7,13 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // A copy that is no basis for an incremental repair is superseded by an empty store. It can hold the only intact
-// instance of a record, so the host keeps it until the repair has finished. Only a host that cannot hold both deletes
-// it earlier, and only while witnessCount peers have usable copies without known damage.
+// instance of a record, so the host keeps it until the repair has finished, and waits if the disk cannot hold both.
+// A host that can only replace it in place first has witnessCount peers read and verify all of their records.
 
 const (
 	// witnessCount is the number of peers whose copies outweigh the local one, if the group has that many.
@@ -20,6 +21,9 @@ const (
 	// restartDelay is how long a full copy waits for a peer that is down, whose change index may make it unnecessary.
 	// It is below StallTimeout.
 	restartDelay = 20 * time.Second
+	// marginAllowanceBytes is what a replacement may take beyond Local.AvailableBytes, which excludes the margin that
+	// a host keeps free of moves.
+	marginAllowanceBytes = 128 << 20
 )
 
 func (r *Repair) getWitnessCount() int { return min(witnessCount, len(r.peers.Replicas)) }
@@ -41,6 +45,18 @@ func (r *Repair) hasIntactWitnesses(exporters []clusterpb.PeerAddress) bool {
 	return r.countExporters(exporters, isIntact) >= r.getWitnessCount()
 }
 
+// verifyWitnesses reports whether witnessCount of exporters have just verified their records, and otherwise asks them
+// to. A copy that lacks a key range needs no verification: it is incoming, and the move's source has its records.
+func (r *Repair) verifyWitnesses(exporters []clusterpb.PeerAddress) (areVerified bool) {
+	if !r.hasIntactWitnesses(exporters) {
+		return false
+	}
+	r.peers.RequestRescans()
+	return r.countExporters(exporters, func(report *clusterpb.StoreReport) bool {
+		return report.IsRecentlyVerified || !keyrange.IsFull(report.State.Coverage)
+	}) >= r.getWitnessCount()
+}
+
 // recordMismatch reacts to a copy that has all of exporter's changes, and another digest. Either can be the wrong
 // one, so the repair continues with another exporter, until the local copy is outvoted.
 func (r *Repair) recordMismatch(local Local, exporter clusterpb.PeerAddress) {
@@ -55,8 +71,8 @@ func (r *Repair) recordMismatch(local Local, exporter clusterpb.PeerAddress) {
 	}
 }
 
-// stepReplacement supersedes the copy if it cannot be repaired incrementally, and makes room for its replacement. It
-// returns false if the transfer may continue.
+// stepReplacement supersedes the copy if it cannot be repaired incrementally. It returns false if the transfer may
+// continue.
 func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress) (isBusy bool) {
 	isUnusable := r.isOutvoted || local.State.GetAppliedIndex() == 0 && local.State.GetRepair() == nil
 	lacksChanges := r.session.AreAllBelowFloor(exporters)
@@ -64,7 +80,7 @@ func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress)
 		r.changesLostAt = time.Time{}
 	}
 	needsRestart, isFullCopy := isUnusable || lacksChanges, local.State != nil && local.State.AppliedIndex == 0
-	needsSpace := local.HasSuperseded && local.AvailableBytes < r.estimateRequiredBytes()
+	needsSpace := local.HasSuperseded && local.AvailableBytes+marginAllowanceBytes < r.estimateRequiredBytes()
 	isDown := func(peer *transfer.WatchedReplica) bool { return !peer.IsLive }
 	switch {
 	case (needsRestart || isFullCopy) && r.countExporters(exporters, (*clusterpb.StoreReport).GetIsDisputed) > 1:
@@ -72,17 +88,13 @@ func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress)
 		r.WaitReason = "two peers have different digests, and no majority confirms either"
 	case !needsRestart && !needsSpace:
 		return false
-	case !needsRestart && !r.hasIntactWitnesses(exporters):
-		r.WaitReason = "the disk cannot hold both the superseded store and its replacement, and too few peers are intact"
 	case !needsRestart:
-		r.startReplacementStep(&clusterpb.ApplyRepairRequest{
-			Kind: &clusterpb.ApplyRepairRequest_RemoveSuperseded{RemoveSuperseded: true},
-		})
+		r.WaitReason = "the disk cannot hold both the superseded store and its replacement; free or add disk space"
 	case !isUnusable && slices.ContainsFunc(r.peers.Replicas, isDown) &&
 		r.config.QueuedDuration+r.calls.Now.Sub(r.changesLostAt) < restartDelay:
 		r.WaitReason = "a peer that is down may have the older changes"
-	case local.IsReplacedInPlace && !isFullCopy && !r.hasIntactWitnesses(exporters):
-		r.WaitReason = "the storage cannot hold both the store and its replacement, and too few peers are intact"
+	case local.IsReplacedInPlace && !isFullCopy && !r.verifyWitnesses(exporters):
+		r.WaitReason = "the storage cannot hold both the store and its replacement, and too few peers are verified"
 	default:
 		r.startReplacementStep(&clusterpb.ApplyRepairRequest{
 			Kind: &clusterpb.ApplyRepairRequest_RestartIndex{RestartIndex: r.peerState.AppliedIndex},

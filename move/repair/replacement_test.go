@@ -21,6 +21,8 @@ const localIndex, peerIndex = 10, 20
 type testPeer struct {
 	downtime                                            time.Duration
 	lacksChanges, hasOtherDigest, isDamaged, isDisputed bool
+	// hasUnknownDamage makes a rescan fail.
+	hasUnknownDamage bool
 }
 
 // The first steps of a repair that end it or give a store up.
@@ -28,7 +30,6 @@ const (
 	noStep            = "no step"
 	finishStep        = "finish"
 	restartStep       = "restart"
-	removalStep       = "removal of the superseded store"
 	permanentDowntime = time.Hour
 )
 
@@ -76,11 +77,12 @@ func runRepair(t *testing.T, local Local, peers []testPeer) (step string, rescan
 			switch request, isLocal := call.Request.(*clusterpb.ApplyRepairRequest); {
 			case !isLocal:
 				response, err := peers[call.Address.GetNodeID()-1].answerCall(call.Request, calls.Now.Sub(startedAt))
+				if report, isReport := response.(*clusterpb.StoreReport); isReport {
+					report.IsRecentlyVerified = rescanCount > 0 && !peers[call.Address.GetNodeID()-1].hasUnknownDamage
+				}
 				calls.Deliver(call.ID, response, err)
 			case request.GetRestartIndex() != 0:
 				return restartStep, rescanCount
-			case request.GetRemoveSuperseded():
-				return removalStep, rescanCount
 			case request.GetFinish() != nil:
 				err := storemachine.FinishRepair(local.State, request.GetFinish())
 				if err == nil {
@@ -120,7 +122,8 @@ func TestCopyIsGivenUpOnlyOnSufficientEvidence(t *testing.T) {
 		"in place, with two intact peers":   {inPlace, peers{trimmed, trimmed}, restartStep},
 		"in place, with one peer":           {inPlace, peers{trimmed, down}, noStep},
 		"in place, with a damaged peer":     {inPlace, peers{trimmed, damaged}, noStep},
-		"a full disk with two intact peers": {fullDisk, peers{intact, intact}, removalStep},
+		"in place, with unknown damage":     {inPlace, peers{trimmed, {lacksChanges: true, hasUnknownDamage: true}}, noStep},
+		"a full disk with two intact peers": {fullDisk, peers{intact, intact}, noStep},
 		"a full disk with one peer":         {fullDisk, peers{intact, down}, noStep},
 		"space for both stores":             {Local{HasSuperseded: true, AvailableBytes: 1 << 40}, peers{intact, intact}, finishStep},
 	} {

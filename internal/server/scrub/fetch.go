@@ -21,6 +21,8 @@ type exporter struct {
 	storeID uint64
 	// isIntact is true for a peer that knows of no damage of its own.
 	isIntact bool
+	// isUnverified requests a partition.CandidateSource's chunk, from the superseded store if isSuperseded.
+	isUnverified, isSuperseded bool
 	// activatedIndex is set for the copy that the source of a move has kept. The records that the source committed,
 	// which committedSummary describes, are those of this group's store at that index.
 	activatedIndex   uint64
@@ -137,9 +139,10 @@ func (c storeCopy) fetchChunkFrom(
 ) error {
 	request := &clusterpb.ExportRequest{
 		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Range{Range: keyRange},
-		Priority: clusterpb.Priority_PRIORITY_REPAIR, MaxChunkBytes: c.config.Mover.MaxChunkBytes, ReportsDamage: true,
+		Priority: clusterpb.Priority_PRIORITY_REPAIR, MaxChunkBytes: c.config.Mover.MaxChunkBytes,
+		ReportsDamage: !from.isUnverified, OmitsDamage: from.isUnverified, FromSuperseded: from.isSuperseded,
 	}
-	if from.activatedIndex == 0 {
+	if from.activatedIndex == 0 && !from.isUnverified {
 		request.MinIndex = restore.GetMinIndex()
 	}
 	response, err := transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, from.address, request,

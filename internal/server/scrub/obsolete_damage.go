@@ -21,7 +21,8 @@ func (s *Scrubber) requestObsoleteCheck(local storeCopy) {
 }
 
 // runObsoleteChecks is the last resort for keys that no copy can export: it checks whether the local copy has all of its
-// records without its damaged blocks. If so, the next restore can fetch those keys from that copy.
+// records without its damaged blocks. If so, the next restore can fetch those keys from that copy. If not,
+// it tries reconstructDamage.
 func (s *Scrubber) runObsoleteChecks(ctx context.Context) {
 	for {
 		select {
@@ -41,9 +42,12 @@ func (s *Scrubber) checkDamageIsObsolete(ctx context.Context, local storeCopy) {
 		return
 	}
 	isObsolete, err := store.CheckDamageIsObsolete(ctx, s.newReadPacer(local))
+	if err == nil && !isObsolete {
+		err = s.reconstructDamage(ctx, local, store)
+	}
 	if isObsolete {
 		local.getLogger().Info("the records match the digest without the damaged blocks")
 	} else if err != nil && ctx.Err() == nil && !errors.Is(err, partition.ErrClosed) {
-		local.getLogger().Error("checking whether the damaged blocks are obsolete failed", "error", err)
+		local.getLogger().Error("recovering the damaged key ranges by the digest failed", "error", err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -45,9 +46,12 @@ func (d Directory) RemoveStore(ctx context.Context, id uint64, pacer pacing.Pace
 	return d.Engine.Remove(ctx, d.getStorePath(id), pacer)
 }
 
-// SupersedeStore renames the subdirectory of store id.
+// SupersedeStore renames the subdirectory of store id. One without a table, as of a new replica, is deleted instead.
 func (d Directory) SupersedeStore(id uint64) error {
 	path := d.getStorePath(id)
+	if names, err := d.Engine.fs.List(path); err == nil && !slices.ContainsFunc(names, isTableName) {
+		return d.Engine.Remove(context.Background(), path, pacing.Unlimited{})
+	}
 	if err := ignoreNotExist(d.Engine.fs.Rename(path, path+SupersededSuffix)); err != nil {
 		return err
 	}

@@ -20,6 +20,9 @@ import (
 // which its export holds a snapshot.
 const maxCompressionFactor = 8
 
+// maxOmittedBlockCount bounds the attempts of an export that omits damage.
+const maxOmittedBlockCount = 4096
+
 // ExportChunk builds the chunk that starts at keyRange.Start. It ends before keyRange.End if the
 // file would exceed about maxBytes, with at least one record, or else before a damaged block. The buffer
 // is nil if the chunk has no record; otherwise the caller must release it.
@@ -83,6 +86,9 @@ func (v *View) copyRecords(
 	case err != nil || tolerance.isBelowLimit(end):
 	case tolerance.isBelowLimit(bounds.LowerBound):
 		keyRange.End = bytes.Clone(decodeDataKey(tolerance.limit))
+	case v.omitsDamage && len(tolerance.failedBlocks) > 0 && len(v.obsoleteBlocks) < maxOmittedBlockCount:
+		v.obsoleteBlocks = slices.Concat(v.obsoleteBlocks, tolerance.failedBlocks)
+		return v.copyRecords(builder, keyRange, maxBytes, meter)
 	default:
 		err = v.describeUnreadableKey(keyRange.Start, tolerance.failedBlocks, meter)
 	}

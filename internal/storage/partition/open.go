@@ -22,7 +22,7 @@ var inconsistentTablePattern = regexp.MustCompile(`(?m)^L\d: (\d+): (.*)$`)
 
 func isTableName(name string) bool { return strings.HasSuffix(name, tableSuffix) }
 
-func openStore(engine *Engine, directory string) (*Store, error) {
+func newStore(engine *Engine, directory string) *Store {
 	s := &Store{
 		engine:      engine,
 		directory:   directory,
@@ -34,6 +34,11 @@ func openStore(engine *Engine, directory string) (*Store, error) {
 	s.sweep.ctx, s.sweep.cancel = context.WithCancel(context.Background())
 	s.records.cache = engine.recordCache
 	s.records.resume()
+	return s
+}
+
+func openStore(engine *Engine, directory string) (*Store, error) {
+	s := newStore(engine, directory)
 	s.loadScrubProgress()
 	if err := s.openDatabase(); err != nil {
 		return nil, s.classifyError(err)
@@ -56,6 +61,9 @@ func (s *Store) openDatabase() error {
 	}); ignoreNotExist(err) != nil {
 		return err
 	}
+	if err := s.restoreMarkers(); err != nil {
+		return err
+	}
 	if err := s.restoreManifest(); err != nil {
 		return err
 	}
@@ -68,6 +76,7 @@ func (s *Store) openDatabase() error {
 	options := s.engine.baseOptions.Clone()
 	// Without its marker file, Pebble would create a database over the manifest of these tables.
 	options.ErrorIfNotExists = slices.ContainsFunc(names, isTableName)
+	options.ReadOnly = s.isReadOnly
 	database, err := s.openPebble(options)
 	if err != nil && len(names) > 0 && !isResourceError(err) {
 		if err = s.prepareDamagedDirectory(options, err); err == nil {
@@ -126,7 +135,7 @@ func (s *Store) prepareDamagedDirectory(options *pebble.Options, openErr error) 
 		return newDamagedStoreError(err)
 	}
 	defer database.Close()
-	if _, err := readStoredState(database); err != nil {
+	if _, err := readStoredState(database); err != nil && !s.isReadOnly {
 		return err
 	}
 	// Pebble can neither list nor remove a table that it did not find in the directory, so an empty file replaces it.

@@ -28,10 +28,10 @@ var errRangeReplaced = errors.New("a damaged key range was replaced during the e
 // Restore replaces one damaged key range with chunks from other copies of the partition.
 //
 // The store is unchanged until Apply, so it keeps applying the log and exporting its intact records. Replicas that are
-// all damaged can therefore restore from each other. One goroutine at a time may use a Restore, and a store has
-// one Restore at a time.
+// all damaged can therefore restore from each other. One goroutine at a time may use a Restore.
 type Restore struct {
 	store    *Store
+	id       uint64
 	keyRange *clusterpb.KeyRange
 	// parts is in key order.
 	parts     []*restorePart
@@ -55,7 +55,8 @@ type restorePart struct {
 
 // NewRestore returns a restore of keyRange, which must come from ListDamage. The caller must call Close.
 func (s *Store) NewRestore(keyRange *clusterpb.KeyRange) *Restore {
-	return &Restore{store: s, keyRange: &clusterpb.KeyRange{Start: keyRange.Start, End: s.findExciseEnd(keyRange.End)}}
+	keyRange = &clusterpb.KeyRange{Start: keyRange.Start, End: s.findExciseEnd(keyRange.End)}
+	return &Restore{store: s, id: s.lastRestoreID.Add(1), keyRange: keyRange}
 }
 
 // Close removes the restore's temporary files.
@@ -67,7 +68,7 @@ func (r *Restore) Close() {
 
 // getPath returns a name that the next Open removes after a crash.
 func (r *Restore) getPath(number int) string {
-	return r.store.engine.fs.PathJoin(r.store.directory, fmt.Sprintf("%srestore-%d", ingestFilePrefix, number))
+	return r.store.engine.fs.PathJoin(r.store.directory, fmt.Sprintf("%srestore-%d-%d", ingestFilePrefix, r.id, number))
 }
 
 func (r *Restore) createFile() (path string, file vfs.File, err error) {
@@ -244,12 +245,17 @@ func (r *Restore) collectChangedKeys() error {
 // updatePart rewrites the table of part with the store's current values of the changed keys. A point read stops at
 // the newest table that has the key, so it does not reach the damaged table that held the older value.
 func (r *Restore) updatePart(part *restorePart) error {
-	s := r.store
-	view, err := s.NewExportView()
+	view, err := r.store.NewExportView()
 	if err != nil {
 		return err
 	}
 	defer view.Close()
+	return r.rewritePart(part, view)
+}
+
+// rewritePart is updatePart with the values of view.
+func (r *Restore) rewritePart(part *restorePart, view *View) error {
+	s := r.store
 	path, file, err := r.createFile()
 	if err != nil {
 		return err

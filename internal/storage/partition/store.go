@@ -19,6 +19,8 @@ type Store struct {
 	engine    *Engine
 	directory string
 	logger    *slog.Logger
+	// isReadOnly is true for a superseded store, which only exports.
+	isReadOnly bool
 
 	// state is immutable, and equals the stored state while sequence is even.
 	state atomic.Pointer[clusterpb.StoreState]
@@ -42,6 +44,8 @@ type Store struct {
 	// obsoleteBlocks is nil until CheckDamageIsObsolete has succeeded.
 	obsoleteBlocks atomic.Pointer[[]unreadableBlock]
 	unlistedFiles  *unlistedFileGuard
+	// lastRestoreID separates the temporary files of concurrent restores.
+	lastRestoreID atomic.Uint64
 
 	// Pebble removes the keys of a replaced span before it makes their replacements visible, and also from open
 	// snapshots. A read therefore starts under replacementMutex, and a snapshot ends when replacementCount changes.

@@ -24,6 +24,8 @@ type View struct {
 	replacementCount uint64
 	dataKey          []byte
 	value            []byte
+	// omitsDamage makes an export add each block that it fails to read to obsoleteBlocks.
+	omitsDamage bool
 }
 
 // NewView returns a view of the current state.

@@ -1,0 +1,42 @@
+package scrub
+
+import (
+	"context"
+	"errors"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move/transfer"
+)
+
+// reconstructDamage replaces the ranges that no copy can export, if unverified records of the copies match the digest.
+func (s *Scrubber) reconstructDamage(ctx context.Context, local storeCopy, store *partition.Store) error {
+	restores, err := store.ReconstructDamage(ctx, local.listCandidateSources(ctx), s.newReadPacer(local))
+	for _, restore := range restores {
+		applyErr := local.RunTask(ctx, store, func(func()) error { return restore.Apply() })
+		if restore.Close(); applyErr == nil {
+			s.restoredRangeCount.Add(1)
+			local.getLogger().Warn("no copy could export a damaged key range; it was replaced by records that match the digest")
+		}
+		err = errors.Join(err, applyErr)
+	}
+	return err
+}
+
+// listCandidateSources returns the current and the superseded store of each member that answers, this one included.
+func (c storeCopy) listCandidateSources(ctx context.Context) (sources []partition.CandidateSource) {
+	for _, address := range append(c.config.Copies.GetPeers().ListAddresses(), c.config.Address) {
+		_, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, address,
+			&clusterpb.WatchStoreRequest{StoreId: c.GetID()}, peerCallTimeout)
+		if err != nil {
+			continue
+		}
+		for _, isSuperseded := range []bool{true, false} {
+			from := exporter{address: address, storeID: c.GetID(), isUnverified: true, isSuperseded: isSuperseded}
+			sources = append(sources, func(restore *partition.Restore) error {
+				return c.fetchChunkFrom(ctx, restore, restore.ListMissingRanges()[0], from)
+			})
+		}
+	}
+	return sources
+}
