@@ -35,10 +35,7 @@ A timeout on the floor was rejected, because it reopens symptom 1. A replica tha
 `TestClusterRecoversFromRebootOfEveryHost`, `TestLongestLogThatCannotStandBlocksNoVoteAfterCrash`, and `replica/log_proof_test.go`.
 
 **Cost.** One 16-byte write to tmpfs for each log sync. A reboot while another voter is down needs that voter or the operator; so does any restart
-in a container with a private `/dev/shm`. After a whole group's power loss the control group is needed too. After a power loss, a node that has the longest log
-and cannot dial still blocks the election, until the operator stops it and accepts the others.
-Its extra entry cannot be told from a committed one that a peer's old disk has lost
-(`TestKnownIssueLongestLogThatCannotStandBlocksElectionAfterReboot`).
+in a container with a private `/dev/shm`. After a whole group's power loss the control group is needed too. bug-longest-log-blocks-election.md has the case of a node that cannot dial then.
 
 ## What a model-run test of this fix found
 

@@ -104,6 +104,6 @@ func (r *Replica) runLostStateChecks(ctx context.Context) error {
 			r.logger.Warn("restarting the replica to apply a committed change of its group's members")
 			return cmp.Or(r.saveMetadata(), ErrReopen)
 		}
-		return r.completeProof(leaderlessDuration)
+		return cmp.Or(r.completeProof(leaderlessDuration), r.checkVoteFloorFetch(ctx, leaderlessDuration))
 	})
 }

@@ -49,6 +49,8 @@ func (r *Replica) runFenced(ctx context.Context, cause error) error {
 		// Open reads the whole log, and so tells damage from a transient failure.
 		r.logger.Error("restarting the replica after a failed read of its Raft log", "error", cause)
 		return ErrReopen
+	case errors.Is(cause, errVoteFloorFetchable):
+		return r.fetchThroughVoteFloor(ctx)
 	case errors.Is(cause, errLostState):
 		// A node that was removed is no member at all. Its disk is intact, and rejoin ends it.
 		if catalog.FindMember(r.peers.getMembers(), r.config.NodeID) != nil {

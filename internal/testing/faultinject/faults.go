@@ -32,6 +32,8 @@ type Faults struct {
 	BlockOutbound []uint64 `json:"block_outbound,omitempty"`
 	// BlockClients stalls both directions of every connection that is not from a node.
 	BlockClients bool `json:"block_clients,omitempty"`
+	// FailDials lets the node open no new connection. It still accepts them.
+	FailDials bool `json:"fail_dials,omitempty"`
 	// MaxPeerWriteBytes, unless 0, stalls a connection to a node at its first larger write, as a path does that
 	// drops large packets.
 	MaxPeerWriteBytes int `json:"max_peer_write_bytes,omitempty"`

@@ -39,6 +39,9 @@ func readPreamble(reader io.Reader) (*preamble, error) {
 
 // Dial connects to a node whose listener is wrapped by WrapListener.
 func (i *Injector) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if i.faults.Load().FailDials {
+		return nil, fmt.Errorf("dial %s: fail_dials is set", address)
+	}
 	socket, err := tcpdial.Dial(ctx, address)
 	if err != nil || i.isPassThrough() {
 		return socket, err
