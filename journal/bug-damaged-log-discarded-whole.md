@@ -11,17 +11,22 @@ segment and an unreadable block are gaps too. The replica is fenced, and leaves 
 
 - A group with a quorum grants it a new replica ID, as before.
 - A peer whose log has the entries on both sides of a gap supplies those between them, also from beyond its own damage. They are written in place, so the sync marker still
-  applies. A later hard state and metadata record must be intact, because the gap could otherwise hide a vote.
+  applies.
 - `group accept-restore` cuts the log at its first damage.
 
 Matching one payload by its header's checksum would have been simpler, but a lost sector takes headers with it.
 
 **Tests.** `raftlog/repair_test.go`, `TestUnreadableLogReopensTheReplica`, `TestDamagedLogsAreRepairedOrCutByTheOperator`.
 
-**Cost and limits.** One more peer call. Not repaired from peers: a gap over 32 MiB, one after the last entry, hard state or metadata record, and one whose entries no single peer has intact
-together with both neighbors. A log with a damaged manifest is still set aside as `log.discarded`.
-These matter only if a majority is affected. The manifest has the only copy of the snapshot and the checksums' seed, so its repair needs a format change, which was not tried.
-`raftlog/known_issue_test.go` shows both cases.
+**The manifest and the last records.** The first fix left both out. The manifest had the only copy of the snapshot and of the checksums' seed, so it is now stored twice, and each
+start makes the two equal. A gap without a later entry had no known end, so every batch without entries now states the log's last position, and a clean stop writes that in a block of its own.
+No peer has a lost vote or metadata record. A gap that can hide one is repaired only while the peer knows no leader and has the same restore count. The sync marker is cleared first, so the
+log counts as an old disk's, with all of its entries. A replica whose term is then below its last entry's goes on from an unused term.
+`raftlog/repair_tail_test.go` and `TestMajorityRepairsItsManifestsAndLastLogBlocks` show this.
+
+**Cost and limits.** One more peer call, one more file and sync for each truncation, and 40 bytes for each batch without entries. The format version is unchanged.
+Not repaired from peers: a gap over 32 MiB, and one whose entries no single peer has intact together with both neighbors. After a crash, damage to the very last sync looks like a torn write.
+That, or the loss of a vote that produced no entry, makes the disk old, so a majority of such disks needs `group accept-restore`, which goes on from the longest log.
 
 A model-run test of this fix found that any higher restore count cut a damaged log before its repair was tried, also that of a completed restore. The repair now comes first, and only a
 restore in progress cuts (`TestCompletedRestoreDoesNotCutARepairableLog`).

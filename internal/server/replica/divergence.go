@@ -27,7 +27,8 @@ func (r *Replica) skipToUnusedTerm() error {
 	if err != nil {
 		return err
 	}
-	term := max(hardState.GetTerm()+1, uint64(max(0, time.Now().UnixMilli())))
+	_, lastTerm := r.log.GetLastPosition()
+	term := max(hardState.GetTerm()+1, lastTerm+1, uint64(max(0, time.Now().UnixMilli())))
 	return r.log.Append(&raftpb.HardState{Term: &term, Commit: hardState.Commit}, nil)
 }
 

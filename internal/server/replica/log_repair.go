@@ -15,6 +15,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
 )
 
 // A damaged log is an old disk: its replica is fenced, and discards nothing until its group has granted it a new
@@ -66,8 +67,17 @@ func (r *Replica) repairLog(ctx context.Context) (result error) {
 	for _, gap := range r.log.ListGaps() {
 		for _, node := range r.peers.listOtherNodes() {
 			// A node of another incarnation, whose indexes and terms mean other entries, is not live.
-			if !r.peers.getPeer(node.Id).isLive {
+			known := r.peers.getPeer(node.Id)
+			if !known.isLive {
 				continue
+			}
+			// A log that can have lost a vote is unproven. With a leader, a new replica ID is the safer way, and an
+			// earlier restore count would not match the entries.
+			if gap.MayHideState() && known.status.LeaderNodeId == 0 && known.status.RestoreCount == r.peers.restoreCount {
+				if err := r.config.SyncMarker.WritePosition(syncmarker.Position{}); err != nil {
+					return err
+				}
+				gap = gap.AcceptStateLoss()
 			}
 			err := r.log.RepairGap(gap, func(low, high uint64, neighbors []raftlog.Position) ([]*raftpb.Entry, error) {
 				return r.fetchLogEntries(ctx, node.Id, low, high, neighbors)
@@ -81,6 +91,16 @@ func (r *Replica) repairLog(ctx context.Context) (result error) {
 		}
 	}
 	return result
+}
+
+// replaceLostTerm handles entries from a peer whose term is above the hard state's. The replica can have voted in that
+// term, so it goes on from a later one.
+func (r *Replica) replaceLostTerm() error {
+	hardState, _, err := r.log.InitialState()
+	if _, lastTerm := r.log.GetLastPosition(); err != nil || r.logDamage != nil || hardState.GetTerm() >= lastTerm {
+		return err
+	}
+	return r.skipToUnusedTerm()
 }
 
 func (r *Replica) fetchLogEntries(

@@ -217,6 +217,9 @@ func (r *Replica) Close() error {
 // Run takes part in the group until ctx ends or the replica cannot continue, as after a failed log
 // sync.
 func (r *Replica) Run(ctx context.Context) error {
+	if err := r.replaceLostTerm(); err != nil {
+		return err
+	}
 	if err := r.recordStart(); err != nil {
 		return err
 	}

@@ -18,10 +18,22 @@ type Gap struct {
 	startOffset, endOffset uint64
 	// previous and next are the entries on each side. One is zero if there is none before the stream's end or another gap.
 	previous, next Position
+	// last is the log's last entry at the gap's end, if an end record follows the gap directly or after other state.
+	last *Position
 	// isFirst is whether no gap precedes it.
 	isFirst bool
 	// isStateSuperseded is whether a hard state and metadata follow, so that only the gap's entries matter.
 	isStateSuperseded bool
+}
+
+// MayHideState reports whether the gap can have held the latest hard state or metadata, which no peer has.
+func (g Gap) MayHideState() bool { return !g.isStateSuperseded }
+
+// AcceptStateLoss returns a gap that RepairGap fills in spite of MayHideState. The log then has all of its entries, but
+// can have an earlier vote and metadata, like an old disk.
+func (g Gap) AcceptStateLoss() Gap {
+	g.isStateSuperseded = true
+	return g
 }
 
 // damage describes the whole stream of a damaged log. It is immutable.
@@ -85,6 +97,9 @@ func (l *Log) findGaps(syncedOffset uint64) error {
 		endOffset, lastOffsets[current.kind] = current.offset+current.sizeBytes, current.offset
 		if current.kind == kindMetadata {
 			l.metadata = current.data
+		}
+		if current.kind == kindClose && current.index > 0 && previous.Index == 0 && len(d.gaps) > 0 {
+			d.gaps[len(d.gaps)-1].last = &Position{current.index - 1, current.term}
 		}
 		if current.kind == kindEntry {
 			if previous.Index == 0 && len(d.gaps) > 0 {

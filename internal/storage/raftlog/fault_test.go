@@ -78,6 +78,7 @@ func TestDamageBeforeTailIsCorruption(t *testing.T) {
 	}
 	for _, path := range []string{paths[0], paths[1], fs.PathJoin(testDirectory, manifestName)} {
 		clone := cloneDisk()
+		requireNoError(t, clone.Remove(fs.PathJoin(testDirectory, manifestCopyName)))
 		flipByte(t, clone, path, 20)
 		requireCorrupt(t, clone, "a flipped bit in "+path)
 		requireNoError(t, clone.Remove(path))
@@ -214,7 +215,7 @@ func TestBlockedIODoesNotBlockOtherCalls(t *testing.T) {
 		"write": {
 			errorfs.OpFileWriteAt, "", func(l *Log) error { return errors.Join(l.SetMetadata(nil), l.Sync()) }, false,
 		},
-		"manifest sync": {errorfs.OpFileSync, nextManifestName, truncateLog, true},
+		"manifest sync": {errorfs.OpFileSync, manifestName + nextSuffix, truncateLog, true},
 		"recycling":     {errorfs.OpRename, ".segment", truncateLog, true},
 	} {
 		t.Run(name, func(t *testing.T) {

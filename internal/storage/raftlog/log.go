@@ -78,6 +78,9 @@ func (l *Log) bufferEntries(hardState *raftpb.HardState, entries []*raftpb.Entry
 	if hasHardState {
 		hardState = proto.CloneOf(hardState)
 		records = append(records, record{kind: kindHardState, message: hardState})
+		if len(entries) == 0 {
+			records = append(records, newEndRecord(l.GetLastPosition()))
+		}
 	}
 	if err := l.writer.appendBatch(records); err != nil {
 		return err
@@ -151,7 +154,8 @@ func (l *Log) SetMetadata(data []byte) error {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	data = bytes.Clone(data)
-	if err := l.writer.appendBatch([]record{{kind: kindMetadata, data: data}}); err != nil {
+	records := []record{{kind: kindMetadata, data: data}, newEndRecord(l.GetLastPosition())}
+	if err := l.writer.appendBatch(records); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -190,8 +194,11 @@ func (l *Log) Close() error {
 	defer l.appendMutex.Unlock()
 	err := l.writer.syncAll()
 	if err == nil {
-		// Without a later record, damage to the last synced batches would look like a torn tail.
-		err = errors.Join(l.writer.appendBatch([]record{{kind: kindClose}}), l.writer.syncAll())
+		// Without a later record, damage to the last synced batches would look like a torn tail. The padding puts
+		// that record in another block. Its own loss is harmless, so the sync observer does not learn of it.
+		records := []record{{kind: kindClose, data: zeros[:blockBytes]}, newEndRecord(l.GetLastPosition())}
+		err = errors.Join(l.SetSyncObserver(func(uint64) error { return nil }), l.writer.appendBatch(records),
+			l.writer.syncAll())
 	}
 	l.writer.stop()
 	return errors.Join(err, l.segments.closeSegments())

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -19,9 +22,12 @@ import (
 // varint length prefix).
 const (
 	// formatVersion covers the manifest and the segments.
-	formatVersion      = 1
-	manifestName       = "manifest"
-	nextManifestName   = "manifest.next"
+	formatVersion = 1
+	manifestName  = "manifest"
+	// The copy differs from the manifest only during a replacement. No segment is released until both are durable, so
+	// the log can always be replayed from either.
+	manifestCopyName   = "manifest.copy"
+	nextSuffix         = ".next"
 	manifestFixedBytes = 40
 )
 
@@ -86,27 +92,57 @@ func decodeManifest(data []byte) (manifest, error) {
 	return m, nil
 }
 
-func readManifest(fs vfs.FS, directory string) (manifest, error) {
-	file, err := fs.Open(fs.PathJoin(directory, manifestName))
+func readManifestFile(fs vfs.FS, directory, name string) (m manifest, data []byte, err error) {
+	file, err := fs.Open(fs.PathJoin(directory, name))
 	if err != nil {
-		return manifest{}, err
+		return manifest{}, nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(file)
-	if err != nil {
-		return manifest{}, fmt.Errorf("read manifest: %w", err)
+	if data, err = io.ReadAll(file); err != nil {
+		return manifest{}, nil, fmt.Errorf("read %s: %w", name, err)
 	}
-	return decodeManifest(data)
+	m, err = decodeManifest(data)
+	return m, data, err
 }
 
-// replaceManifest replaces the manifest atomically. The caller must then sync directory.
+// readManifest reads the manifest, or its copy if it is damaged, and makes the other file equal. The caller must then
+// sync directory. The error is os.ErrNotExist only if both are absent.
+func readManifest(fs vfs.FS, directory string) (manifest, error) {
+	m, data, err := readManifestFile(fs, directory, manifestName)
+	copied, copyData, copyError := readManifestFile(fs, directory, manifestCopyName)
+	isDamaged := errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO)
+	hasCopy := !errors.Is(copyError, os.ErrNotExist)
+	switch {
+	case isDamaged && copyError == nil:
+		slog.Warn("restoring the raft log's manifest from its copy", "directory", directory, "error", err)
+		return copied, replaceManifestFile(fs, directory, manifestName, copyData)
+	case isDamaged && hasCopy:
+		return manifest{}, copyError
+	case err != nil || bytes.Equal(data, copyData):
+		return m, err
+	}
+	err = replaceManifestFile(fs, directory, manifestCopyName, data)
+	if !hasCopy && errors.Is(err, syscall.ENOSPC) {
+		return m, nil // The log of an earlier release must open on a full disk too.
+	}
+	return m, err
+}
+
+// replaceManifest replaces the manifest and its copy, each atomically. The caller must then sync directory.
 func replaceManifest(fs vfs.FS, directory string, m manifest) error {
 	data, err := encodeManifest(m)
-	if err != nil {
-		return err
+	if err == nil {
+		err = replaceManifestFile(fs, directory, manifestCopyName, data)
 	}
+	if err == nil {
+		err = replaceManifestFile(fs, directory, manifestName, data)
+	}
+	return err
+}
+
+func replaceManifestFile(fs vfs.FS, directory, name string, data []byte) (err error) {
 	// An empty file has the blocks that reserveManifestSpace allocated.
-	path := fs.PathJoin(directory, nextManifestName)
+	path := fs.PathJoin(directory, name+nextSuffix)
 	var file vfs.File
 	if info, statErr := fs.Stat(path); statErr == nil && info.Size() == 0 {
 		file, err = fs.OpenReadWrite(path, writeCategory)
@@ -114,16 +150,17 @@ func replaceManifest(fs vfs.FS, directory string, m manifest) error {
 		file, err = fs.Create(path, writeCategory)
 	}
 	if err != nil {
-		return fmt.Errorf("create manifest: %w", err)
+		return fmt.Errorf("create %s: %w", name, err)
 	}
-	if _, err = file.Write(data); err == nil {
+	// Write may modify its argument, and the other file needs data too.
+	if _, err = file.Write(bytes.Clone(data)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = fs.Rename(path, fs.PathJoin(directory, manifestName))
+		err = fs.Rename(path, fs.PathJoin(directory, name))
 	}
 	if err != nil {
-		return fmt.Errorf("write manifest: %w", err)
+		return fmt.Errorf("write %s: %w", name, err)
 	}
 	return nil
 }
@@ -131,10 +168,10 @@ func replaceManifest(fs vfs.FS, directory string, m manifest) error {
 // reserveManifestSpace allocates the next manifest's blocks, so that Truncate can still recycle
 // segments on a full disk. It is an optimization, so errors are ignored.
 func reserveManifestSpace(fs vfs.FS, directory string, m manifest) {
-	file, err := fs.Create(fs.PathJoin(directory, nextManifestName), writeCategory)
-	if err != nil {
-		return
+	for _, name := range []string{manifestCopyName, manifestName} {
+		if file, err := fs.Create(fs.PathJoin(directory, name+nextSuffix), writeCategory); err == nil {
+			_ = file.Preallocate(0, int64(2*(proto.Size(m.snapshot)+len(m.metadata))+blockBytes))
+			_ = file.Close()
+		}
 	}
-	defer file.Close()
-	_ = file.Preallocate(0, int64(2*(proto.Size(m.snapshot)+len(m.metadata))+blockBytes))
 }

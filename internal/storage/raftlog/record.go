@@ -32,7 +32,7 @@ const (
 	kindEntry     recordKind = 1 // raftpb.Entry
 	kindHardState recordKind = 2 // raftpb.HardState
 	kindMetadata  recordKind = 3 // the argument of SetMetadata
-	kindClose     recordKind = 4 // ignored; Close writes one to prove the last sync, and RepairGap pads with one
+	kindClose     recordKind = 4 // ignored by a replay; zeros for padding, or the payload of newEndRecord
 )
 
 var (
@@ -96,4 +96,14 @@ func decodeRecord(data []byte, seed, offset uint64) (recordHeader, []byte, error
 		return recordHeader{}, nil, errInvalidRecord
 	}
 	return header, payload, nil
+}
+
+// endRecordBytes is the size of the index after the log's last entry, and of that entry's term, both little-endian.
+const endRecordBytes = 16
+
+// newEndRecord returns a record that states where the log ends. Every batch has one or an entry, so any batch after a
+// gap tells which entries the gap held.
+func newEndRecord(lastIndex, lastTerm uint64) record {
+	data := binary.LittleEndian.AppendUint64(make([]byte, 0, endRecordBytes), lastIndex+1)
+	return record{kind: kindClose, data: binary.LittleEndian.AppendUint64(data, lastTerm)}
 }

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -111,6 +112,7 @@ type recovery struct {
 // replayedRecord is a decoded record that waits for the end of its batch.
 type replayedRecord struct {
 	record
+	// index and term are those of an entry, or the fields of an end record.
 	index, term uint64
 }
 
@@ -176,6 +178,9 @@ func decodePayload(kind recordKind, payload []byte) (decoded replayedRecord, err
 	case kindMetadata:
 		decoded.data = bytes.Clone(payload)
 	case kindClose:
+		if len(payload) == endRecordBytes {
+			decoded.index, decoded.term = binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:])
+		}
 	default:
 		err = fmt.Errorf("unknown record kind %d", kind)
 	}

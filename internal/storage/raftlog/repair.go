@@ -51,16 +51,19 @@ func (l *Log) RepairGap(
 	gap Gap, fetchEntries func(low, high uint64, neighbors []Position) ([]*raftpb.Entry, error),
 ) error {
 	index, _ := l.FirstIndex()
-	neighbors, gapBytes := []Position{gap.next}, int(gap.endOffset-gap.startOffset)
+	neighbors, endIndex, gapBytes := []Position{gap.next}, gap.next.Index, int(gap.endOffset-gap.startOffset)
+	if endIndex == 0 && gap.last != nil {
+		neighbors[0], endIndex = *gap.last, gap.last.Index+1
+	}
 	if gap.previous.Index >= index {
 		index, neighbors = gap.previous.Index+1, append(neighbors, gap.previous)
 	}
-	if !gap.isStateSuperseded || gap.next.Index <= gap.previous.Index || gap.previous.Index == 0 && !gap.isFirst ||
+	if !gap.isStateSuperseded || endIndex <= gap.previous.Index || gap.previous.Index == 0 && !gap.isFirst ||
 		gapBytes > maxGapBytes {
 		return fmt.Errorf("the content of the %d damaged bytes at offset %#x is unknown", gapBytes, gap.startOffset)
 	}
 	// Even a gap between consecutive indexes can have replaced the first, unless both have one term.
-	if index == gap.next.Index && len(neighbors) == 2 && gap.previous.Term != gap.next.Term {
+	if index == endIndex && len(neighbors) == 2 && gap.previous.Term != neighbors[0].Term {
 		if _, err := fetchEntries(index, index+1, neighbors); err != nil {
 			return err
 		}
@@ -71,8 +74,8 @@ func (l *Log) RepairGap(
 		data = append(append(data, zeros[:headerBytes]...), payload...)
 		sealRecord(data[start:], l.writer.seed, gap.startOffset+uint64(start), gap.startOffset, kind, false)
 	}
-	for index < gap.next.Index && len(data) <= gapBytes {
-		entries, err := fetchEntries(index, gap.next.Index, neighbors)
+	for index < endIndex && len(data) <= gapBytes {
+		entries, err := fetchEntries(index, endIndex, neighbors)
 		if err != nil || len(entries) == 0 {
 			return errors.Join(fmt.Errorf("cannot fetch entry %d", index), err)
 		}

@@ -109,8 +109,8 @@ func TestUncachedEntriesShareReads(t *testing.T) {
 		return nil
 	})))
 	readCount = 0
-	if entries, err := l.Entries(1, 41, math.MaxUint64); len(entries) != 40 || readCount != 3 {
-		t.Errorf("Entries returned %d entries and %v in %d reads, expected one read for each of 3 segments",
+	if entries, err := l.Entries(1, 41, math.MaxUint64); len(entries) != 40 || readCount != 4 {
+		t.Errorf("Entries returned %d entries and %v in %d reads, expected one read for each of 4 segments",
 			len(entries), err, readCount)
 	}
 }

@@ -14,7 +14,7 @@ func TestAppendDuringTruncationOfWholeLogSurvivesNextTruncation(t *testing.T) {
 	disk := vfs.NewMem()
 	var duringManifestSync atomic.Pointer[func()]
 	l := openTestLog(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSync && strings.HasSuffix(operation.Path, nextManifestName) {
+		if operation.Kind == errorfs.OpFileSync && strings.HasSuffix(operation.Path, manifestName+nextSuffix) {
 			if callback := duringManifestSync.Swap(nil); callback != nil {
 				(*callback)()
 			}

@@ -14,16 +14,12 @@ import (
 // damageLogEntry changes the first byte of value in the log of a node that is down.
 func (c *testCluster) damageLogEntry(id uint64, value string) {
 	c.t.Helper()
-	for _, path := range c.listFiles(id, "log/*.segment") {
-		content, err := os.ReadFile(path)
-		c.requireNoError(err)
-		if offset := bytes.Index(content, []byte(value)); offset >= 0 {
-			content[offset]++
-			c.requireNoError(os.WriteFile(path, content, 0o600))
-			return
-		}
+	path, content, offset := c.findInLog(id, []byte(value))
+	if offset < 0 {
+		c.t.Fatalf("the log of node %d lacks %q", id, value)
 	}
-	c.t.Fatalf("the log of node %d lacks %q", id, value)
+	content[offset]++
+	c.requireNoError(os.WriteFile(path, content, 0o600))
 }
 
 func TestDamagedLogsAreRepairedOrCutByTheOperator(t *testing.T) {
