@@ -11,11 +11,29 @@ so lost records left it correct. A restart forgot a dispute or a failed verifica
 move or full repair that ended with another digest. Disputes and failed scans are in the store's state. No full copy is made while two peers dispute
 each other, since it would give either a majority.
 
-With the fixes of the double election and of the excise disabled, the original cases were run again with separate processes. The comparison found the
-first one's wrong replica. That replica then served nothing, and had not finished its repair after 90 s, probably because its catalog was wrong too.
-The rescan found the lost records in both cases of the excise, and every record was readable at their end.
+**With the fixes reverted.** A scratch build sent vote requests before their sync, and used Pebble's public excise and `IngestSplit`. One run of
+each case, with separate processes:
 
-Two limits have no fix. A wrong leader answers until the next comparison or the end of the rescan, unless every read asks a majority. And of two
+| Case | Result |
+| --- | --- |
+| A restore drops the records of a second damaged table | The rescan found each of three replicas within 0.9 s. Every record was readable at the end. |
+| The same after transient read errors | Found within 0.1 s |
+| A double election leaves a follower without acknowledged writes | The comparison found both of its stores. One repair never ended, because the catalog was wrong too. |
+| A double election leaves a follower without a move's commit | **Not found.** After 20 s the follower was `current`, and as leader it answered for the moved partition. |
+
+In the last case the peers no longer owned the store, so they had no sample of it. Each sample now includes a digest of the owned stores and their
+last indexes. A replica that differs from one peer serves nothing until a majority confirms it, and one that differs from a majority is fenced.
+Both double elections then ended with the wrong node fenced (`TestReplicaThatAloneOwnsAPartitionIsFoundByItsDigest`). Hashing the whole catalog
+was rejected, because correct replicas have different tables of terms. The node does not rejoin by itself: it may have acknowledged writes.
+
+**Until the rescan ends.** A restored copy used to serve meanwhile. It now refuses reads and withholds write results while a peer has a verified and
+current copy, and still counts as durable (`TestCopyThatAwaitsARescanAnswersNoClientAndCountsAsDurable`,
+`TestCopyThatAwaitsARescanServesOnlyWithoutASubstitute`). Its node is `lagging` and avoids leading for that long. Refusing in every case was rejected:
+one flipped bit in each replica would stop a 2 TB partition for hours, and one block that is lost everywhere would stop it for good, since no
+rescan could end. A wrong answer now needs a faulty restore and no verified peer.
+
+Two limits have no fix. A wrong leader answers until the next comparison. Its state can be one that another valid log would have produced, so no
+local check can tell; every read and write would have to wait for the digest of a second store. A shorter interval narrows that window, and cannot close it. And of two
 copies that differ while the third is down, each can be consistent with itself and with the log that remains, so nothing shows which is right. Neither
 serves.
 

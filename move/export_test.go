@@ -71,3 +71,7 @@ func (r *Replica) RequestSamples(lastIndexes map[uint64]uint64) {
 func (r *Replica) ReleaseBlockedCopies(ctx context.Context, now time.Time) {
 	r.releaseBlockedCopies(ctx, now)
 }
+
+func (c *StoreReplica) CheckSubstitutes(ctx context.Context, minIndex uint64) {
+	c.checkSubstitutes(ctx, minIndex, minIndex)
+}

@@ -86,6 +86,10 @@ type Replica struct {
 	// isRunning is true from the start of Run until its context ends. wasCatalogCurrent is true once Run has seen
 	// Group.IsCatalogCurrent, which shows that the catalog has the group's history.
 	isRunning, wasCatalogCurrent atomic.Bool
+	// ownershipSample is that of the latest SampleDigests command, or nil. isOwnershipDisputed is true while a peer's
+	// differs and no majority confirms it. isCatalogRefuted makes that permanent.
+	ownershipSample                       atomic.Pointer[clusterpb.DigestSample]
+	isOwnershipDisputed, isCatalogRefuted atomic.Bool
 
 	// catalogMutex is ordered before copiesMutex. Every store command through appliedIndex has been enqueued.
 	catalogMutex sync.RWMutex
@@ -130,6 +134,7 @@ func (r *Replica) Run(ctx context.Context) {
 	workers.Go(func() { r.runDigestSampling(ctx) })
 	workers.Go(func() { r.runDigestComparison(ctx) })
 	workers.Go(func() { r.runRescans(ctx) })
+	workers.Go(func() { r.runSubstituteChecks(ctx) })
 	workers.Go(func() { r.runBlockedCopyReleases(ctx) })
 	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, cleanUpInterval) {
 		isCatalogCurrent := r.config.Group.IsCatalogCurrent()
@@ -296,6 +301,9 @@ func (r *Replica) Read(
 		return owned, err
 	}
 	readError := local.Read(ctx, requiredIndex, read)
+	if local.isWithholding() {
+		readError = messagepb.NewUnavailable("this replica's copy of store %d is not verified", local.id)
+	}
 	r.catalogMutex.RLock()
 	defer r.catalogMutex.RUnlock()
 	return owned, cmp.Or(r.catalog.ConfirmRead(name, owned), readError)

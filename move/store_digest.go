@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -35,24 +37,31 @@ func (r *Replica) runDigestSampling(ctx context.Context) {
 // so a divergent leader is treated like a divergent follower.
 func (r *Replica) runDigestComparison(ctx context.Context) {
 	for notify.Sleep(ctx, DigestComparisonInterval) == nil {
-		peers := r.GetPeers().ListAddresses()
-		samples := make([]*clusterpb.DigestSamples, len(peers))
-		var calls sync.WaitGroup
-		for position, address := range peers {
-			calls.Go(func() {
-				// A peer that does not answer has no samples.
-				samples[position], _ = transfer.CallOnce[*clusterpb.DigestSamples](ctx, r.CallPeer,
-					address, &clusterpb.GetDigestSamplesRequest{}, DigestComparisonInterval)
-			})
-		}
-		calls.Wait()
+		samples := callPeers[*clusterpb.DigestSamples](ctx, r, &clusterpb.GetDigestSamplesRequest{}, DigestComparisonInterval)
 		r.compareSamples(samples, catalog.CountVoters(r.GetMembers()))
 	}
+}
+
+// callPeers sends request to every other member at once. The response of one that does not answer is nil.
+func callPeers[Response proto.Message](
+	ctx context.Context, r *Replica, request proto.Message, timeout time.Duration,
+) []Response {
+	peers := r.GetPeers().ListAddresses()
+	responses := make([]Response, len(peers))
+	var calls sync.WaitGroup
+	for position, address := range peers {
+		calls.Go(func() {
+			responses[position], _ = transfer.CallOnce[Response](ctx, r.CallPeer, address, request, timeout)
+		})
+	}
+	calls.Wait()
+	return responses
 }
 
 // requestSamples makes each store in lastIndexes record the summary that it has at entry, given the index of its last
 // command before that.
 func (r *Replica) requestSamples(entry *clusterpb.LogPosition, lastIndexes map[uint64]uint64) {
+	r.ownershipSample.Store(newOwnershipSample(entry, lastIndexes))
 	for _, existing := range r.ListCopies() {
 		existing.withMachine(func(machine *storemachine.Machine) {
 			if lastIndex, isOwned := lastIndexes[existing.id]; isOwned {
@@ -66,7 +75,7 @@ func (r *Replica) requestSamples(entry *clusterpb.LogPosition, lastIndexes map[u
 
 // getSamples returns the latest sample of each copy that has one.
 func (r *Replica) getSamples() *clusterpb.DigestSamples {
-	samples := &clusterpb.DigestSamples{ByStoreId: map[uint64]*clusterpb.DigestSample{}}
+	samples := &clusterpb.DigestSamples{ByStoreId: map[uint64]*clusterpb.DigestSample{}, Ownership: r.ownershipSample.Load()}
 	for _, existing := range r.ListCopies() {
 		existing.withMachine(func(machine *storemachine.Machine) {
 			if sample := machine.GetSample(); sample != nil {
@@ -79,6 +88,7 @@ func (r *Replica) getSamples() *clusterpb.DigestSamples {
 
 // compareSamples compares each copy's sample with those of the other members, and acts on the verdict.
 func (r *Replica) compareSamples(members []*clusterpb.DigestSamples, voterCount int) {
+	r.compareOwnership(members, voterCount)
 	others := make([]*clusterpb.DigestSample, len(members))
 	for _, existing := range r.ListCopies() {
 		r.InspectCatalog(func(current *catalog.Catalog, catalogIndex uint64) {

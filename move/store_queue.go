@@ -28,7 +28,7 @@ func (c *StoreReplica) withMachine(use func(machine *storemachine.Machine)) {
 func (c *StoreReplica) enqueueEntry(entry storemachine.Entry) {
 	c.withMachine(func(machine *storemachine.Machine) {
 		if c.replica.queuedBytes.Load() > cmp.Or(c.replica.config.MaxQueuedBytes, defaultMaxQueuedBytes) ||
-			c.IsLagging() && machine.GetQueuedBytes() > maxLaggingQueuedBytes {
+			c.isUnreliable() && machine.GetQueuedBytes() > maxLaggingQueuedBytes {
 			entry.Command = nil
 		}
 		var durableIndex uint64

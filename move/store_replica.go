@@ -68,6 +68,8 @@ type StoreReplica struct {
 	// latest store whose records a scan has found to differ from its digest, or nil.
 	isRescanRequested     atomic.Bool
 	storeWithWrongRecords atomic.Pointer[Store]
+	// lacksSubstitute is true while the copy awaits a rescan, and no peer can serve instead.
+	lacksSubstitute atomic.Bool
 	// verifiedUntil is when the latest requested rescan stops counting as recent, or nil.
 	verifiedUntil atomic.Pointer[time.Time]
 	// hasSuperseded is true while the storage keeps a store that a repair has superseded. supersededMutex is held
@@ -124,8 +126,12 @@ func (c *StoreReplica) getState() *clusterpb.StoreState {
 	return nil
 }
 
-// IsLagging reports whether the copy is under repair, waiting for a file, failing or disputed.
-func (c *StoreReplica) IsLagging() bool {
+// IsLagging reports whether the copy answers no client: it is under repair, waiting for a file, failing, disputed or
+// not verified.
+func (c *StoreReplica) IsLagging() bool { return c.isUnreliable() || c.isWithholding() }
+
+// isUnreliable reports whether the copy may never hold the commands that it has been given.
+func (c *StoreReplica) isUnreliable() bool {
 	return c.isRepairing.Load() || c.isWaitingForFile.Load() || c.isFailing.Load() || c.isDisputed.Load()
 }
 
@@ -140,7 +146,7 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 	if request.GetCatchUp() != nil {
 		c.catchUp.Store(request.CatchUp)
 	}
-	report.CatchUp = c.catchUp.Load()
+	report.CatchUp, report.IsLagging = c.catchUp.Load(), c.IsLagging()
 	report.WaitingForFile, report.IsDisputed = c.isWaitingForFile.Load(), c.isDisputed.Load()
 	store := c.getOpenStore()
 	if store == nil {
@@ -184,7 +190,7 @@ func (c *StoreReplica) HasApplied(index uint64) bool {
 // copy is lagging or removed.
 func (c *StoreReplica) waitForIndex(ctx context.Context, index uint64) (*usablePeriod, error) {
 	if err := c.changed.WaitUntil(ctx, func() bool {
-		return c.HasApplied(index) || c.IsLagging() || c.ctx.Err() != nil
+		return c.HasApplied(index) || c.isUnreliable() || c.ctx.Err() != nil
 	}); err != nil {
 		return nil, err
 	}

@@ -9,8 +9,7 @@ import (
 )
 
 // A store maintains its digest from its mutations, so the digest stays equal to its peers' if records are lost in
-// another way. A rescan recomputes it from the records. One follows each event that can lose records, and the store
-// serves meanwhile.
+// another way. A rescan recomputes it from the records. One follows each event that can lose records.
 
 const (
 	rescanInterval = time.Second

@@ -103,7 +103,10 @@ func TestRestoreThatLosesRecordsIsFoundByTheRescan(t *testing.T) {
 		defer restore.Close()
 		return errors.Join(restore.AddChunk(&clusterpb.Chunk{Range: keyRange}, store.GetState(), nil), restore.Apply())
 	}))
-	requireKeyCount(t, replica, historyPartition, 2)
+	if keyCount := store.GetState().Summary.KeyCount; keyCount != 2 {
+		t.Fatalf("the maintained summary has %d keys; expected 2", keyCount)
+	}
+	requireRefusedRead(t, replica)
 	startRun(t, replica, followerGroup{})
 	waitUntil(t, "a repair", local.IsRepairing)
 }

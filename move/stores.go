@@ -165,7 +165,8 @@ type Status struct {
 	// flushed them through DurableIndex.
 	AppliedIndex, DurableIndex uint64
 	LaggingIDs                 []uint64
-	// TruncatedIDs holds those of LaggingIDs whose last command has been truncated from the log.
+	// TruncatedIDs holds those of LaggingIDs whose last command has been truncated from the log, or that have
+	// flushed their commands through DurableIndex and only await their verification.
 	TruncatedIDs []uint64
 }
 
@@ -175,12 +176,14 @@ func (r *Replica) GetStatus(enqueuedIndex uint64) Status {
 	for _, existing := range r.ListCopies() {
 		appliedIndex, durableIndex := existing.getProgress(enqueuedIndex)
 		status.AppliedIndex = min(status.AppliedIndex, appliedIndex)
-		if existing.IsLagging() {
+		isReliable := !existing.isUnreliable()
+		if !isReliable || existing.isWithholding() {
 			status.LaggingIDs = append(status.LaggingIDs, existing.id)
-			if existing.areCommandsTruncated() {
+			if isReliable || existing.areCommandsTruncated() {
 				status.TruncatedIDs = append(status.TruncatedIDs, existing.id)
 			}
-		} else {
+		}
+		if isReliable {
 			status.DurableIndex = min(status.DurableIndex, durableIndex)
 		}
 	}

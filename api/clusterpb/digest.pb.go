@@ -85,8 +85,10 @@ func (x *DigestSample) GetEntry() *LogPosition {
 
 // DigestSamples holds a replica's latest sample of each store that has one.
 type DigestSamples struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	ByStoreId     map[uint64]*DigestSample `protobuf:"bytes,1,rep,name=by_store_id,json=byStoreId,proto3" json:"by_store_id,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state     protoimpl.MessageState   `protogen:"open.v1"`
+	ByStoreId map[uint64]*DigestSample `protobuf:"bytes,1,rep,name=by_store_id,json=byStoreId,proto3" json:"by_store_id,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Its summary has a record for each store that the catalog owns, with that store's last index.
+	Ownership     *DigestSample `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +126,13 @@ func (*DigestSamples) Descriptor() ([]byte, []int) {
 func (x *DigestSamples) GetByStoreId() map[uint64]*DigestSample {
 	if x != nil {
 		return x.ByStoreId
+	}
+	return nil
+}
+
+func (x *DigestSamples) GetOwnership() *DigestSample {
+	if x != nil {
+		return x.Ownership
 	}
 	return nil
 }
@@ -172,9 +181,10 @@ const file_clusterpb_digest_proto_rawDesc = "" +
 	"\fDigestSample\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x127\n" +
 	"\asummary\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x127\n" +
-	"\x05entry\x18\x03 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\x05entry\"\xc5\x01\n" +
+	"\x05entry\x18\x03 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\x05entry\"\x87\x02\n" +
 	"\rDigestSamples\x12R\n" +
-	"\vby_store_id\x18\x01 \x03(\v22.bulkmover.cluster.v1.DigestSamples.ByStoreIdEntryR\tbyStoreId\x1a`\n" +
+	"\vby_store_id\x18\x01 \x03(\v22.bulkmover.cluster.v1.DigestSamples.ByStoreIdEntryR\tbyStoreId\x12@\n" +
+	"\townership\x18\x14 \x01(\v2\".bulkmover.cluster.v1.DigestSampleR\townership\x1a`\n" +
 	"\x0eByStoreIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x128\n" +
 	"\x05value\x18\x02 \x01(\v2\".bulkmover.cluster.v1.DigestSampleR\x05value:\x028\x01\"\x19\n" +
@@ -205,12 +215,13 @@ var file_clusterpb_digest_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.DigestSample.summary:type_name -> bulkmover.cluster.v1.Summary
 	5, // 1: bulkmover.cluster.v1.DigestSample.entry:type_name -> bulkmover.cluster.v1.LogPosition
 	3, // 2: bulkmover.cluster.v1.DigestSamples.by_store_id:type_name -> bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry
-	0, // 3: bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry.value:type_name -> bulkmover.cluster.v1.DigestSample
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 3: bulkmover.cluster.v1.DigestSamples.ownership:type_name -> bulkmover.cluster.v1.DigestSample
+	0, // 4: bulkmover.cluster.v1.DigestSamples.ByStoreIdEntry.value:type_name -> bulkmover.cluster.v1.DigestSample
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_digest_proto_init() }

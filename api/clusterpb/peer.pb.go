@@ -138,7 +138,7 @@ type ReplicaStatus struct {
 	DurableIndex uint64 `protobuf:"varint,8,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	// The stores that are under repair or waiting for a file.
 	LaggingStoreIds []uint64 `protobuf:"varint,9,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
-	// Those of lagging_store_ids whose last command has been truncated from the sender's log.
+	// Those of lagging_store_ids whose last command has been truncated from the sender's log, or that durable_index covers.
 	TruncatedStoreIds []uint64 `protobuf:"varint,40,rep,packed,name=truncated_store_ids,json=truncatedStoreIds,proto3" json:"truncated_store_ids,omitempty"`
 	// By replica ID.
 	AcknowledgedStates map[uint64]*AcknowledgedState `protobuf:"bytes,10,rep,name=acknowledged_states,json=acknowledgedStates,proto3" json:"acknowledged_states,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1505,8 +1505,10 @@ type StoreReport struct {
 	CatchUp *CatchUpPeriod `protobuf:"bytes,30,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// Whether a rescan that a peer requested has recently read every record, and has found the copy's digest.
 	IsRecentlyVerified bool `protobuf:"varint,31,opt,name=is_recently_verified,json=isRecentlyVerified,proto3" json:"is_recently_verified,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Whether the copy answers no client.
+	IsLagging     bool `protobuf:"varint,32,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1689,6 +1691,13 @@ func (x *StoreReport) GetCatchUp() *CatchUpPeriod {
 func (x *StoreReport) GetIsRecentlyVerified() bool {
 	if x != nil {
 		return x.IsRecentlyVerified
+	}
+	return false
+}
+
+func (x *StoreReport) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
 	}
 	return false
 }
@@ -2788,7 +2797,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpeak_lag\x18\x06 \x01(\x01R\apeakLag\x12\x1f\n" +
 	"\vlag_seconds\x18\a \x01(\x01R\n" +
 	"lagSeconds\x12!\n" +
-	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\x96\b\n" +
+	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\xb5\b\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2814,7 +2823,9 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"isDisputed\x12!\n" +
 	"\fcatalog_term\x18\x14 \x01(\x04R\vcatalogTerm\x12>\n" +
 	"\bcatch_up\x18\x1e \x01(\v2#.bulkmover.cluster.v1.CatchUpPeriodR\acatchUp\x120\n" +
-	"\x14is_recently_verified\x18\x1f \x01(\bR\x12isRecentlyVerified\"\x81\x01\n" +
+	"\x14is_recently_verified\x18\x1f \x01(\bR\x12isRecentlyVerified\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18  \x01(\bR\tisLagging\"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +

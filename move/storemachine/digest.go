@@ -60,7 +60,7 @@ func (m *Machine) CompareSample(others []*clusterpb.DigestSample, voterCount int
 	if m.sample == nil || m.verdict == Divergent {
 		return Undecided
 	}
-	verdict := compareSamples(m.sample, others, voterCount)
+	verdict := CompareSamples(m.sample, others, voterCount)
 	if verdict == Undecided || verdict == m.verdict || verdict == Confirmed && !m.IsDisputed() {
 		return Undecided
 	}
@@ -83,12 +83,12 @@ func (m *Machine) EndDispute() {
 // another digest than the copy.
 func (m *Machine) IsDigestRefuted() bool { return m.isDigestRefuted }
 
-// compareSamples returns the verdict on a copy's own sample, given the other members' samples of the same
+// CompareSamples returns the verdict on a copy's own sample, given the other members' samples of the same
 // store. Those that are not comparable do not count.
 //
 // A learner's sample counts like a voter's, so that a replacement node can end a dispute in a group that has
 // lost a member. Two digests can then each have a majority of voterCount, which is a dispute too.
-func compareSamples(own *clusterpb.DigestSample, others []*clusterpb.DigestSample, voterCount int) Verdict {
+func CompareSamples(own *clusterpb.DigestSample, others []*clusterpb.DigestSample, voterCount int) Verdict {
 	countMatches := func(summary *clusterpb.Summary) (matchCount int) {
 		for _, other := range others {
 			if areComparable(own, other) && isSameSummary(other.GetSummary(), summary) {

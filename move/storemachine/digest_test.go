@@ -32,7 +32,7 @@ func TestCompareSamples(t *testing.T) {
 		"two of five differ":           {samples{second, second}, 5, Disputed},
 		"a learner makes a tie":        {samples{own, second, second}, 3, Disputed},
 	} {
-		if verdict := compareSamples(own, test.others, test.voterCount); verdict != test.expected {
+		if verdict := CompareSamples(own, test.others, test.voterCount); verdict != test.expected {
 			t.Errorf("%s: the verdict is %d; expected %d", name, verdict, test.expected)
 		}
 	}

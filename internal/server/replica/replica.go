@@ -252,6 +252,7 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return raftLoop.appender.run(ctx) })
 	workers.Go(func() error { return (&truncator{replica: r}).run(ctx) })
 	workers.Go(func() error { return r.runLostStateChecks(ctx) })
+	workers.Go(func() error { return notify.RunPeriodically(ctx, exchangeInterval, r.checkCatalog) })
 	workers.Go(func() error { return r.runLeaderTasks(ctx) })
 	workers.Go(func() error { return r.runLeadershipRule(ctx) })
 	workers.Go(func() error { r.moves.Run(ctx); return nil })
