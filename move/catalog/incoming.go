@@ -96,7 +96,7 @@ func (c *Catalog) activate(index uint64, command *clusterpb.Activate) (Effect, e
 	name, id := command.GetPartition(), command.GetMoveId()
 	record := c.getIncoming(name, id)
 	switch {
-	case id != 0 && id == c.state.Partitions[name].GetRevokedMoveId():
+	case record.GetIncoming().GetIsRevoked(), id != 0 && id == c.state.Partitions[name].GetRevokedMoveId():
 		return Effect{}, newRevokedRefusal(id)
 	case record == nil && id <= c.getHighestID(name):
 		// A committed move is never discarded, so an earlier Activate ended it.

@@ -40,3 +40,14 @@ func TestPreparedOrActivatedMoveCannotBeRevoked(t *testing.T) {
 	c.requireAccepted(newActivate("p", 5))
 	c.requireRefused(messagepb.Refusal_REASON_INVALID, newRevoke("p", 5))
 }
+
+func TestRevokedMoveStaysRevokedAfterALaterRevocation(t *testing.T) {
+	c := newTestCatalog(t)
+	c.requireAccepted(newBegin("p", 5, 0), newIngest("p", 5, 1))
+	for _, id := range []uint64{5, 6} {
+		revocation := newRevoke("p", id)
+		revocation.GetRevokeIncoming().PreventsActivation = true
+		c.requireAccepted(revocation)
+		c.requireRefused(messagepb.Refusal_REASON_INVALID, newActivate("p", 5))
+	}
+}
