@@ -36,9 +36,12 @@ const (
 type trackedRecord struct {
 	key    []byte
 	digest digest.Record
-	// value is maintained only if hasCondition or isChanged is set.
-	value                   []byte
-	hasCondition, isChanged bool
+	// expectedValues are those of the batch's conditions on key.
+	expectedValues [][]byte
+	// value is known only if the batch has changed it, or if the stored one is among expectedValues. It always
+	// refers to the bytes of a write, so a batch's memory does not depend on the size of the stored values.
+	value                 []byte
+	isExpected, isChanged bool
 }
 
 // mergeEqualKeys returns one record per distinct key, in key order, and the record of each element of keys.
@@ -161,8 +164,11 @@ func (s *Store) scanDenseRecords(records []*trackedRecord) (_ []*trackedRecord, 
 
 func (r *trackedRecord) setStoredValue(hasher *digest.Hasher, value []byte) {
 	r.digest = hasher.HashRecord(r.key, value)
-	if r.hasCondition {
-		r.value = bytes.Clone(value)
+	for _, expected := range r.expectedValues {
+		if bytes.Equal(expected, value) {
+			r.value, r.isExpected = expected, true
+			return
+		}
 	}
 }
 

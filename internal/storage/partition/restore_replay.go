@@ -60,7 +60,7 @@ func (r *Restore) isReplayedConditionMet(write IndexedWrite, hasOtherMutations b
 	case condition == nil:
 		return true, nil
 	case !r.containsWrite(condition.Key, write.Index):
-		records := []*trackedRecord{{key: condition.Key, hasCondition: true}}
+		records := []*trackedRecord{{key: condition.Key, expectedValues: [][]byte{condition.ExpectedValue}}}
 		err := r.store.readRecords(records)
 		return records[0].meetsCondition(condition), err
 	case hasOtherMutations:

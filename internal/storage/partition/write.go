@@ -78,17 +78,20 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 	}
 	keys := make([][]byte, 0, useCount)
 	var conditionPositions []int
+	var expectedValues [][]byte
 	for _, write := range writes {
 		if condition := write.Write.GetCondition(); condition != nil {
 			keys, conditionPositions = append(keys, condition.Key), append(conditionPositions, len(keys))
+			expectedValues = append(expectedValues, condition.ExpectedValue)
 		}
 		for _, mutation := range write.Write.GetMutations() {
 			keys = append(keys, mutation.GetKey())
 		}
 	}
 	distinct, byPosition := mergeEqualKeys(keys)
-	for _, position := range conditionPositions {
-		byPosition[position].hasCondition = true
+	for index, position := range conditionPositions {
+		record := byPosition[position]
+		record.expectedValues = append(record.expectedValues, expectedValues[index])
 	}
 	// Only the summary needs the previous records of a repair's changes, and they may be in another damaged table.
 	if !state.IsSummaryUnknown {
@@ -167,7 +170,7 @@ func (r *trackedRecord) meetsCondition(condition *clusterpb.Write_Condition) boo
 	if r.digest.IsAbsent() {
 		return condition.ExpectedAbsent
 	}
-	return !condition.ExpectedAbsent && bytes.Equal(r.value, condition.ExpectedValue)
+	return !condition.ExpectedAbsent && (r.isExpected || r.isChanged) && bytes.Equal(r.value, condition.ExpectedValue)
 }
 
 // applyMutations applies mutations to the tracked records, and lists them in the change index at the applied index
