@@ -32,6 +32,14 @@ func exitWithDamage(cause string) {
 	log.Fatalf("the database is damaged: %s. %s", cause, restorationSteps)
 }
 
+// exitAfterPanic is deferred around reads of tables. Badger panics at some damage. net/http would recover from that,
+// and the node would keep leading.
+func exitAfterPanic() {
+	if cause := recover(); cause != nil {
+		exitWithDamage(fmt.Sprintf("a read has panicked: %v", cause))
+	}
+}
+
 // addRecoverySteps returns the error or the panic of open, with steps. Badger and Raft panic at some damaged files.
 func addRecoverySteps(steps string, open func() error) (err error) {
 	defer func() {
@@ -66,10 +74,18 @@ func OpenDatabase(directory string) (*badger.DB, error) {
 	if err := removeEmptyLogFiles(directory); err != nil {
 		return nil, err
 	}
-	return badger.Open(badger.DefaultOptions(directory).WithSyncWrites(true).WithDetectConflicts(false).
+	settings := badger.DefaultOptions(directory).WithSyncWrites(true).WithDetectConflicts(false).
 		WithMemTableSize(memtableBytes).WithValueThreshold(valueThresholdBytes).WithBlockCacheSize(blockCacheBytes).
 		WithChecksumVerificationMode(options.OnTableAndBlockRead).WithVerifyValueChecksum(true).
-		WithLoggingLevel(badger.WARNING))
+		WithLoggingLevel(badger.WARNING)
+	logger := &compactionLogger{Logger: settings.Logger, opened: make(chan struct{})}
+	database, err := badger.Open(settings.WithLogger(logger))
+	if err != nil {
+		return nil, err
+	}
+	logger.database = database
+	close(logger.opened)
+	return database, nil
 }
 
 // removeEmptyLogFiles removes what a crash leaves while Badger creates or deletes a file. Badger cannot open those.

@@ -2,14 +2,20 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"log"
+	"os"
 	"reflect"
 
 	"github.com/dgraph-io/badger/v4"
 	"github.com/dgraph-io/badger/v4/fb"
+	"github.com/dgraph-io/badger/v4/pb"
 	"github.com/dgraph-io/badger/v4/table"
 	"github.com/dgraph-io/badger/v4/y"
+	"github.com/dgraph-io/ristretto/v2/z"
+	"google.golang.org/protobuf/proto"
 )
 
 // A badger.Iterator merges one iterator for each table, and takes a failed one for an exhausted one. The failure stays
@@ -20,26 +26,26 @@ import (
 func SeekItems(
 	transaction *badger.Txn, options badger.IteratorOptions, start []byte, read func(*badger.Iterator) error,
 ) error {
-	// Badger panics at some damaged indexes. net/http would recover from that, and the node would keep leading.
-	defer func() {
-		if cause := recover(); cause != nil {
-			exitWithDamage(fmt.Sprintf("a read has panicked: %v", cause))
-		}
-	}()
+	defer exitAfterPanic()
 	iterator := transaction.NewIterator(options)
 	defer iterator.Close()
+	waitForCompactionCheck() // The iterator keeps the tables that it has now.
 	root := reflect.ValueOf(iterator).Elem().FieldByName("iitr")
 	// Iterator.Seek also reads ahead, so only a seek of the root shows which blocks the tables' indexes select.
 	(*(*y.Iterator)(root.Addr().UnsafePointer())).Seek(y.KeyWithTs(start, transaction.ReadTs()))
-	checkTableIterators(root)
+	firstBlocks := map[uintptr]int{} // By the address of a table's iterator. One that starts later starts at block 0.
+	visitTableIterators(root, func(leaf reflect.Value) {
+		firstBlocks[leaf.UnsafeAddr()] = int(leaf.FieldByName("bi").FieldByName("blockID").Int())
+		checkTableIterator(leaf, firstBlocks[leaf.UnsafeAddr()])
+	})
 	iterator.Seek(start)
 	err := read(iterator)
-	checkTableIterators(root)
+	visitTableIterators(root, func(leaf reflect.Value) { checkTableIterator(leaf, firstBlocks[leaf.UnsafeAddr()]) })
 	return err
 }
 
-// checkTableIterators calls checkTableIterator for each leaf of the tree of iterators at node.
-func checkTableIterators(node reflect.Value) {
+// visitTableIterators calls visit for each table.Iterator in the tree of iterators at node.
+func visitTableIterators(node reflect.Value, visit func(leaf reflect.Value)) {
 	for node.Kind() == reflect.Interface || node.Kind() == reflect.Pointer {
 		node = node.Elem()
 	}
@@ -48,21 +54,21 @@ func checkTableIterators(node reflect.Value) {
 	}
 	switch node.Type() {
 	case reflect.TypeFor[table.MergeIterator]():
-		checkTableIterators(node.FieldByName("left").FieldByName("iter"))
-		checkTableIterators(node.FieldByName("right").FieldByName("iter"))
+		visitTableIterators(node.FieldByName("left").FieldByName("iter"), visit)
+		visitTableIterators(node.FieldByName("right").FieldByName("iter"), visit)
 	case reflect.TypeFor[table.ConcatIterator]():
 		children := node.FieldByName("iters")
 		for index := range children.Len() {
-			checkTableIterators(children.Index(index))
+			visitTableIterators(children.Index(index), visit)
 		}
 	case reflect.TypeFor[table.Iterator]():
-		checkTableIterator(node)
+		visit(node)
 	}
 }
 
-// checkTableIterator exits if a table.Iterator has failed, or if the table's index has a wrong entry for its block.
-// Badger verifies an index only when it opens the table, and a wrong entry directs a seek to the wrong block.
-func checkTableIterator(iterator reflect.Value) {
+// checkTableIterator exits if a table.Iterator has failed, or if the table's index has a wrong entry for a block from
+// firstBlock to the current one. Badger verifies an index only when it opens the table.
+func checkTableIterator(iterator reflect.Value, firstBlock int) {
 	source, block := iterator.FieldByName("t").Elem(), iterator.FieldByName("bi")
 	if failure := iterator.FieldByName("err"); !failure.IsNil() && !failure.Equal(reflect.ValueOf(io.EOF)) {
 		exitWithDamage(fmt.Sprintf("a block of table %d cannot be read", source.FieldByName("id").Uint()))
@@ -73,16 +79,42 @@ func checkTableIterator(iterator reflect.Value) {
 	}
 	index := (*fb.TableIndex)(source.FieldByName("_index").UnsafePointer())
 	blockCount := int(source.FieldByName("_cheap").Elem().FieldByName("OffsetsLength").Int())
-	if index.OffsetsLength() != blockCount || !hasIndexEntry(index, int(block.FieldByName("blockID").Int()), firstKey) {
+	lastBlock := int(block.FieldByName("blockID").Int())
+	if index.OffsetsLength() != blockCount || !hasIndexEntries(index, min(firstBlock, lastBlock), lastBlock, firstKey) {
 		exitWithDamage(fmt.Sprintf("the index of table %d does not match a block", source.FieldByName("id").Uint()))
 	}
 }
 
-// hasIndexEntry reports whether the entry at blockIndex has firstKey, and starts where the previous block ends.
-func hasIndexEntry(index *fb.TableIndex, blockIndex int, firstKey []byte) bool {
+// hasIndexEntries reports whether each entry from firstBlock through lastBlock starts where the previous block ends,
+// and the last one has lastKey.
+func hasIndexEntries(index *fb.TableIndex, firstBlock, lastBlock int, lastKey []byte) bool {
 	entry, expectedOffset := &fb.BlockOffset{}, uint32(0)
-	if blockIndex > 0 && index.Offsets(entry, blockIndex-1) {
+	for blockIndex := max(firstBlock-1, 0); blockIndex <= lastBlock; blockIndex++ {
+		if !index.Offsets(entry, blockIndex) || blockIndex >= firstBlock && entry.Offset() != expectedOffset {
+			return false
+		}
 		expectedOffset = entry.Offset() + entry.Len()
 	}
-	return index.Offsets(entry, blockIndex) && entry.Offset() == expectedOffset && bytes.Equal(entry.KeyBytes(), firstKey)
+	return bytes.Equal(entry.KeyBytes(), lastKey)
+}
+
+// checkTableIndex exits unless the index of the table with this ID matches its checksum.
+func checkTableIndex(database *badger.DB, id uint64) {
+	file, err := z.OpenMmapFile(table.NewFilename(id, database.Opts().Dir), os.O_RDONLY, 0)
+	if err != nil {
+		log.Fatalf("verify table %d: %v. If the file is damaged or missing: %s", id, err, restorationSteps)
+	}
+	defer file.Close(-1)
+	// A table ends with its index and that index's checksum, each followed by its length.
+	remainder := file.Data
+	cutLastField := func() (field []byte) {
+		end := len(remainder) - 4
+		start := end - int(binary.BigEndian.Uint32(remainder[end:]))
+		remainder, field = remainder[:start], remainder[start:end]
+		return field
+	}
+	checksum := &pb.Checksum{}
+	if proto.Unmarshal(cutLastField(), checksum) != nil || y.VerifyChecksum(cutLastField(), checksum) != nil {
+		exitWithDamage(fmt.Sprintf("the index of table %d has no valid checksum", id))
+	}
 }

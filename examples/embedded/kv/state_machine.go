@@ -1,13 +1,17 @@
 package kv
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"log"
 
 	"github.com/dgraph-io/badger/v4"
+	"github.com/dgraph-io/badger/v4/pb"
 	"github.com/hashicorp/raft"
+	"google.golang.org/protobuf/proto"
 )
 
 // StateMachine keeps each partition under the key prefix "NAME/". Its partitions stay in their group for ever.
@@ -46,9 +50,25 @@ func (m StateMachine) Apply(entry *raft.Log) any {
 // ends in the same state, and a read waits for that replay.
 func (m StateMachine) Snapshot() (raft.FSMSnapshot, error) {
 	return SnapshotFunc(func(output io.Writer) error {
-		_, err := m.Node.Database.Backup(output, 0)
-		return err
+		return m.Node.Database.View(func(transaction *badger.Txn) error { return writeBackup(transaction, output) })
 	}), nil
+}
+
+// writeBackup writes every record in the format of DB.Load. DB.Backup would omit those that it fails to read.
+func writeBackup(transaction *badger.Txn, output io.Writer) error {
+	return VisitItems(transaction, nil, nil, nil, func(key []byte, item *badger.Item) (bool, error) {
+		entry := &pb.KV{Key: key, Version: item.Version()}
+		if err := VisitValue(item, func(value []byte) { entry.Value = bytes.Clone(value) }); err != nil {
+			return false, err
+		}
+		list := &pb.KVList{Kv: []*pb.KV{entry}}
+		length := binary.LittleEndian.AppendUint64(nil, uint64(proto.Size(list)))
+		encoded, err := proto.MarshalOptions{}.MarshalAppend(length, list)
+		if err == nil {
+			_, err = output.Write(encoded)
+		}
+		return true, err
+	})
 }
 
 // Restore implements raft.FSM.
