@@ -134,6 +134,7 @@ func (c *testCluster) stopNodes() {
 		if node.process != nil {
 			c.killNode(node)
 		}
+		requireNoError(c.t, os.RemoveAll(node.GetMarkerPath()))
 	}
 	for _, node := range c.nodes {
 		if content, _ := os.ReadFile(node.logPath); c.t.Failed() {

@@ -2,7 +2,6 @@ package embedded_test
 
 import (
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -42,9 +41,7 @@ func TestNodeWithAnEmptyDiskRefusesToRunUntilItHasTheLeadersCopy(t *testing.T) {
 	if follower.process == nil {
 		leader, follower = follower, leader
 	}
-	requireNoError(t, cluster.EraseMember(1))
-	// os.CopyFS would fill in Badger's large sparse files.
-	requireNoError(t, exec.Command("cp", "-R", leader.getDirectory(), erased.getDirectory()).Run())
+	replaceDirectory(t, leader.getDirectory(), erased.getDirectory())
 	cluster.killNode(follower)
 	requireNoError(t, restartLeader())
 	requireNoError(t, cluster.startNode(erased))

@@ -1,21 +1,23 @@
 package kv
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 )
 
-// A node without a log is either new or has lost its disk. In the second case it must not vote, because it could elect
-// a member that lacks acknowledged writes. The members' terms tell the cases apart: no member starts Raft, and so
-// passes bootstrapTerm, until every member has a log.
+// A node whose disk is empty or an old copy must not vote as its log suggests, because it could elect a member that
+// lacks acknowledged writes.
+//
+// A node without a log is either new or has lost its disk. The members' terms tell the cases apart: no member starts
+// Raft, and so passes bootstrapTerm, until every member has a log.
+//
+// A node with a log learns what it can have acknowledged from its syncMarker or, without one, from all other members.
 const (
 	// bootstrapTerm is the term that raft.BootstrapCluster stores. A node without a log has term 0.
 	bootstrapTerm    = 1
@@ -25,77 +27,133 @@ const (
 // currentTermKey is where hashicorp/raft stores its term.
 var currentTermKey = []byte("CurrentTerm")
 
-// formGroup returns nil once the node may start Raft. It calls bootstrap if the whole group is new.
-func (n *Node) formGroup(transport raft.Transport, bootstrap func() error) error {
-	term, err := n.Log.GetUint64(currentTermKey)
-	switch {
-	case err != nil && !errors.Is(err, raftboltdb.ErrKeyNotFound):
+// formGroup returns nil once the node may start Raft, and sets the transport's vote floor. It calls bootstrap if the
+// whole group is new.
+func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotStore, bootstrap func() error) error {
+	stored, err := n.readStoredState(snapshots)
+	if err != nil {
 		return err
-	case term > bootstrapTerm:
-		return nil
-	case n.Database.MaxVersion() > 0:
+	}
+	if stored.Term <= bootstrapTerm && n.Database.MaxVersion() > 0 {
 		return fmt.Errorf("this node has records, but has lost its log. %s", replacementSteps)
 	}
-	var ownTerm atomic.Uint64
-	ownTerm.Store(term)
-	var server sync.WaitGroup
-	defer server.Wait()
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	server.Go(func() { answerTermRequests(ctx, transport, &ownTerm) })
+	marker := n.Log.marker
+	earlier, err := marker.openFile(n.Config)
+	if err != nil {
+		return err
+	}
+	if stored.Term > 0 && earlier != nil { // A new group ignores the marker of a deleted one.
+		err = marker.raiseState(*earlier)
+	}
+	if err := errors.Join(err, marker.raiseState(stored)); err != nil {
+		return err
+	}
+	go transport.dispatchCalls()
 
-	if term == 0 {
+	if stored.Term == 0 {
 		if peerTerm := n.waitForPeerTerms(transport, 0); peerTerm > bootstrapTerm {
 			return fmt.Errorf("this node has no log, but its group has reached term %d. %s", peerTerm, replacementSteps)
 		}
-		if err := bootstrap(); err != nil {
+	} else if earlier == nil {
+		if err := n.adoptPeerStates(transport); err != nil {
 			return err
 		}
-		ownTerm.Store(bootstrapTerm)
 	}
-	n.waitForPeerTerms(transport, bootstrapTerm)
-	return nil
+	if err = marker.markComplete(); err == nil && stored.Term == 0 {
+		err = bootstrap()
+	} else if err == nil {
+		err = n.restrictVotes(transport, stored.Last)
+	}
+	if err == nil && marker.getState().Term <= bootstrapTerm {
+		n.waitForPeerTerms(transport, bootstrapTerm)
+	}
+	return err
 }
 
-// waitForPeerTerms returns a peer's term that is above bootstrapTerm, or 0 once every peer has at least minTerm.
-func (n *Node) waitForPeerTerms(transport raft.Transport, minTerm uint64) uint64 {
-	// A running Raft rejects this request of term 0 without any effect, and returns its own term.
-	request := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}}
+// readStoredState returns the node's term, and the end of its log or snapshot.
+func (n *Node) readStoredState(snapshots raft.SnapshotStore) (state syncedState, err error) {
+	if state.Term, err = n.Log.GetUint64(currentTermKey); err != nil && !errors.Is(err, raftboltdb.ErrKeyNotFound) {
+		return state, err
+	}
+	var entry raft.Log
+	lastIndex, err := n.Log.LastIndex()
+	if err == nil && lastIndex > 0 {
+		err = n.Log.GetLog(lastIndex, &entry)
+	}
+	state.Last = logPosition{entry.Term, entry.Index}
+	newestFirst, listError := snapshots.List()
+	if len(newestFirst) > 0 && newestFirst[0].Index > lastIndex {
+		state.Last = logPosition{newestFirst[0].Term, newestFirst[0].Index}
+	}
+	if err := errors.Join(err, listError); err != nil {
+		return state, fmt.Errorf("read the end of the log: %w. %s", err, replacementSteps)
+	}
+	return state, nil
+}
+
+// adoptPeerStates raises the marker to the state of every other member. Whatever this node has acknowledged, the
+// member that asked for it had stored it first.
+func (n *Node) adoptPeerStates(transport *guardedTransport) (err error) {
+	const reason = "after a reboot or an upgrade, this node cannot prove that its log is current until all members " +
+		"answer. If a member's disk is lost, and no disk is an old copy, stop this node, give that member a copy of " +
+		"its directory, and start both"
+	n.pollPeers(transport, reason, func(state syncedState) (isAccepted, isFinal bool) {
+		err = n.Log.marker.raiseState(state)
+		return state.Term >= bootstrapTerm, err != nil
+	})
+	return err
+}
+
+// restrictVotes makes the node vote as if its log, which ends at last, held everything that the marker covers.
+func (n *Node) restrictVotes(transport *guardedTransport, last logPosition) error {
+	floor := n.Log.marker.getState()
+	if transport.voteFloor = floor.Last; last.isBefore(floor.Last) {
+		message := fmt.Sprintf("this node's log ends at %+v and may be an old copy, so it supports only a leader whose "+
+			"log reaches %+v. Start all members. If none has such a log, and you accept the loss of the later writes, stop "+
+			"them all, delete each one's marker (here %s), and start them", last, floor.Last, n.Config.Self.GetMarkerPath())
+		if len(n.Config.Members) == 1 { // It would elect itself without a call.
+			return errors.New(message)
+		}
+		log.Print(message)
+	}
+	return n.Log.abstainThroughTerm(floor.Term)
+}
+
+// waitForPeerTerms returns the highest term of the peers, once one is above bootstrapTerm or each is at least minTerm.
+func (n *Node) waitForPeerTerms(transport *guardedTransport, minTerm uint64) (maxTerm uint64) {
+	const reason = "a new group forms only with all of its members"
+	n.pollPeers(transport, reason, func(state syncedState) (isAccepted, isFinal bool) {
+		maxTerm = max(maxTerm, state.Term)
+		return state.Term >= minTerm, state.Term > bootstrapTerm
+	})
+	return maxTerm
+}
+
+// pollPeers asks the other members for their states, until checkState has accepted each or calls one final.
+func (n *Node) pollPeers(transport *guardedTransport, reason string, checkState func(syncedState) (isAccepted, isFinal bool)) {
+	acceptedIDs := []uint64{n.Config.Self.ID}
 	for pollCount := 0; ; pollCount++ {
 		var missingIDs []uint64
 		for _, member := range n.Config.Members {
-			if member == n.Config.Self {
+			if slices.Contains(acceptedIDs, member.ID) {
 				continue
 			}
-			peer, response := member.GetRaftServer(), raft.AppendEntriesResponse{}
-			if transport.AppendEntries(peer.ID, peer.Address, request, &response) != nil || response.Term < minTerm {
-				missingIDs = append(missingIDs, member.ID)
-			} else if response.Term > bootstrapTerm {
-				return response.Term
+			if state, err := transport.requestState(member.GetRaftServer()); err == nil {
+				if isAccepted, isFinal := checkState(state); isFinal {
+					return
+				} else if isAccepted {
+					acceptedIDs = append(acceptedIDs, member.ID)
+					continue
+				}
 			}
+			missingIDs = append(missingIDs, member.ID)
 		}
 		if len(missingIDs) == 0 {
-			return 0
-		}
-		if pollCount%100 == 0 {
-			log.Printf("a new group forms only with all of its members; waiting for the nodes %d", missingIDs)
-		}
-		time.Sleep(termPollInterval)
-	}
-}
-
-// answerTermRequests answers waitForPeerTerms in place of Raft, and fails any other request, until ctx ends.
-func answerTermRequests(ctx context.Context, transport raft.Transport, term *atomic.Uint64) {
-	for {
-		select {
-		case call := <-transport.Consumer():
-			var err error
-			if request, isAppend := call.Command.(*raft.AppendEntriesRequest); !isAppend || request.Term != 0 {
-				err = errors.New("this node has not started Raft")
-			}
-			call.Respond(&raft.AppendEntriesResponse{Term: term.Load()}, err)
-		case <-ctx.Done():
 			return
 		}
+		if pollCount%100 == 0 {
+			log.Printf("waiting for the nodes %d: %s", missingIDs, reason)
+		}
+		time.Sleep(termPollInterval)
 	}
 }

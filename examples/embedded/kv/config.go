@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,11 @@ type Member struct {
 // GetAddress returns the address whose port is portOffset above that of Address.
 func (m Member) GetAddress(portOffset uint16) string {
 	return netip.AddrPortFrom(m.Address.Addr(), m.Address.Port()+portOffset).String()
+}
+
+// GetMarkerPath returns the path of the member's syncMarker. It must be in memory, where no backup includes it.
+func (m Member) GetMarkerPath() string {
+	return fmt.Sprintf("/dev/shm/embedded-kv-%d-%s", os.Geteuid(), m.Address)
 }
 
 // ParseMembers parses ID=IP:PORT,ID=IP:PORT,...

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 )
@@ -17,6 +18,8 @@ const (
 	// supersededValue replaces the term of an earlier release, which must not stand in for a lost election state. It is
 	// shorter than a term, so that release cannot start with it.
 	supersededValue = "-"
+	// hashicorp/raft stores its vote under these keys.
+	voteTermKey, voteCandidateKey = "LastVoteTerm", "LastVoteCand"
 )
 
 var errDamagedElectionState = errors.New("the stored term and vote are missing or do not match their checksum")
@@ -45,7 +48,7 @@ func (s LogStore) writeElectionState(state map[string][]byte) error {
 // initializeElectionState verifies the election state. For a new log, or one of an earlier release, it first creates it.
 func (s LogStore) initializeElectionState() error {
 	earlierState := map[string][]byte{}
-	for _, key := range []string{string(currentTermKey), "LastVoteTerm", "LastVoteCand"} {
+	for _, key := range []string{string(currentTermKey), voteTermKey, voteCandidateKey} {
 		if value, err := s.BoltStore.Get([]byte(key)); err == nil {
 			earlierState[key] = value
 		} else if !errors.Is(err, raftboltdb.ErrKeyNotFound) {
@@ -66,13 +69,23 @@ func (s LogStore) initializeElectionState() error {
 
 // Set implements raft.StableStore.
 func (s LogStore) Set(key, value []byte) error {
+	return s.setValues(map[string][]byte{string(key): value})
+}
+
+// abstainThroughTerm enters term with a vote for no member, because a lost part of the log can hold a vote in it.
+func (s LogStore) abstainThroughTerm(term uint64) error {
+	encoded := binary.BigEndian.AppendUint64(nil, term)
+	return s.setValues(map[string][]byte{string(currentTermKey): encoded, voteTermKey: encoded, voteCandidateKey: []byte("-")})
+}
+
+func (s LogStore) setValues(values map[string][]byte) error {
 	s.electionStateMutex.Lock()
 	defer s.electionStateMutex.Unlock()
 	state, err := s.readElectionState()
 	if err != nil {
 		return err
 	}
-	state[string(key)] = value
+	maps.Copy(state, values)
 	return s.writeElectionState(state)
 }
 
@@ -86,9 +99,12 @@ func (s LogStore) Get(key []byte) ([]byte, error) {
 	return value, err
 }
 
-// SetUint64 implements raft.StableStore.
+// SetUint64 implements raft.StableStore. Each number that Raft stores is a term.
 func (s LogStore) SetUint64(key []byte, value uint64) error {
-	return s.Set(key, binary.BigEndian.AppendUint64(nil, value))
+	if err := s.Set(key, binary.BigEndian.AppendUint64(nil, value)); err != nil {
+		return err
+	}
+	return s.marker.raiseState(syncedState{Term: value})
 }
 
 // GetUint64 implements raft.StableStore.

@@ -23,8 +23,9 @@ type LogStore struct {
 	*raftboltdb.BoltStore
 	// endFile holds an index that the log is known to reach.
 	endFile *os.File
-	// electionStateMutex serializes the calls of Set.
+	// electionStateMutex serializes the calls of setValues.
 	electionStateMutex *sync.Mutex
+	marker             *syncMarker
 }
 
 func computeChecksum(entry *raft.Log) []byte {
@@ -45,7 +46,8 @@ func (s LogStore) StoreLogs(entries []*raft.Log) error {
 	if err := s.BoltStore.StoreLogs(stored); err != nil || len(entries) == 0 {
 		return err
 	}
-	return s.recordEnd(entries[len(entries)-1].Index)
+	last := entries[len(entries)-1]
+	return errors.Join(s.recordEnd(last.Index), s.marker.raiseState(syncedState{Last: logPosition{last.Term, last.Index}}))
 }
 
 // GetLog implements raft.LogStore. It ends the process if the entry is damaged.

@@ -28,6 +28,7 @@ func openTestNode(t *testing.T, directory string) *Node {
 		}
 		requireNoError(t, node.Log.Close())
 		requireNoError(t, node.Database.Close())
+		requireNoError(t, os.RemoveAll(self.GetMarkerPath()))
 	})
 	return node
 }

@@ -48,7 +48,7 @@ func OpenNode(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open and lock the log in %s: %w", config.Directory, err)
 	}
-	log := LogStore{BoltStore: entries, electionStateMutex: &sync.Mutex{}}
+	log := LogStore{BoltStore: entries, electionStateMutex: &sync.Mutex{}, marker: &syncMarker{}}
 	if log.endFile, err = os.OpenFile(path+".end", os.O_CREATE|os.O_RDWR, 0o600); err != nil {
 		return nil, errors.Join(err, entries.Close())
 	}
@@ -75,8 +75,8 @@ func (m Member) GetRaftServer() raft.Server {
 	return raft.Server{ID: raft.ServerID(id), Address: raft.ServerAddress(address)}
 }
 
-// StartRaft restores machine from the latest snapshot, and starts to apply the log to it. In a new group, it first
-// waits for every other member.
+// StartRaft restores machine from the latest snapshot, and starts to apply the log to it. In a new group, and
+// after a reboot, it first waits for every other member.
 func (n *Node) StartRaft(machine raft.FSM) error {
 	self, config := n.Config.Self.GetRaftServer(), raft.DefaultConfig()
 	config.LocalID, config.BatchApplyCh = self.ID, true
@@ -89,20 +89,22 @@ func (n *Node) StartRaft(machine raft.FSM) error {
 	if err != nil {
 		return err
 	}
-	transport, err := raft.NewTCPTransportWithLogger(string(self.Address), nil, 3, requestTimeout, config.Logger)
+	network, err := raft.NewTCPTransportWithLogger(string(self.Address), nil, 3, requestTimeout, config.Logger)
 	if err != nil {
 		return err
 	}
+	transport := &guardedTransport{NetworkTransport: network, marker: n.Log.marker, calls: make(chan raft.RPC)}
 	var group raft.Configuration
 	for _, member := range n.Config.Members {
 		group.Servers = append(group.Servers, member.GetRaftServer())
 	}
 	bootstrap := func() error { return raft.BootstrapCluster(config, n.Log, n.Log, snapshots, transport, group) }
-	if err := n.formGroup(transport, bootstrap); err != nil {
+	if err := n.formGroup(transport, snapshots, bootstrap); err != nil {
 		return err
 	}
 	return addRecoverySteps(replacementSteps, func() (err error) {
 		n.Raft, err = raft.NewRaft(config, logCleaningMachine{machine, n.Log, snapshots}, n.Log, n.Log, snapshots, transport)
+		transport.isRaftRunning.Store(err == nil)
 		return err
 	})
 }

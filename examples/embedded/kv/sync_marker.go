@@ -1,0 +1,91 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+)
+
+// logPosition identifies a log entry.
+type logPosition struct{ Term, Index uint64 }
+
+// isBefore is the order by which Raft compares two logs in an election.
+func (p logPosition) isBefore(other logPosition) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+// syncedState is the highest term and log position that a node can have acknowledged.
+type syncedState struct {
+	Term uint64
+	Last logPosition
+}
+
+// markerContent is the content of a syncMarker's file.
+type markerContent struct {
+	// DirectoryChecksum shows that another directory has been used at the node's address since.
+	DirectoryChecksum uint32
+	State             syncedState
+}
+
+// syncMarker keeps a node's syncedState in a file that survives the process, but neither a reboot nor a backup. The
+// state is raised after each sync of the log and before its acknowledgement, and is never lowered.
+type syncMarker struct {
+	mutex   sync.Mutex
+	content markerContent
+	file    *os.File
+	// isComplete is set once content covers all earlier runs of the node. Only then is it written to file.
+	isComplete bool
+}
+
+// openFile returns the state that an earlier run has left, or nil if there is none.
+func (m *syncMarker) openFile(config Config) (*syncedState, error) {
+	directory, err := filepath.Abs(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	m.content.DirectoryChecksum = crc32.ChecksumIEEE([]byte(directory))
+	if m.file, err = os.OpenFile(config.Self.GetMarkerPath(), os.O_CREATE|os.O_RDWR|syscall.O_NOFOLLOW, 0o600); err != nil {
+		return nil, err
+	}
+	var stored markerContent
+	err = binary.Read(m.file, binary.BigEndian, &stored)
+	if errors.Is(err, io.EOF) || err == nil && stored.DirectoryChecksum != m.content.DirectoryChecksum {
+		return nil, nil
+	}
+	return &stored.State, err
+}
+
+func (m *syncMarker) getState() syncedState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.content.State
+}
+
+func (m *syncMarker) raiseState(reached syncedState) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := &m.content.State
+	if state.Term = max(state.Term, reached.Term); state.Last.isBefore(reached.Last) {
+		state.Last = reached.Last
+	}
+	return m.writeFile()
+}
+
+func (m *syncMarker) markComplete() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isComplete = true
+	return m.writeFile()
+}
+
+func (m *syncMarker) writeFile() error {
+	if !m.isComplete {
+		return nil
+	}
+	return binary.Write(io.NewOffsetWriter(m.file, 0), binary.BigEndian, m.content)
+}
