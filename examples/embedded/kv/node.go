@@ -89,7 +89,9 @@ func (n *Node) StartRaft(machine raft.FSM) error {
 	if err != nil {
 		return err
 	}
-	network, err := raft.NewTCPTransportWithLogger(string(self.Address), nil, 3, requestTimeout, config.Logger)
+	// With more calls in flight, a follower that rejects one can block the leader's replication to it for ever.
+	network, err := raft.NewTCPTransportWithConfig(string(self.Address), nil,
+		&raft.NetworkTransportConfig{MaxRPCsInFlight: 1, MaxPool: 3, Timeout: requestTimeout, Logger: config.Logger})
 	if err != nil {
 		return err
 	}
