@@ -61,6 +61,7 @@ func (h *host) newHandler() http.Handler {
 	handler := kv.NewHandler(h.node, h)
 	handler.Handle("POST /commands", kv.HandlerFunc(h.runCommand))
 	handler.Handle("GET /moves/{id}", kv.HandlerFunc(h.getProgress))
+	handler.Handle("POST /partitions/{partition}/accept-records", kv.HandlerFunc(h.acceptRecords))
 	return handler
 }
 

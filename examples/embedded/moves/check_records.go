@@ -40,7 +40,8 @@ func (s storage) checkRecords(snapshot *view) error {
 		return fmt.Errorf("%w: its %d records do not match its digest of %d",
 			move.ErrDamaged, actual.KeyCount, snapshot.state.Summary.KeyCount)
 	}
-	slog.Warn("deleted keys have reappeared under an earlier release; write the correct records to a new partition",
+	slog.Warn("deleted keys have reappeared under an earlier release; the partition can be neither moved nor repaired "+
+		"until POST /partitions/NAME/accept-records",
 		"store", snapshot.id, "keys", surplus.KeyCount)
 	return nil
 }
@@ -51,9 +52,8 @@ func (v *view) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*cluster
 	if err != nil || actual.HasSameRecords(v.state.Summary) {
 		return actual, err
 	}
-	surplus := &clusterpb.Summary{}
-	stored, err := kv.ReadRecord(v.transaction, newPrefix(v.id, surplusTag), nil)
-	if err := errors.Join(err, proto.Unmarshal(stored.Value, surplus)); err != nil {
+	surplus, _, err := readSurplus(v.transaction, v.id)
+	if err != nil {
 		return nil, err
 	}
 	remainder := subtractSummary(actual, surplus)
@@ -64,10 +64,9 @@ func (v *view) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*cluster
 // loadOrStoreSurplus returns the store's accepted surplus. At the first check of a store of format version 1, that
 // becomes difference if its key count is positive, and zero otherwise.
 func (s storage) loadOrStoreSurplus(snapshot *view, difference *clusterpb.Summary) (*clusterpb.Summary, error) {
-	key, surplus := newPrefix(snapshot.id, surplusTag), &clusterpb.Summary{}
-	stored, err := kv.ReadRecord(snapshot.transaction, key, nil)
-	if err != nil || !stored.IsDeleted || snapshot.state.FormatVersion > 1 {
-		return surplus, errors.Join(err, proto.Unmarshal(stored.Value, surplus))
+	surplus, isStored, err := readSurplus(snapshot.transaction, snapshot.id)
+	if err != nil || isStored || snapshot.state.FormatVersion > 1 {
+		return surplus, err
 	}
 	if int64(difference.KeyCount) > 0 {
 		surplus = difference
@@ -76,8 +75,16 @@ func (s storage) loadOrStoreSurplus(snapshot *view, difference *clusterpb.Summar
 	if err != nil {
 		return nil, err
 	}
-	storeSurplus := func(transaction *badger.Txn) error { return transaction.Set(key, encoded) }
+	storeSurplus := func(transaction *badger.Txn) error {
+		return transaction.Set(newPrefix(snapshot.id, surplusTag), encoded)
+	}
 	return surplus, updateDatabase(s.database, s.flushMutex, storeSurplus)
+}
+
+func readSurplus(transaction *badger.Txn, storeID uint64) (surplus *clusterpb.Summary, isStored bool, err error) {
+	surplus = &clusterpb.Summary{}
+	stored, err := kv.ReadRecord(transaction, newPrefix(storeID, surplusTag), nil)
+	return surplus, !stored.IsDeleted, errors.Join(err, proto.Unmarshal(stored.Value, surplus))
 }
 
 // subtractSummary is the inverse of Summary.Add. Each field wraps around.

@@ -134,7 +134,11 @@ func (s *store) ApplyWrites(writes []move.IndexedWrite) (results []storemachine.
 			for _, change := range write.Write.Mutations {
 				records = append(records, kv.Record{Key: change.Key, Value: change.Value, IsDeleted: change.Delete})
 			}
-			if err := m.writeRecords(records); err != nil {
+			applyRecords := m.writeRecords
+			if isAcceptance(records) {
+				applyRecords = m.applyAcceptance
+			}
+			if err := applyRecords(records); err != nil {
 				return err
 			}
 			results = append(results, result)

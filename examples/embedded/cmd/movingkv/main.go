@@ -13,6 +13,9 @@ import (
 )
 
 func main() {
+	if err := kv.StartCrashMonitor(); err != nil {
+		log.Fatal(err)
+	}
 	groupID := flag.Uint64("group", 1, "the ID of this node's group")
 	chunkBytes := flag.Uint64("chunk-bytes", 0, "lowers the size of a move's chunks, for tests")
 	config, err := kv.ParseConfig(flag.CommandLine, os.Args[1:])

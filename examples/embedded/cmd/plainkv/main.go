@@ -12,6 +12,9 @@ import (
 func main() { log.Fatal(runNode()) }
 
 func runNode() error {
+	if err := kv.StartCrashMonitor(); err != nil {
+		return err
+	}
 	config, err := kv.ParseConfig(flag.CommandLine, os.Args[1:])
 	if err != nil {
 		return err
