@@ -13,13 +13,14 @@ Only the example's own checks added the steps. Errors and panics of Badger and R
 ## Fix
 
 Errors and panics from opening the database and from starting Raft now include the steps. Badger opens tables in goroutines of its own, whose panics
-cannot be recovered. Those, and panics of Bolt, still end the node with only a stack trace, and the documentation says so.
+cannot be recovered. Neither can those of Bolt in Raft's goroutines, or a fault in a mapped file. So each node starts a child process that receives
+its crash report through `debug.SetCrashOutput`, and then prints the steps. Verifying the tables before Badger does would have covered only the start.
 
 ## Test
 
 `TestMissingTableIsReportedWithRecoverySteps` and `TestMissingSnapshotIsReportedWithRecoverySteps` in examples/embedded/kv.
-`TestKnownIssueTruncatedTableEndsTheNodeWithoutRecoverySteps` shows what remains.
+`TestPanicsOfBadgerAndBoltAreFollowedByRecoverySteps` in examples/embedded.
 
 ## Cost
 
-None.
+One idle process for each node. A container that ends with its first process can kill the child before it prints.

@@ -13,7 +13,7 @@ Bolt silently uses the other meta page, which is that of the previous transactio
 ## Fix
 
 A node verifies both meta pages at its start. It also keeps the log's last index in the file `log.end`, which shows entries that any other damaged
-page has removed from the end. After either failure it exits with the steps to take. The stored term and vote still have no checksum.
+page has removed from the end. After either failure it exits with the steps to take.
 
 ## Test
 

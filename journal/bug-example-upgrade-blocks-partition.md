@@ -26,4 +26,10 @@ replica has them. Deleting that node's `data` subdirectory repairs it.
 
 **A second route.** A model-run test of the store found that a move or a repair of such a partition made the library rescan it, which
 stopped every replica. `ComputeSummary` now leaves out the accepted surplus, and `TestOnlyTheSurplusOfAnEarlierReleaseIsAccepted` checks
-that. The move still aborts and the repair cannot finish, so the records must be copied to a new partition first.
+that.
+
+**Moves and repairs.** No copy of such a store matches its digest, so a move aborted and a repair never finished. The request `accept-records`
+now proposes a write that adds the leader's surplus to every replica's digest. A replica with another surplus is replaced.
+`TestPartitionWithReappearedKeysIsRepairedAndMovedOnceAccepted` shows it. Two automatic fixes were rejected: sending the surplus along with the
+chunks, and adding it to the digest at the upgrade. With either, two replicas with reappeared keys could replace a leader that answers correctly.
+The reappeared keys themselves cannot be found from the digest, so the operator must delete them again.

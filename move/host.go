@@ -14,7 +14,7 @@ import (
 // GetGroupAddress and ReadCommand are called before Replica.Run.
 //
 // The library is only as safe as the log, so the host has two duties that a Raft library may leave to it:
-//   - A member whose log is lost or damaged must not vote. It could elect a member that lacks committed entries.
+//   - A member whose log is lost, damaged or an old copy must not elect a member that lacks committed entries.
 //   - Every entry that reaches Replica.Apply or ReadCommand is committed, even if a snapshot follows it. A snapshot
 //     holds no records, so it does not undo what a store has applied.
 type Group interface {
