@@ -72,6 +72,7 @@ type call struct {
 	unreachableTimeout time.Duration
 
 	startedAt      time.Time
+	attemptedAt    time.Time       // when the current attempt was sent
 	requestBytes   int             // encoded
 	entry          *partitionEntry // of partition, as of the current attempt
 	route          *partitionRoute // likewise
@@ -267,10 +268,11 @@ func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome 
 		}
 		return newUnsentOutcome("no connection to %s: the handshake has not completed", target.address)
 	}
+	c.attemptedAt = time.Now()
 	watcher := stallWatcher{
 		client: c.client, entry: c.entry, group: owner, node: target, connection: connection, mode: mode,
 		leader: leader, unreachableTimeout: c.unreachableTimeout,
-		startedAt: time.Now(), answerCount: target.answerCount.Load(),
+		startedAt: c.attemptedAt, answerCount: target.answerCount.Load(),
 		stallTimeout: min(target.getStallTimeout(), maxStallTimeout),
 		requestBytes: c.requestBytes, pathChangeCount: c.pathChangeCount,
 	}

@@ -1,14 +1,9 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"testing"
-	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
@@ -21,23 +16,4 @@ func TestKnownIssueNewClientJoinsTheClusterThatReusesAllOfItsEndpoints(t *testin
 		violation = errors.New(`cluster "other" acknowledged the write`)
 	}
 	knownissue.ExpectFailure(t, violation)
-}
-
-// Another client has dropped and created the partition. See journal/bug-recreated-partition-write-unknown.md.
-func TestKnownIssueLostAttemptJustAfterAnotherClientsCreationHasAnUnknownOutcome(t *testing.T) {
-	const newPosition = 7
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	c.getPartitionEntry(testPartition).writePosition.expiresAfter.Add(int64(time.Hour))
-	cluster.source.nodes[0].writePosition.Store(newPosition)
-	cluster.source.setLeader(0, handlePuts(switchAfter(1, failWith(errMockUnknownOutcome),
-		func(_ context.Context, request any) (proto.Message, error) {
-			if id := request.(*bulkmoverpb.PutRequest).WriteId; id.Position != newPosition {
-				return nil, bulkmoverpb.NewStaleWriteIDError(testPartition, id, newPosition)
-			}
-			return nil, nil
-		})))
-	err := putTestKey(t, c)
-	knownissue.ExpectFailure(t, err)
-	requireErrorClass(t, err, ErrOutcomeUnknown)
 }

@@ -13,10 +13,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-// maxWritePositionAge is the age at which a partition's write position is read again before a write. Other clients
-// may have written so much since that the partition would no longer recognize a second attempt.
-const maxWritePositionAge = 500 * time.Millisecond
-
 var processStartedAt = time.Now()
 
 // writePosition is the latest write position that a partition has returned. A stale value can cause a refusal,
@@ -27,9 +23,14 @@ type writePosition struct {
 	expiresAfter atomic.Int64
 }
 
-func (p *writePosition) update(value uint64) {
-	p.value.Store(value)
-	p.expiresAfter.Store(int64(time.Since(processStartedAt) + maxWritePositionAge))
+// update records the answer to a request from requestedAt, unless a later request has been answered. The value expires
+// because other clients' writes, or their drop of the partition, can keep it from recognizing a second attempt.
+func (p *writePosition) update(value uint64, requestedAt time.Time) {
+	expiresAfter := int64(requestedAt.Sub(processStartedAt) + bulkmoverpb.MaxWritePositionAge)
+	if expiresAfter >= p.expiresAfter.Load() {
+		p.value.Store(value)
+		p.expiresAfter.Store(expiresAfter)
+	}
 }
 
 func (p *writePosition) isRecent() bool {
@@ -130,7 +131,7 @@ func (c *call) updateWriteID() {
 func (c *call) recordWritePosition() {
 	response, hasPosition := c.response.(interface{ GetWritePosition() uint64 })
 	if hasPosition && c.entry != nil && c.kind != kindWrite {
-		c.entry.writePosition.update(response.GetWritePosition())
+		c.entry.writePosition.update(response.GetWritePosition(), c.attemptedAt)
 	}
 }
 
@@ -147,7 +148,7 @@ func (c *call) adoptCorrection(result *outcome) bool {
 	if refusal.GetReason() != bulkmoverpb.Refusal_REASON_STALE_WRITE_ID || c.write == nil || c.write.isSupplied {
 		return false
 	}
-	c.entry.writePosition.update(refusal.WritePosition)
+	c.entry.writePosition.update(refusal.WritePosition, time.Now())
 	isFirst := !c.write.wasStale
 	c.write.wasStale = true
 	if !isFirst && !c.mayHaveApplied {

@@ -7,6 +7,10 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// MaxWritePositionAge is how long a client uses a write position, from the start of the request that returned it. No
+// partition is created for that long after the drop of one with the same name.
+const MaxWritePositionAge = 500 * time.Millisecond
+
 // MaxFenceHold is the limit of AdvanceFenceRequest.hold_ms.
 const MaxFenceHold = 30 * time.Second
 

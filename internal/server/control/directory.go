@@ -225,6 +225,7 @@ func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, inten
 	delete(s.intents, s.entries[name].GetOperationId())
 	if entry == nil {
 		delete(s.entries, name)
+		s.recordDrop(name)
 		return
 	}
 	s.entries[name], s.groups[entry.Group].assignedAt = entry, time.Now()
@@ -272,6 +273,7 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 // proposeCreation returns a rejection only once owner can never apply the creation. The first rejection does not show
 // that: its cause can pass while another attempt is still in flight.
 func (s *session) proposeCreation(entry *clusterpb.DirectoryEntry, owner *group) error {
+	s.waitForNameReuse(entry.Name)
 	creation := &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
 		CreatePartition: &clusterpb.CreatePartition{Partition: entry.Name, Id: entry.OperationId},
 	}}

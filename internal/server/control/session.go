@@ -54,6 +54,10 @@ type session struct {
 	trackers map[uint64]*moveTracker
 	// intents has an element for each unfinished creation or drop, by operation ID.
 	intents map[uint64]*partitionIntent
+	// droppedAt has the time of each recent drop, by partition name. hasPredecessor is whether an earlier session can
+	// have dropped others.
+	droppedAt      map[string]time.Time
+	hasPredecessor bool
 	// joiningNodes maps the new node of each ReplaceNode call in progress to its group.
 	joiningNodes map[*bulkmoverpb.NodeAddress]uint64
 	// oldRecordsProof describes a group with an unknown_operation_id; empty if there is none.
@@ -77,6 +81,7 @@ func newSession(ctx context.Context, config Config, term uint64) *session {
 		minSequenceNumbers:    map[string]uint64{},
 		trackers:              map[uint64]*moveTracker{},
 		intents:               map[uint64]*partitionIntent{},
+		droppedAt:             map[string]time.Time{},
 		joiningNodes:          map[*bulkmoverpb.NodeAddress]uint64{},
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
@@ -127,6 +132,7 @@ func (s *session) loadRecords() error {
 	}
 	records.groups[controlGroupID] = s.getControlRecord()
 	s.loadTime, s.recorder = time.Now(), newProgressRecorder(records.loadedProgress)
+	s.hasPredecessor = records.lastID > 0
 	s.workers.Go(s.runProgressSaves)
 	s.applyChanges(records)
 	s.Logger.Info("loaded the control records", "term", s.term, "group_count", len(records.groups),
