@@ -16,7 +16,9 @@ import (
 // The tests use package partition, which imports this one, so they are external. These methods give them the copies
 // without the catalog.
 
-const MaxConcurrentOpens = maxConcurrentOpens
+const MaxConcurrentOpens, MaxConcurrentVerifications = maxConcurrentOpens, maxConcurrentVerifications
+
+func (r *Replica) GetVerificationSlots() *semaphore.Weighted { return r.verificationSlots }
 
 func (r *Replica) Enqueue(id uint64, entry storemachine.Entry) {
 	r.getOrStartCopy(id, 0).enqueueEntry(entry)

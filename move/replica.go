@@ -103,7 +103,7 @@ type Replica struct {
 	// removing has a channel for each store whose files are being deleted, which is closed when that has ended.
 	removing map[uint64]chan struct{}
 
-	openSlots, repairSlots *semaphore.Weighted
+	openSlots, repairSlots, verificationSlots *semaphore.Weighted
 	// queuedBytes is the size of the commands that the queues hold in memory.
 	queuedBytes atomic.Int64
 }
@@ -117,6 +117,7 @@ func New(config Config) *Replica {
 		config: config, ctx: ctx, cancel: cancel, catalog: catalog.New(nil),
 		copies: map[uint64]*StoreReplica{}, removing: map[uint64]chan struct{}{},
 		openSlots: semaphore.NewWeighted(maxConcurrentOpens), repairSlots: semaphore.NewWeighted(maxConcurrentRepairs),
+		verificationSlots: semaphore.NewWeighted(maxConcurrentVerifications),
 	}
 }
 

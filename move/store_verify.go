@@ -17,6 +17,8 @@ const (
 	maxWaitingSnapshots = 16
 	// verifyIndexTimeout bounds the wait for the command, which a replica that receives no entries never applies.
 	verifyIndexTimeout = 15 * time.Second
+	// maxConcurrentVerifications bounds memory: each scan holds blocks outside the cache, which can be as large as a value.
+	maxConcurrentVerifications = 4
 )
 
 // takeSnapshot keeps a view for the VerifyPartition command at index, which store has not applied yet.
@@ -82,6 +84,13 @@ func (c *StoreReplica) verifySnapshot(ctx context.Context, index uint64) (*clust
 		return nil, messagepb.NewUnavailable("this replica holds no snapshot of store %d at index %d", c.id, index)
 	}
 	defer view.Close()
+	ctx, cancelScan := context.WithCancel(ctx)
+	defer cancelScan()
+	defer context.AfterFunc(c.ctx, cancelScan)()
+	if err := c.replica.verificationSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.replica.verificationSlots.Release(1)
 	scanned, err := c.scanView(ctx, period, view)
 	if err == nil && scanned.HasSameRecords(view.GetState().Summary) {
 		err = c.checkFiles(ctx, view)
