@@ -16,7 +16,7 @@ A model-labelled audit, from a search for every removal, rename, range deletion,
 | `EvictResults`, and `evicts_results` | Old write results | Their IDs are stale from the same log entry on. |
 | `trimChangeIndex` | Old change records | Exports below the floor are refused. A merge removes only entries whose keys are listed later. |
 | Pebble's compactions | Their inputs | A failed read fails the compaction. Inputs go only after the manifest is synced. Their output is not read back until the next scrub. |
-| `pebble.Open`, `RemoveUnlistedFiles` | Tables that the manifest does not list | Postponed until the copy is usable, the catalog is current, and no table is known to be damaged. |
+| `pebble.Open`, `RemoveUnlistedFiles` | Tables that the manifest does not list | At once if every manifest is intact and as long as its copy, and every listed table is there. Otherwise postponed until the copy is usable, the catalog is current, and no table is known to be damaged. |
 | `restoreManifest` | A damaged manifest | Its copy is intact, at least as long, and synced before the rename. |
 | `removeIngestFiles`, `Restore.Close`, and `*.log` and `OPTIONS-*` at an open | Temporary files | They are links or copies, and the write-ahead log is empty. |
 | `Engine.removeFile` | A file of a removed store | It truncates only a file with one link. |

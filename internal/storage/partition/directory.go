@@ -33,12 +33,23 @@ func (d Directory) getStorePath(id uint64) string {
 
 // OpenStore returns a *Store.
 func (d Directory) OpenStore(id uint64) (move.Store, error) {
-	// Open writes a manifest, and would wait for the space without a way to cancel it.
-	if usage, err := d.Engine.fs.GetDiskUsage(d.Path); err == nil && usage.AvailBytes < minFreeBytesForOpen {
-		return nil, fmt.Errorf("the disk has %d bytes free; opening a store needs %d",
-			usage.AvailBytes, minFreeBytesForOpen)
+	if d.checkSpaceForOpen() != nil {
+		if err := d.Engine.removeUnfinishedTables(d.getStorePath(id)); err != nil {
+			d.Engine.logger.Warn("removing unfinished tables failed", "store", id, "error", err)
+		}
+		if err := d.checkSpaceForOpen(); err != nil {
+			return nil, err
+		}
 	}
 	return d.Engine.Open(d.getStorePath(id))
+}
+
+// checkSpaceForOpen is needed because Open writes a manifest, and would wait for the space without a way to cancel it.
+func (d Directory) checkSpaceForOpen() error {
+	if usage, err := d.Engine.fs.GetDiskUsage(d.Path); err == nil && usage.AvailBytes < minFreeBytesForOpen {
+		return fmt.Errorf("the disk has %d bytes free; opening a store needs %d", usage.AvailBytes, minFreeBytesForOpen)
+	}
+	return nil
 }
 
 // RemoveStore deletes the subdirectory of store id.

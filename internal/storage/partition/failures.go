@@ -138,8 +138,10 @@ func (fs *retryFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	}
 	for {
 		file, err := fs.FS.Create(name, category)
-		if err == nil {
+		if err == nil && strings.HasPrefix(base, manifestPrefix) {
 			return beginManifestCopy(fs.FS, name, manifestFile{File: file, fs: fs}), nil
+		} else if err == nil {
+			return manifestFile{File: file, fs: fs}, nil
 		}
 		if !fs.waitForSpace(err) {
 			return nil, err

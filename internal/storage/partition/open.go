@@ -73,6 +73,7 @@ func (s *Store) openDatabase() error {
 	}
 	tables := checkedFS{FS: &pooledFS{FS: s.engine.fs, pool: s.engine.descriptors}, store: s}
 	s.unlistedFiles = newUnlistedFileGuard(tables, names)
+	hasCompleteManifests := areManifestsComplete(s.engine.fs, s.directory, names)
 	options := s.engine.baseOptions.Clone()
 	// Without its marker file, Pebble would create a database over the manifest of these tables.
 	options.ErrorIfNotExists = slices.ContainsFunc(names, isTableName)
@@ -89,6 +90,11 @@ func (s *Store) openDatabase() error {
 	}
 	s.database, s.memtables.allocatedBytes = database, getMemtableCounter(database)
 	s.memtables.reallocateQueue = newQueueReallocator(database)
+	if hasCompleteManifests && len(s.rejectedTables) == 0 && !s.isReadOnly {
+		if err := s.RemoveUnlistedFiles(); err != nil {
+			s.logger.Warn("removing obsolete files failed; the next start tries again", "error", err)
+		}
+	}
 	return nil
 }
 

@@ -10,7 +10,28 @@ import (
 
 // Pebble takes a damaged record of its manifest for a write that a crash has torn. It opens the version before that
 // record, and deletes every table that this version does not list. The two cases can look the same, so those files
-// stay until RemoveUnlistedFiles.
+// stay until RemoveUnlistedFiles, unless areManifestsComplete.
+
+// areManifestsComplete reports whether each manifest among names, the files of directory, is intact and at least as long
+// as its copy. An unlisted table is then the output of an interrupted flush or compaction. A manifest that fails
+// is protected too, so the result stays false after Pebble has replaced it with an intact one.
+func areManifestsComplete(fs vfs.FS, directory string, names []string) bool {
+	hasManifest := false
+	for _, name := range names {
+		if !strings.HasPrefix(name, manifestPrefix) {
+			continue
+		}
+		path := fs.PathJoin(directory, name)
+		info, err := fs.Stat(path)
+		copyInfo, copyErr := fs.Stat(getManifestCopyPath(fs, path))
+		if err != nil || copyErr != nil || copyInfo.Size() == 0 || info.Size() < copyInfo.Size() ||
+			!isManifestIntact(fs, path) {
+			return false
+		}
+		hasManifest = true
+	}
+	return hasManifest
+}
 
 // unlistedFileGuard postpones the removal of the tables and manifests that a directory had before Pebble opened it.
 type unlistedFileGuard struct {
@@ -55,8 +76,37 @@ func (s *Store) unprotectLiveTables() error {
 	return err
 }
 
+// removeUnfinishedTables frees the space of interrupted compactions in a store that is not open. It writes no manifest,
+// so it works on a full disk.
+func (e *Engine) removeUnfinishedTables(directory string) error {
+	names, err := e.fs.List(directory)
+	if err != nil || !areManifestsComplete(e.fs, directory, names) {
+		return ignoreNotExist(err)
+	}
+	s := newStore(e, directory)
+	s.isReadOnly = true
+	if err := s.openDatabase(); err != nil {
+		return err
+	}
+	defer s.database.Close() // It has written nothing.
+	tables, err := s.listTables()
+	if err != nil || len(s.rejectedTables) > 0 {
+		return err
+	}
+	livePaths := map[string]bool{}
+	for _, table := range tables {
+		livePaths[s.getTablePath(table)] = true
+	}
+	for _, name := range names {
+		if path := e.fs.PathJoin(directory, name); isTableName(name) && !livePaths[path] {
+			err = errors.Join(err, e.fs.Remove(path))
+		}
+	}
+	return err
+}
+
 // RemoveUnlistedFiles removes the files that the store's manifest did not list when it was opened. The caller must know
-// that the store lacks nothing: it has no damaged table, and the log continues from its applied index.
+// that the store lacks nothing: no table is damaged, and its manifests are complete or the log continues from it.
 func (s *Store) RemoveUnlistedFiles() (err error) {
 	if err := s.acquire(); err != nil {
 		return err
