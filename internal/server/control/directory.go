@@ -41,7 +41,24 @@ func (s *Service) Lookup(ctx context.Context, request *bulkmoverpb.LookupRequest
 	} else if proof != "" {
 		return nil, bulkmoverpb.NewUnavailable("partition %q is not in the directory, but %s", request.Partition, proof)
 	}
+	if err := current.checkCreationConfirmed(request.Partition); err != nil {
+		return nil, err
+	}
 	return current.getRoute(request.Partition)
+}
+
+// checkCreationConfirmed refuses a name whose creation is in progress. Its group may already serve it, or reject it.
+func (s *session) checkCreationConfirmed(name string) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if entry := s.entries[name]; entry != nil && entry.State == clusterpb.DirectoryEntry_STATE_CREATING {
+		return newUnconfirmedCreationRefusal(entry)
+	}
+	return nil
+}
+
+func newUnconfirmedCreationRefusal(entry *clusterpb.DirectoryEntry) error {
+	return bulkmoverpb.NewUnavailable("group %d has not confirmed the creation of partition %q", entry.Group, entry.Name)
 }
 
 func (s *session) getRoute(name string) (*bulkmoverpb.Route, error) {
@@ -105,11 +122,13 @@ func (a *orderedAction) createPartition(
 			return bulkmoverpb.NewInvalid("group %d has rejected the creation of partition %q", request.Group, request.Name)
 		case entry == nil:
 		case entry.State == clusterpb.DirectoryEntry_STATE_DROPPING:
-			return bulkmoverpb.NewInvalid("partition %q still exists: group %d has not confirmed its drop",
+			return bulkmoverpb.NewUnavailable("partition %q may still exist: group %d has not confirmed its drop",
 				entry.Name, entry.Group)
 		case a.isRepeated() && entry.Group == request.Group:
 			created, intent = entry, a.intents[entry.OperationId]
 			return nil
+		case entry.State == clusterpb.DirectoryEntry_STATE_CREATING:
+			return newUnconfirmedCreationRefusal(entry)
 		default:
 			return bulkmoverpb.NewInvalid("partition %q already exists in group %d", entry.Name, entry.Group)
 		}

@@ -42,7 +42,9 @@ func TestIntentsFinishWhenGroupReturns(t *testing.T) {
 	}
 	_, err := c.getLeader().DropPartition(newShortContext(t), &bulkmoverpb.PartitionRequest{Name: "dropped"})
 	requireEqual(t, "whether the outcome is unknown", err != nil && bulkmoverpb.GetRefusal(err) == nil, true)
-	requireRefusal(c, (*Service).Lookup, &bulkmoverpb.LookupRequest{Partition: "kept"}, reasonNotFound, "not confirmed")
+	_, err = c.getLeader().Lookup(t.Context(), &bulkmoverpb.LookupRequest{Partition: "kept"})
+	requireErrorText(t, err, "not confirmed")
+	requireEqual(t, "the reason", getReason(err), bulkmoverpb.Refusal_REASON_UNAVAILABLE)
 	c.createPartition("other", 2)
 
 	c.log.changeLeader()

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -40,4 +41,28 @@ func TestDelayedAttemptOfARejectedCreationHasNoEffect(t *testing.T) {
 	_, err := callLeader(c, (*Service).CreatePartition, creation)
 	requireErrorText(t, err, "rejected")
 	requireEqual(t, "the partitions", fmt.Sprint(c.groups[1].listOwnedPartitions()), "[]")
+}
+
+func TestUnconfirmedIntentCausesNoFinalAnswer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, Config{})
+	c.createPartition("dropped", 1)
+	c.groups[1].setLeader(0)
+	for name, begin := range map[string]func(context.Context){
+		"created": func(ctx context.Context) {
+			_, _ = c.getLeader().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: "created", Group: 1})
+		},
+		"dropped": func(ctx context.Context) {
+			_, _ = c.getLeader().DropPartition(ctx, &bulkmoverpb.PartitionRequest{Name: "dropped"})
+		},
+	} {
+		writeCount := c.log.getWriteCount()
+		waitUntil(t, "the intent is recorded", func() bool {
+			begin(newShortContext(t))
+			return c.log.getWriteCount() > writeCount
+		})
+		_, err := c.getLeader().CreatePartition(t.Context(), &bulkmoverpb.CreatePartitionRequest{Name: name, Group: 1})
+		requireErrorText(t, err, "has not confirmed")
+		requireEqual(t, "whether the refusal is retryable", bulkmoverpb.GetRefusal(err).IsRetryable(), true)
+	}
 }
