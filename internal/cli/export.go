@@ -34,20 +34,12 @@ snapshot: each page of records is one linearizable read.`,
 			return err
 		}
 		records := in.client.ScanAll(in.ctx, &bulkmoverpb.ScanRequest{Partition: in.arguments[0]})
-		if err = exportRecords(in.ctx, records, in.stdout); err == nil {
+		output := &exportOutput{output: in.stdout}
+		if err = exportRecords(in.ctx, records, output); err == nil {
 			err = checkSamePartition()
 		}
-		return markIncompleteExport(in.stdout, err)
+		return output.finishExport(err)
 	})
-}
-
-// markIncompleteExport returns err. Unless that is nil, it ends output with a line that is no record, so that an
-// import of it fails too. A pipeline's exit code is only that of its last command.
-func markIncompleteExport(output io.Writer, err error) error {
-	if err != nil {
-		fmt.Fprintln(output, `{"incomplete_export": "the command that wrote these lines failed"}`)
-	}
-	return err
 }
 
 // exportRecords encodes blocks of records in parallel, and writes them to output in order.

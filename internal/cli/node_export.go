@@ -101,7 +101,7 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 	if requested.IsSuperseded {
 		fmt.Fprintln(in.stderr, "A repair was replacing this copy. It can be old, or hold writes that the group has discarded.")
 	}
-	hasOutput := false
+	output, hasOutput := &exportOutput{output: in.stdout}, false
 	err := directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
 		hasOutput = true
 		if state := view.GetState(); state.IsDisputed || state.HasWrongRecords {
@@ -117,7 +117,7 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 					cancel()
 				}
 			})
-		}, in.stdout)
+		}, output)
 		err = cmp.Or(err, scanErr)
 		if state := view.GetState(); err == nil {
 			fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n",
@@ -128,5 +128,5 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 	if !hasOutput {
 		return err
 	}
-	return markIncompleteExport(in.stdout, err)
+	return output.finishExport(err)
 }
