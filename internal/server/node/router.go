@@ -43,7 +43,9 @@ func newRouter(config Config, dial transport.DialFunc) (*router, error) {
 	// This node is an endpoint too, so that the proxy learns a new control membership from it.
 	proxy, err := client.New(append([]string{config.getAddress()}, config.ControlAddresses...),
 		client.WithClusterID(config.ClusterID), client.WithCertificates(config.CertificateDirectory),
-		client.WithDialOptions(grpc.WithContextDialer(dial)), client.WithConnections(1),
+		client.WithDialOptions(grpc.WithContextDialer(dial), grpc.WithChainUnaryInterceptor(applyResponseLimit),
+			grpc.WithStaticStreamWindowSize(proxyStreamWindowBytes)),
+		client.WithConnections(1),
 		client.WithRetryTimeout(proxyRetryTimeout), client.WithoutRelays())
 	if err != nil {
 		return nil, fmt.Errorf("--control: %w", err)
@@ -119,14 +121,17 @@ func (r *router) forward(ctx context.Context, method string, request any) (proto
 	if err != nil {
 		return nil, err
 	}
-	if err := r.proxy.Invoke(security.ForwardCaller(ctx), method, request, response); err != nil {
-		return nil, status.Convert(err).Err()
+	invoke := func(ctx context.Context) error {
+		return status.Convert(r.proxy.Invoke(security.ForwardCaller(ctx), method, request, response)).Err()
 	}
 	switch response.(type) {
 	case *bulkmoverpb.GetResponse, *bulkmoverpb.MultiGetResponse, *bulkmoverpb.ScanResponse:
+		if err := readWithReservation(ctx, invoke, transport.ReserveResponse); err != nil {
+			return nil, err
+		}
 		return response, transport.ReserveResponse(ctx, proto.Size(response))
 	}
-	return response, nil
+	return response, invoke(ctx)
 }
 
 // waitForOtherLeader implements transport.LeaderWaiter.
