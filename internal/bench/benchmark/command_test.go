@@ -227,7 +227,8 @@ func TestTrafficShardsMerge(t *testing.T) {
 	directory := t.TempDir()
 	arguments := "bench traffic --seed 1 --groups 2 --size 200kB --skew 1 --reads 400 --writes 100 " +
 		"--warmup 0s --shard-count 2" + endpoints
-	arguments += fmt.Sprintf(" --duration 2s --start-at %d", time.Now().Unix()+10)
+	// The shards must start and load their records before then, which has taken 11 s on a busy machine.
+	arguments += fmt.Sprintf(" --duration 2s --start-at %d", time.Now().Unix()+30)
 	var shards errgroup.Group
 	for index := range 2 {
 		command := newCommand(t, directory, fmt.Sprintf("%s --shard-index %d --output %[2]d.json", arguments, index))
