@@ -37,7 +37,7 @@ const (
 //
 // KV reads and writes the records of one partition. Every call is linearizable.
 //
-// A failed write did not and will not apply if its status has a Refusal detail.
+// A failed attempt of a write did not and will not apply if its status has a Refusal detail.
 // Without that detail its outcome is unknown. A write that has a WriteID may then be sent again.
 type KVClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
@@ -178,7 +178,7 @@ type KV_MultiplexClient = grpc.BidiStreamingClient[CallBatch, ResultBatch]
 //
 // KV reads and writes the records of one partition. Every call is linearizable.
 //
-// A failed write did not and will not apply if its status has a Refusal detail.
+// A failed attempt of a write did not and will not apply if its status has a Refusal detail.
 // Without that detail its outcome is unknown. A write that has a WriteID may then be sent again.
 type KVServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)

@@ -98,7 +98,7 @@ const (
 	Refusal_REASON_NOT_FOUND Refusal_Reason = 2
 	// Retryable: send the request to route.leader_address, or to another of route.addresses.
 	Refusal_REASON_NOT_LEADER Refusal_Reason = 3
-	// Retryable: the partition is changing owner; writes resume within 2 seconds.
+	// Retryable: the partition is changing owner; writes resume within 2 seconds while at most one node fails.
 	Refusal_REASON_CUTOVER Refusal_Reason = 4
 	// Retryable: this group does not own the partition. If route is absent, look the partition up.
 	Refusal_REASON_MOVED Refusal_Reason = 5
