@@ -74,6 +74,7 @@ type RemoveGroupRequest = messagepb.RemoveGroupRequest
 type ReplaceNodeRequest = messagepb.ReplaceNodeRequest
 type RemoveNodeRequest = messagepb.RemoveNodeRequest
 type TransferLeaderRequest = messagepb.TransferLeaderRequest
+type GroupInventory_OwnedPartition = messagepb.GroupInventory_OwnedPartition
 type Verification_Replica = messagepb.Verification_Replica
 type MoveProgress_Replica = messagepb.MoveProgress_Replica
 

@@ -199,9 +199,12 @@ type Catalog struct {
 	// The highest ForgetNames.ended_through_id. It stands for the highest_id of every name without a record.
 	EndedThroughId uint64 `protobuf:"varint,21,opt,name=ended_through_id,json=endedThroughId,proto3" json:"ended_through_id,omitempty"`
 	// The first recorded entry of each recent term, in ascending order. Absent before format version 3.
-	TermStarts    []*LogPosition `protobuf:"bytes,10,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermStarts []*LogPosition `protobuf:"bytes,10,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// The partitions that no FenceStaleEpochs of restore_count has covered yet, in order of name. The group refuses
+	// their reads, writes and move commands.
+	SuspendedPartitions []string `protobuf:"bytes,22,rep,name=suspended_partitions,json=suspendedPartitions,proto3" json:"suspended_partitions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -293,6 +296,13 @@ func (x *Catalog) GetEndedThroughId() uint64 {
 func (x *Catalog) GetTermStarts() []*LogPosition {
 	if x != nil {
 		return x.TermStarts
+	}
+	return nil
+}
+
+func (x *Catalog) GetSuspendedPartitions() []string {
+	if x != nil {
+		return x.SuspendedPartitions
 	}
 	return nil
 }
@@ -618,8 +628,10 @@ type IncomingMove struct {
 	IsRevoked bool `protobuf:"varint,20,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	// From Activate, for a control group that cannot ask the source.
 	CommittedSummary *Summary `protobuf:"bytes,21,opt,name=committed_summary,json=committedSummary,proto3" json:"committed_summary,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by QuarantinePartition, together with is_revoked. id can then be that of a creation.
+	IsQuarantined bool `protobuf:"varint,22,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IncomingMove) Reset() {
@@ -720,6 +732,13 @@ func (x *IncomingMove) GetCommittedSummary() *Summary {
 		return x.CommittedSummary
 	}
 	return nil
+}
+
+func (x *IncomingMove) GetIsQuarantined() bool {
+	if x != nil {
+		return x.IsQuarantined
+	}
+	return false
 }
 
 // MoveSpec is the control group's request to a source group.
@@ -1008,6 +1027,7 @@ type Command struct {
 	//	*Command_ChangeMember
 	//	*Command_FenceStaleEpochs
 	//	*Command_ForgetNames
+	//	*Command_QuarantinePartition
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1248,6 +1268,15 @@ func (x *Command) GetForgetNames() *ForgetNames {
 	return nil
 }
 
+func (x *Command) GetQuarantinePartition() *QuarantinePartition {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_QuarantinePartition); ok {
+			return x.QuarantinePartition
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1343,6 +1372,10 @@ type Command_ForgetNames struct {
 	ForgetNames *ForgetNames `protobuf:"bytes,41,opt,name=forget_names,json=forgetNames,proto3,oneof"`
 }
 
+type Command_QuarantinePartition struct {
+	QuarantinePartition *QuarantinePartition `protobuf:"bytes,42,opt,name=quarantine_partition,json=quarantinePartition,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_CreatePartition) isCommand_Kind() {}
@@ -1386,6 +1419,8 @@ func (*Command_ChangeMember) isCommand_Kind() {}
 func (*Command_FenceStaleEpochs) isCommand_Kind() {}
 
 func (*Command_ForgetNames) isCommand_Kind() {}
+
+func (*Command_QuarantinePartition) isCommand_Kind() {}
 
 // CreatePartition is idempotent. id becomes the store's identity; the epoch starts at 1.
 type CreatePartition struct {
@@ -2609,8 +2644,13 @@ type FenceStaleEpochs struct {
 	// The aborted moves into the group whose copies may be the only ones.
 	RevokedMoveIds  []uint64 `protobuf:"varint,7,rep,packed,name=revoked_move_ids,json=revokedMoveIds,proto3" json:"revoked_move_ids,omitempty"`
 	RemovedGroupIds []uint64 `protobuf:"varint,8,rep,packed,name=removed_group_ids,json=removedGroupIds,proto3" json:"removed_group_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The partitions that the command does not cover, because their moves can have completed. A later command with the
+	// same restore_count covers those that it no longer lists.
+	SuspendedPartitions []string `protobuf:"bytes,9,rep,name=suspended_partitions,json=suspendedPartitions,proto3" json:"suspended_partitions,omitempty"`
+	// The exceptions to ends_outgoing_moves.
+	ContinuedMoveIds []uint64 `protobuf:"varint,10,rep,packed,name=continued_move_ids,json=continuedMoveIds,proto3" json:"continued_move_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FenceStaleEpochs) Reset() {
@@ -2699,6 +2739,91 @@ func (x *FenceStaleEpochs) GetRemovedGroupIds() []uint64 {
 	return nil
 }
 
+func (x *FenceStaleEpochs) GetSuspendedPartitions() []string {
+	if x != nil {
+		return x.SuspendedPartitions
+	}
+	return nil
+}
+
+func (x *FenceStaleEpochs) GetContinuedMoveIds() []uint64 {
+	if x != nil {
+		return x.ContinuedMoveIds
+	}
+	return nil
+}
+
+// QuarantinePartition makes a group stop serving a superseded copy of a partition. The store stays.
+type QuarantinePartition struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The command has no effect unless this creation or move made the group the owner.
+	OperationId uint64 `protobuf:"varint,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// The partition's owner and its epoch, for redirects; absent if there is none.
+	Owner         *GroupAddress `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	OwnerEpoch    uint64        `protobuf:"varint,4,opt,name=owner_epoch,json=ownerEpoch,proto3" json:"owner_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantinePartition) Reset() {
+	*x = QuarantinePartition{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantinePartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantinePartition) ProtoMessage() {}
+
+func (x *QuarantinePartition) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantinePartition.ProtoReflect.Descriptor instead.
+func (*QuarantinePartition) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *QuarantinePartition) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *QuarantinePartition) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
+}
+
+func (x *QuarantinePartition) GetOwner() *GroupAddress {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *QuarantinePartition) GetOwnerEpoch() uint64 {
+	if x != nil {
+		return x.OwnerEpoch
+	}
+	return 0
+}
+
 // ForgetNames deletes the oldest records of partitions that the group does not hold.
 type ForgetNames struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2713,7 +2838,7 @@ type ForgetNames struct {
 
 func (x *ForgetNames) Reset() {
 	*x = ForgetNames{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	mi := &file_clusterpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2850,7 @@ func (x *ForgetNames) String() string {
 func (*ForgetNames) ProtoMessage() {}
 
 func (x *ForgetNames) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	mi := &file_clusterpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2863,7 @@ func (x *ForgetNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetNames.ProtoReflect.Descriptor instead.
 func (*ForgetNames) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ForgetNames) GetEndedThroughId() uint64 {
@@ -2766,7 +2891,7 @@ var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xad\x06\n" +
+	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xe0\x06\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12M\n" +
@@ -2780,7 +2905,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x10ended_through_id\x18\x15 \x01(\x04R\x0eendedThroughId\x12B\n" +
 	"\vterm_starts\x18\n" +
 	" \x03(\v2!.bulkmover.cluster.v1.LogPositionR\n" +
-	"termStarts\x1ad\n" +
+	"termStarts\x121\n" +
+	"\x14suspended_partitions\x18\x16 \x03(\tR\x13suspendedPartitions\x1ad\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12;\n" +
 	"\x05value\x18\x02 \x01(\v2%.bulkmover.cluster.v1.PartitionRecordR\x05value:\x028\x01\x1a\\\n" +
@@ -2821,7 +2947,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vStoreRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xc2\x03\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xe9\x03\n" +
 	"\fIncomingMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06source\x18\x02 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x06source\x12%\n" +
@@ -2833,7 +2959,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0fuses_kept_store\x18\b \x01(\bR\rusesKeptStore\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x14 \x01(\bR\tisRevoked\x12J\n" +
-	"\x11committed_summary\x18\x15 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x10committedSummary\"\xf9\x01\n" +
+	"\x11committed_summary\x18\x15 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x10committedSummary\x12%\n" +
+	"\x0eis_quarantined\x18\x16 \x01(\bR\risQuarantined\"\xf9\x01\n" +
 	"\bMoveSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12D\n" +
@@ -2865,7 +2992,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xca\f\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xaa\r\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -2891,7 +3018,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\rexpect_member\x18\x1e \x01(\v2\".bulkmover.cluster.v1.ExpectMemberH\x00R\fexpectMember\x12I\n" +
 	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12V\n" +
 	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochs\x12F\n" +
-	"\fforget_names\x18) \x01(\v2!.bulkmover.cluster.v1.ForgetNamesH\x00R\vforgetNamesB\x06\n" +
+	"\fforget_names\x18) \x01(\v2!.bulkmover.cluster.v1.ForgetNamesH\x00R\vforgetNames\x12^\n" +
+	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartitionB\x06\n" +
 	"\x04kind\"\xbd\x01\n" +
 	"\x0fCreatePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
@@ -2987,7 +3115,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x12ACTION_ADD_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x19\n" +
 	"\x15ACTION_RETIRE_REPLICA\x10\x03\x12\x18\n" +
-	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\xa5\x04\n" +
+	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\x86\x05\n" +
 	"\x10FenceStaleEpochs\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12J\n" +
@@ -2996,13 +3124,22 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x13ends_outgoing_moves\x18\x05 \x01(\bR\x11endsOutgoingMoves\x12Z\n" +
 	"\fcreation_ids\x18\x06 \x03(\v27.bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntryR\vcreationIds\x12(\n" +
 	"\x10revoked_move_ids\x18\a \x03(\x04R\x0erevokedMoveIds\x12*\n" +
-	"\x11removed_group_ids\x18\b \x03(\x04R\x0fremovedGroupIds\x1a9\n" +
+	"\x11removed_group_ids\x18\b \x03(\x04R\x0fremovedGroupIds\x121\n" +
+	"\x14suspended_partitions\x18\t \x03(\tR\x13suspendedPartitions\x12,\n" +
+	"\x12continued_move_ids\x18\n" +
+	" \x03(\x04R\x10continuedMoveIds\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
 	"\x10CreationIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"u\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x13QuarantinePartition\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12!\n" +
+	"\foperation_id\x18\x02 \x01(\x04R\voperationId\x128\n" +
+	"\x05owner\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x05owner\x12\x1f\n" +
+	"\vowner_epoch\x18\x04 \x01(\x04R\n" +
+	"ownerEpoch\"u\n" +
 	"\vForgetNames\x12(\n" +
 	"\x10ended_through_id\x18\x01 \x01(\x04R\x0eendedThroughId\x12\x1d\n" +
 	"\n" +
@@ -3023,7 +3160,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),    // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),    // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -3056,38 +3193,39 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*ExpectMember)(nil),          // 28: bulkmover.cluster.v1.ExpectMember
 	(*ChangeMember)(nil),          // 29: bulkmover.cluster.v1.ChangeMember
 	(*FenceStaleEpochs)(nil),      // 30: bulkmover.cluster.v1.FenceStaleEpochs
-	(*ForgetNames)(nil),           // 31: bulkmover.cluster.v1.ForgetNames
-	nil,                           // 32: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                           // 33: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                           // 34: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                           // 35: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	nil,                           // 36: bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
-	(*LogPosition)(nil),           // 37: bulkmover.cluster.v1.LogPosition
-	(*messagepb.NodeAddress)(nil), // 38: bulkmover.v1.NodeAddress
-	(*Summary)(nil),               // 39: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil), // 40: bulkmover.v1.MoveOptions
-	(*Write)(nil),                 // 41: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),              // 42: bulkmover.cluster.v1.Transfer
+	(*QuarantinePartition)(nil),   // 31: bulkmover.cluster.v1.QuarantinePartition
+	(*ForgetNames)(nil),           // 32: bulkmover.cluster.v1.ForgetNames
+	nil,                           // 33: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                           // 34: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                           // 35: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                           // 36: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	nil,                           // 37: bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	(*LogPosition)(nil),           // 38: bulkmover.cluster.v1.LogPosition
+	(*messagepb.NodeAddress)(nil), // 39: bulkmover.v1.NodeAddress
+	(*Summary)(nil),               // 40: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil), // 41: bulkmover.v1.MoveOptions
+	(*Write)(nil),                 // 42: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),              // 43: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	32, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	33, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	34, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	37, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
-	38, // 5: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	33, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	34, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	35, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	38, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
+	39, // 5: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 6: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 7: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 8: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	5,  // 9: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	39, // 10: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	40, // 10: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
 	5,  // 11: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	40, // 12: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	41, // 12: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
 	9,  // 13: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 14: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	39, // 15: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	39, // 16: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	41, // 17: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	40, // 15: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	40, // 16: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	42, // 17: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
 	12, // 18: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
 	13, // 19: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
 	14, // 20: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
@@ -3108,25 +3246,27 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	28, // 35: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
 	29, // 36: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
 	30, // 37: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
-	31, // 38: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
-	39, // 39: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	39, // 40: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 41: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 42: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	42, // 43: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	39, // 44: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	38, // 45: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 46: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	35, // 47: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	36, // 48: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
-	6,  // 49: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 50: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 51: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	32, // 38: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	31, // 39: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
+	40, // 40: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	40, // 41: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 42: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 43: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	43, // 44: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	40, // 45: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	39, // 46: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 47: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	36, // 48: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	37, // 49: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	5,  // 50: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 51: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 52: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 53: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -3158,6 +3298,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_ChangeMember)(nil),
 		(*Command_FenceStaleEpochs)(nil),
 		(*Command_ForgetNames)(nil),
+		(*Command_QuarantinePartition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3165,7 +3306,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

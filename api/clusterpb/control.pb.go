@@ -388,8 +388,15 @@ type GroupRecord struct {
 	LastId *uint64 `protobuf:"varint,7,opt,name=last_id,json=lastId,proto3,oneof" json:"last_id,omitempty"`
 	// An ID above last_id that the group has applied, which shows that the control group's disks are old; 0 if none.
 	UnknownOperationId uint64 `protobuf:"varint,8,opt,name=unknown_operation_id,json=unknownOperationId,proto3" json:"unknown_operation_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The control group's latest ReplicaMetadata.unproven_start_id after which the group has reported its operations.
+	ReportedStartId uint64 `protobuf:"varint,9,opt,name=reported_start_id,json=reportedStartId,proto3" json:"reported_start_id,omitempty"`
+	// Set from an operator's statement that the group is lost, until it reports no unknown operation.
+	IsDeclaredLost bool `protobuf:"varint,10,opt,name=is_declared_lost,json=isDeclaredLost,proto3" json:"is_declared_lost,omitempty"`
+	// For a removed group: the partitions whose creation or drop it has not confirmed. It could return and serve them,
+	// so their names cannot be used.
+	ReservedNames []string `protobuf:"bytes,11,rep,name=reserved_names,json=reservedNames,proto3" json:"reserved_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -476,6 +483,27 @@ func (x *GroupRecord) GetUnknownOperationId() uint64 {
 		return x.UnknownOperationId
 	}
 	return 0
+}
+
+func (x *GroupRecord) GetReportedStartId() uint64 {
+	if x != nil {
+		return x.ReportedStartId
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetIsDeclaredLost() bool {
+	if x != nil {
+		return x.IsDeclaredLost
+	}
+	return false
+}
+
+func (x *GroupRecord) GetReservedNames() []string {
+	if x != nil {
+		return x.ReservedNames
+	}
+	return nil
 }
 
 // DirectoryEntry names the group that owns a partition.
@@ -588,8 +616,11 @@ type MoveRecord struct {
 	IsAbortPending bool `protobuf:"varint,5,opt,name=is_abort_pending,json=isAbortPending,proto3" json:"is_abort_pending,omitempty"`
 	// Set before the destination is first asked to revoke the move. From then on a commit at the source is not final.
 	IsRevocationStarted bool `protobuf:"varint,6,opt,name=is_revocation_started,json=isRevocationStarted,proto3" json:"is_revocation_started,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The latest restore of the source during the move, and whether the move has yet to be checked after it.
+	SourceRestoreCount uint64 `protobuf:"varint,7,opt,name=source_restore_count,json=sourceRestoreCount,proto3" json:"source_restore_count,omitempty"`
+	IsSuspended        bool   `protobuf:"varint,8,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MoveRecord) Reset() {
@@ -664,6 +695,20 @@ func (x *MoveRecord) GetIsRevocationStarted() bool {
 	return false
 }
 
+func (x *MoveRecord) GetSourceRestoreCount() uint64 {
+	if x != nil {
+		return x.SourceRestoreCount
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
 var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
@@ -687,7 +732,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\xc7\x02\n" +
+	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\xc4\x03\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\x12D\n" +
@@ -697,7 +742,11 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\vlearner_ids\x18\x06 \x03(\x04R\n" +
 	"learnerIds\x12\x1c\n" +
 	"\alast_id\x18\a \x01(\x04H\x00R\x06lastId\x88\x01\x01\x120\n" +
-	"\x14unknown_operation_id\x18\b \x01(\x04R\x12unknownOperationIdB\n" +
+	"\x14unknown_operation_id\x18\b \x01(\x04R\x12unknownOperationId\x12*\n" +
+	"\x11reported_start_id\x18\t \x01(\x04R\x0freportedStartId\x12(\n" +
+	"\x10is_declared_lost\x18\n" +
+	" \x01(\bR\x0eisDeclaredLost\x12%\n" +
+	"\x0ereserved_names\x18\v \x03(\tR\rreservedNamesB\n" +
 	"\n" +
 	"\b_last_id\"\xd4\x02\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
@@ -711,7 +760,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +
-	"\x0eSTATE_DROPPING\x10\x02\"\xf0\x01\n" +
+	"\x0eSTATE_DROPPING\x10\x02\"\xc5\x02\n" +
 	"\n" +
 	"MoveRecord\x12&\n" +
 	"\x04move\x18\x01 \x01(\v2\x12.bulkmover.v1.MoveR\x04move\x12\x1a\n" +
@@ -720,7 +769,9 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12!\n" +
 	"\fabort_reason\x18\x04 \x01(\tR\vabortReason\x12(\n" +
 	"\x10is_abort_pending\x18\x05 \x01(\bR\x0eisAbortPending\x122\n" +
-	"\x15is_revocation_started\x18\x06 \x01(\bR\x13isRevocationStartedB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x15is_revocation_started\x18\x06 \x01(\bR\x13isRevocationStarted\x120\n" +
+	"\x14source_restore_count\x18\a \x01(\x04R\x12sourceRestoreCount\x12!\n" +
+	"\fis_suspended\x18\b \x01(\bR\visSuspendedB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_control_proto_rawDescOnce sync.Once

@@ -272,9 +272,11 @@ type GetGroupProgressRequest struct {
 	Incarnation  uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RestoreCount uint64 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// Why the caller may not vote or answer, for the cluster's status; empty if nothing fences it.
-	FenceReason   string `protobuf:"bytes,5,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FenceReason string `protobuf:"bytes,5,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
+	// The highest ID of a creation, drop or move in the caller's log. Present only while it waits to prove that log.
+	HighestOperationId *uint64 `protobuf:"varint,6,opt,name=highest_operation_id,json=highestOperationId,proto3,oneof" json:"highest_operation_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetGroupProgressRequest) Reset() {
@@ -342,6 +344,13 @@ func (x *GetGroupProgressRequest) GetFenceReason() string {
 	return ""
 }
 
+func (x *GetGroupProgressRequest) GetHighestOperationId() uint64 {
+	if x != nil && x.HighestOperationId != nil {
+		return *x.HighestOperationId
+	}
+	return 0
+}
+
 var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
@@ -369,13 +378,15 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\x82\x02\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\x12!\n" +
-	"\ffence_reason\x18\x05 \x01(\tR\vfenceReasonB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\ffence_reason\x18\x05 \x01(\tR\vfenceReason\x125\n" +
+	"\x14highest_operation_id\x18\x06 \x01(\x04H\x00R\x12highestOperationId\x88\x01\x01B\x17\n" +
+	"\x15_highest_operation_idB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_group_progress_proto_rawDescOnce sync.Once
@@ -414,6 +425,7 @@ func file_clusterpb_group_progress_proto_init() {
 	if File_clusterpb_group_progress_proto != nil {
 		return
 	}
+	file_clusterpb_group_progress_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -152,8 +152,9 @@ type ReplicaStatus struct {
 	// durably. Restoring a snapshot does not raise it.
 	TruncatedIndex uint64 `protobuf:"varint,16,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	// As in ReplicaMetadata.
-	RestoreCount uint64            `protobuf:"varint,17,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	Leadership   *LeadershipReport `protobuf:"bytes,20,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	RestoreCount    uint64            `protobuf:"varint,17,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	UnprovenStartId uint64            `protobuf:"varint,50,opt,name=unproven_start_id,json=unprovenStartId,proto3" json:"unproven_start_id,omitempty"`
+	Leadership      *LeadershipReport `protobuf:"bytes,20,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// The newest committed membership that the sender has heard of, and a committed entry that has it. Empty if the
 	// sender knows only its seeds, or its log has diverged.
 	NewestMembers         []*Member    `protobuf:"bytes,21,rep,name=newest_members,json=newestMembers,proto3" json:"newest_members,omitempty"`
@@ -314,6 +315,13 @@ func (x *ReplicaStatus) GetTruncatedIndex() uint64 {
 func (x *ReplicaStatus) GetRestoreCount() uint64 {
 	if x != nil {
 		return x.RestoreCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetUnprovenStartId() uint64 {
+	if x != nil {
+		return x.UnprovenStartId
 	}
 	return 0
 }
@@ -489,6 +497,9 @@ type ReplicaMetadata struct {
 	LogGeneration uint64 `protobuf:"varint,11,opt,name=log_generation,json=logGeneration,proto3" json:"log_generation,omitempty"`
 	// Present from an operator's acceptance of this disk until the log has caught up.
 	AcceptedRestore *AcceptedRestore `protobuf:"bytes,12,opt,name=accepted_restore,json=acceptedRestore,proto3" json:"accepted_restore,omitempty"`
+	// Rises whenever a member starts with an unproven log and no leader has a majority without it. The whole group
+	// can then be running on old disks.
+	UnprovenStartId uint64 `protobuf:"varint,20,opt,name=unproven_start_id,json=unprovenStartId,proto3" json:"unproven_start_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -605,6 +616,13 @@ func (x *ReplicaMetadata) GetAcceptedRestore() *AcceptedRestore {
 		return x.AcceptedRestore
 	}
 	return nil
+}
+
+func (x *ReplicaMetadata) GetUnprovenStartId() uint64 {
+	if x != nil {
+		return x.UnprovenStartId
+	}
+	return 0
 }
 
 type AcceptedRestore struct {
@@ -929,7 +947,11 @@ func (x *ProposeResponse) GetStoreLastIndex() uint64 {
 type GetGroupStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The control group's current membership, for the node's redirects.
-	Control       *GroupAddress `protobuf:"bytes,1,opt,name=control,proto3" json:"control,omitempty"`
+	Control *GroupAddress `protobuf:"bytes,1,opt,name=control,proto3" json:"control,omitempty"`
+	// Requests GroupInventory.owned_partitions.
+	ListsOwnedPartitions bool `protobuf:"varint,2,opt,name=lists_owned_partitions,json=listsOwnedPartitions,proto3" json:"lists_owned_partitions,omitempty"`
+	// When set, any node answers with the status that it fetches from the leader of this group.
+	RelayedGroup  *GroupAddress `protobuf:"bytes,3,opt,name=relayed_group,json=relayedGroup,proto3" json:"relayed_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +989,20 @@ func (*GetGroupStatusRequest) Descriptor() ([]byte, []int) {
 func (x *GetGroupStatusRequest) GetControl() *GroupAddress {
 	if x != nil {
 		return x.Control
+	}
+	return nil
+}
+
+func (x *GetGroupStatusRequest) GetListsOwnedPartitions() bool {
+	if x != nil {
+		return x.ListsOwnedPartitions
+	}
+	return false
+}
+
+func (x *GetGroupStatusRequest) GetRelayedGroup() *GroupAddress {
+	if x != nil {
+		return x.RelayedGroup
 	}
 	return nil
 }
@@ -2671,7 +2707,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xed\t\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\x99\n" +
+	"\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2691,7 +2728,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rlast_log_term\x18\x0e \x01(\x04R\vlastLogTerm\x12$\n" +
 	"\x0elast_log_index\x18\x0f \x01(\x04R\flastLogIndex\x12'\n" +
 	"\x0ftruncated_index\x18\x10 \x01(\x04R\x0etruncatedIndex\x12#\n" +
-	"\rrestore_count\x18\x11 \x01(\x04R\frestoreCount\x12F\n" +
+	"\rrestore_count\x18\x11 \x01(\x04R\frestoreCount\x12*\n" +
+	"\x11unproven_start_id\x182 \x01(\x04R\x0funprovenStartId\x12F\n" +
 	"\n" +
 	"leadership\x18\x14 \x01(\v2&.bulkmover.cluster.v1.LeadershipReportR\n" +
 	"leadership\x12C\n" +
@@ -2713,7 +2751,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10pause_start_tick\x18\b \x01(\x03R\x0epauseStartTick\x12(\n" +
 	"\x10pause_tick_count\x18\t \x01(\x03R\x0epauseTickCount\x12)\n" +
 	"\x10unix_nanoseconds\x18\n" +
-	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9f\x06\n" +
+	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcb\x06\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2728,7 +2766,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\fmembers_term\x18\n" +
 	" \x01(\x04R\vmembersTerm\x12%\n" +
 	"\x0elog_generation\x18\v \x01(\x04R\rlogGeneration\x12P\n" +
-	"\x10accepted_restore\x18\f \x01(\v2%.bulkmover.cluster.v1.AcceptedRestoreR\x0facceptedRestore\x1an\n" +
+	"\x10accepted_restore\x18\f \x01(\v2%.bulkmover.cluster.v1.AcceptedRestoreR\x0facceptedRestore\x12*\n" +
+	"\x11unproven_start_id\x18\x14 \x01(\x04R\x0funprovenStartId\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"N\n" +
@@ -2755,9 +2794,11 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12(\n" +
-	"\x10store_last_index\x18\x03 \x01(\x04R\x0estoreLastIndex\"U\n" +
+	"\x10store_last_index\x18\x03 \x01(\x04R\x0estoreLastIndex\"\xd4\x01\n" +
 	"\x15GetGroupStatusRequest\x12<\n" +
-	"\acontrol\x18\x01 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\acontrol\"9\n" +
+	"\acontrol\x18\x01 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\acontrol\x124\n" +
+	"\x16lists_owned_partitions\x18\x02 \x01(\bR\x14listsOwnedPartitions\x12G\n" +
+	"\rrelayed_group\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\frelayedGroup\"9\n" +
 	"\x19DescribePartitionsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"\x87\x01\n" +
 	"\x16GetOutgoingMoveRequest\x12\x17\n" +
@@ -2985,41 +3026,42 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	38, // 15: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
 	33, // 16: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
 	40, // 17: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	41, // 18: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	42, // 19: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	43, // 20: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	43, // 21: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	18, // 22: bulkmover.cluster.v1.WatchStoreRequest.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
-	35, // 23: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	44, // 24: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	45, // 25: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	46, // 26: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	20, // 27: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	18, // 28: bulkmover.cluster.v1.StoreReport.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
-	47, // 29: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 30: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 31: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	34, // 32: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 33: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	48, // 34: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 35: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	49, // 36: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	50, // 37: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	50, // 38: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	26, // 39: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 40: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	26, // 41: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	24, // 42: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	48, // 43: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 44: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	51, // 45: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	51, // 46: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	52, // 47: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	40, // 18: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
+	41, // 19: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	42, // 20: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	43, // 21: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	43, // 22: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	18, // 23: bulkmover.cluster.v1.WatchStoreRequest.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
+	35, // 24: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	44, // 25: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	45, // 26: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	46, // 27: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	20, // 28: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	18, // 29: bulkmover.cluster.v1.StoreReport.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
+	47, // 30: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	47, // 31: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	47, // 32: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	34, // 33: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 34: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	48, // 35: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	46, // 36: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	49, // 37: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	50, // 38: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	50, // 39: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	26, // 40: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 41: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	26, // 42: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	24, // 43: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	48, // 44: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	46, // 45: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	51, // 46: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	51, // 47: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	52, // 48: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }

@@ -581,8 +581,14 @@ type GroupInventory struct {
 	AbsentNameCount uint64 `protobuf:"varint,5,opt,name=absent_name_count,json=absentNameCount,proto3" json:"absent_name_count,omitempty"`
 	// The store_count at which the leader refuses a creation or a move; 0 if unknown.
 	MaxStoreCount uint64 `protobuf:"varint,6,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The partitions that wait, after an accepted restore, for the destinations of their moves. In order of name.
+	SuspendedPartitions []string `protobuf:"bytes,7,rep,name=suspended_partitions,json=suspendedPartitions,proto3" json:"suspended_partitions,omitempty"`
+	// The number of copies that the group has stopped serving because they were superseded.
+	QuarantinedCount uint64 `protobuf:"varint,8,opt,name=quarantined_count,json=quarantinedCount,proto3" json:"quarantined_count,omitempty"`
+	// By partition name. Only the control group requests it.
+	OwnedPartitions map[string]*GroupInventory_OwnedPartition `protobuf:"bytes,9,rep,name=owned_partitions,json=ownedPartitions,proto3" json:"owned_partitions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupInventory) Reset() {
@@ -655,6 +661,27 @@ func (x *GroupInventory) GetMaxStoreCount() uint64 {
 		return x.MaxStoreCount
 	}
 	return 0
+}
+
+func (x *GroupInventory) GetSuspendedPartitions() []string {
+	if x != nil {
+		return x.SuspendedPartitions
+	}
+	return nil
+}
+
+func (x *GroupInventory) GetQuarantinedCount() uint64 {
+	if x != nil {
+		return x.QuarantinedCount
+	}
+	return 0
+}
+
+func (x *GroupInventory) GetOwnedPartitions() map[string]*GroupInventory_OwnedPartition {
+	if x != nil {
+		return x.OwnedPartitions
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -2047,6 +2074,8 @@ type StartMoveRequest struct {
 	// When set, the request is refused unless the partition has this creation_id, and is in this group.
 	ExpectedCreationId  uint64 `protobuf:"varint,7,opt,name=expected_creation_id,json=expectedCreationId,proto3" json:"expected_creation_id,omitempty"`
 	ExpectedSourceGroup uint64 `protobuf:"varint,8,opt,name=expected_source_group,json=expectedSourceGroup,proto3" json:"expected_source_group,omitempty"`
+	// When set, the request is refused unless the partition has this epoch, which each completed move raises.
+	ExpectedEpoch uint64 `protobuf:"varint,9,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
 	// From GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2135,6 +2164,13 @@ func (x *StartMoveRequest) GetExpectedCreationId() uint64 {
 func (x *StartMoveRequest) GetExpectedSourceGroup() uint64 {
 	if x != nil {
 		return x.ExpectedSourceGroup
+	}
+	return 0
+}
+
+func (x *StartMoveRequest) GetExpectedEpoch() uint64 {
+	if x != nil {
+		return x.ExpectedEpoch
 	}
 	return 0
 }
@@ -2548,8 +2584,11 @@ type AcceptRestoreRequest struct {
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	// Makes the called data node start without a lost control group. It can then serve partitions that it no longer owns.
 	WithoutControlGroup bool `protobuf:"varint,2,opt,name=without_control_group,json=withoutControlGroup,proto3" json:"without_control_group,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only for group 0, once it has a leader: the data groups whose reports it stops waiting for. It then forgets any
+	// partition that only they know of.
+	LostGroups    []uint64 `protobuf:"varint,3,rep,packed,name=lost_groups,json=lostGroups,proto3" json:"lost_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcceptRestoreRequest) Reset() {
@@ -2601,6 +2640,13 @@ func (x *AcceptRestoreRequest) GetWithoutControlGroup() bool {
 		return x.WithoutControlGroup
 	}
 	return false
+}
+
+func (x *AcceptRestoreRequest) GetLostGroups() []uint64 {
+	if x != nil {
+		return x.LostGroups
+	}
+	return nil
 }
 
 type RemoveGroupRequest struct {
@@ -2878,6 +2924,59 @@ func (x *TransferLeaderRequest) GetSequenceNumber() uint64 {
 	return 0
 }
 
+type GroupInventory_OwnedPartition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the creation or the move that made the group the owner.
+	OperationId   uint64 `protobuf:"varint,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupInventory_OwnedPartition) Reset() {
+	*x = GroupInventory_OwnedPartition{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupInventory_OwnedPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupInventory_OwnedPartition) ProtoMessage() {}
+
+func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupInventory_OwnedPartition.ProtoReflect.Descriptor instead.
+func (*GroupInventory_OwnedPartition) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7, 2}
+}
+
+func (x *GroupInventory_OwnedPartition) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
+}
+
+func (x *GroupInventory_OwnedPartition) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type Verification_Replica struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -2892,7 +2991,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3003,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3061,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3073,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3158,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x0f \x01(\bR\bdraining\x12*\n" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
-	"\tconflicts\x18\x15 \x03(\tR\tconflicts\"\x92\x03\n" +
+	"\tconflicts\x18\x15 \x03(\tR\tconflicts\"\x8c\x06\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -3067,10 +3166,19 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"storeCount\x12]\n" +
 	"\x11incoming_move_ids\x18\x04 \x03(\v21.bulkmover.v1.GroupInventory.IncomingMoveIdsEntryR\x0fincomingMoveIds\x12*\n" +
 	"\x11absent_name_count\x18\x05 \x01(\x04R\x0fabsentNameCount\x12&\n" +
-	"\x0fmax_store_count\x18\x06 \x01(\x04R\rmaxStoreCount\x1aB\n" +
+	"\x0fmax_store_count\x18\x06 \x01(\x04R\rmaxStoreCount\x121\n" +
+	"\x14suspended_partitions\x18\a \x03(\tR\x13suspendedPartitions\x12+\n" +
+	"\x11quarantined_count\x18\b \x01(\x04R\x10quarantinedCount\x12\\\n" +
+	"\x10owned_partitions\x18\t \x03(\v21.bulkmover.v1.GroupInventory.OwnedPartitionsEntryR\x0fownedPartitions\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1ao\n" +
+	"\x14OwnedPartitionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12A\n" +
+	"\x05value\x18\x02 \x01(\v2+.bulkmover.v1.GroupInventory.OwnedPartitionR\x05value:\x028\x01\x1aI\n" +
+	"\x0eOwnedPartition\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\x04R\voperationId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xcf\b\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -3224,7 +3332,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x16estimated_change_count\x18\x19 \x01(\x04R\x14estimatedChangeCount\x127\n" +
 	"\x18written_bytes_per_second\x18\x1a \x01(\x01R\x15writtenBytesPerSecond\x12>\n" +
 	"\x1bprojected_destination_cores\x18\x14 \x01(\x01R\x19projectedDestinationCores\x124\n" +
-	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\"\x83\x03\n" +
+	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\"\xaa\x03\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
@@ -3234,7 +3342,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12(\n" +
 	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\x120\n" +
 	"\x14expected_creation_id\x18\a \x01(\x04R\x12expectedCreationId\x122\n" +
-	"\x15expected_source_group\x18\b \x01(\x04R\x13expectedSourceGroup\x12'\n" +
+	"\x15expected_source_group\x18\b \x01(\x04R\x13expectedSourceGroup\x12%\n" +
+	"\x0eexpected_epoch\x18\t \x01(\x04R\rexpectedEpoch\x12'\n" +
 	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x1d\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\":\n" +
@@ -3263,11 +3372,13 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x17SetGroupDrainingRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12'\n" +
-	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x89\x01\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\xaa\x01\n" +
 	"\x14AcceptRestoreRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12'\n" +
 	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\x122\n" +
-	"\x15without_control_group\x18\x02 \x01(\bR\x13withoutControlGroup\"c\n" +
+	"\x15without_control_group\x18\x02 \x01(\bR\x13withoutControlGroup\x12\x1f\n" +
+	"\vlost_groups\x18\x03 \x03(\x04R\n" +
+	"lostGroups\"c\n" +
 	"\x12RemoveGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12'\n" +
@@ -3340,46 +3451,48 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
-	(MoveState)(0),                    // 0: bulkmover.v1.MoveState
-	(*Empty)(nil),                     // 1: bulkmover.v1.Empty
-	(*GetSequenceNumberResponse)(nil), // 2: bulkmover.v1.GetSequenceNumberResponse
-	(*LookupRequest)(nil),             // 3: bulkmover.v1.LookupRequest
-	(*GetStatusRequest)(nil),          // 4: bulkmover.v1.GetStatusRequest
-	(*ClusterStatus)(nil),             // 5: bulkmover.v1.ClusterStatus
-	(*LoadSample)(nil),                // 6: bulkmover.v1.LoadSample
-	(*GroupStatus)(nil),               // 7: bulkmover.v1.GroupStatus
-	(*GroupInventory)(nil),            // 8: bulkmover.v1.GroupInventory
-	(*NodeStatus)(nil),                // 9: bulkmover.v1.NodeStatus
-	(*ScrubStatus)(nil),               // 10: bulkmover.v1.ScrubStatus
-	(*Load)(nil),                      // 11: bulkmover.v1.Load
-	(*Partition)(nil),                 // 12: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil),    // 13: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),          // 14: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),     // 15: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),    // 16: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),              // 17: bulkmover.v1.Verification
-	(*MoveOptions)(nil),               // 18: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),              // 19: bulkmover.v1.MoveProgress
-	(*Move)(nil),                      // 20: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),          // 21: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),               // 22: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),          // 23: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),         // 24: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),         // 25: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),               // 26: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),           // 27: bulkmover.v1.AddGroupRequest
-	(*SetGroupDrainingRequest)(nil),   // 28: bulkmover.v1.SetGroupDrainingRequest
-	(*AcceptRestoreRequest)(nil),      // 29: bulkmover.v1.AcceptRestoreRequest
-	(*RemoveGroupRequest)(nil),        // 30: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),        // 31: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),         // 32: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),     // 33: bulkmover.v1.TransferLeaderRequest
-	nil,                               // 34: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	(*Verification_Replica)(nil),      // 35: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),      // 36: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                     // 37: bulkmover.v1.Route
+	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
+	(*Empty)(nil),                         // 1: bulkmover.v1.Empty
+	(*GetSequenceNumberResponse)(nil),     // 2: bulkmover.v1.GetSequenceNumberResponse
+	(*LookupRequest)(nil),                 // 3: bulkmover.v1.LookupRequest
+	(*GetStatusRequest)(nil),              // 4: bulkmover.v1.GetStatusRequest
+	(*ClusterStatus)(nil),                 // 5: bulkmover.v1.ClusterStatus
+	(*LoadSample)(nil),                    // 6: bulkmover.v1.LoadSample
+	(*GroupStatus)(nil),                   // 7: bulkmover.v1.GroupStatus
+	(*GroupInventory)(nil),                // 8: bulkmover.v1.GroupInventory
+	(*NodeStatus)(nil),                    // 9: bulkmover.v1.NodeStatus
+	(*ScrubStatus)(nil),                   // 10: bulkmover.v1.ScrubStatus
+	(*Load)(nil),                          // 11: bulkmover.v1.Load
+	(*Partition)(nil),                     // 12: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil),        // 13: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),              // 14: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),         // 15: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),        // 16: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),                  // 17: bulkmover.v1.Verification
+	(*MoveOptions)(nil),                   // 18: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),                  // 19: bulkmover.v1.MoveProgress
+	(*Move)(nil),                          // 20: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),              // 21: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),                   // 22: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),              // 23: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),             // 24: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),             // 25: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),                   // 26: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),               // 27: bulkmover.v1.AddGroupRequest
+	(*SetGroupDrainingRequest)(nil),       // 28: bulkmover.v1.SetGroupDrainingRequest
+	(*AcceptRestoreRequest)(nil),          // 29: bulkmover.v1.AcceptRestoreRequest
+	(*RemoveGroupRequest)(nil),            // 30: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),            // 31: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),             // 32: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),         // 33: bulkmover.v1.TransferLeaderRequest
+	nil,                                   // 34: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	nil,                                   // 35: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 36: bulkmover.v1.GroupInventory.OwnedPartition
+	(*Verification_Replica)(nil),          // 37: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 38: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                         // 39: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	7,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -3390,65 +3503,67 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	12, // 5: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
 	8,  // 6: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
 	34, // 7: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	10, // 8: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	11, // 9: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	12, // 10: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	35, // 11: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	0,  // 12: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	36, // 13: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	18, // 14: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	19, // 15: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	18, // 16: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	20, // 17: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	26, // 18: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	26, // 19: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	3,  // 20: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	1,  // 21: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	4,  // 22: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	1,  // 23: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	13, // 24: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	14, // 25: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	15, // 26: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	14, // 27: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	14, // 28: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	21, // 29: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	22, // 30: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	23, // 31: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	25, // 32: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	22, // 33: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	27, // 34: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	28, // 35: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	30, // 36: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	29, // 37: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	31, // 38: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	32, // 39: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	33, // 40: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	37, // 41: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	37, // 42: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	5,  // 43: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	2,  // 44: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	12, // 45: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	12, // 46: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	16, // 47: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 48: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	17, // 49: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	20, // 50: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	20, // 51: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	24, // 52: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	20, // 53: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	20, // 54: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	7,  // 55: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	7,  // 56: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	1,  // 57: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	7,  // 58: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	7,  // 59: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	7,  // 60: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	7,  // 61: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	41, // [41:62] is the sub-list for method output_type
-	20, // [20:41] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	35, // 8: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	10, // 9: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	11, // 10: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	12, // 11: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	37, // 12: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	0,  // 13: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	38, // 14: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	18, // 15: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	19, // 16: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	18, // 17: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	20, // 18: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	26, // 19: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	26, // 20: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	36, // 21: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	3,  // 22: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	1,  // 23: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	4,  // 24: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	1,  // 25: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	13, // 26: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	14, // 27: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	15, // 28: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	14, // 29: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	14, // 30: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	21, // 31: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	22, // 32: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	23, // 33: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	25, // 34: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	22, // 35: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	27, // 36: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	28, // 37: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	30, // 38: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	29, // 39: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	31, // 40: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	32, // 41: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	33, // 42: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	39, // 43: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	39, // 44: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	5,  // 45: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	2,  // 46: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	12, // 47: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	12, // 48: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	16, // 49: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 50: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	17, // 51: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	20, // 52: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	20, // 53: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	24, // 54: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	20, // 55: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	20, // 56: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	7,  // 57: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	7,  // 58: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	1,  // 59: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	7,  // 60: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	7,  // 61: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	7,  // 62: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	7,  // 63: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	43, // [43:64] is the sub-list for method output_type
+	22, // [22:43] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -3464,7 +3579,7 @@ func file_bulkmoverpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
