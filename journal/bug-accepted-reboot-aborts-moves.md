@@ -1,28 +1,25 @@
-# Accepting a rebooted group aborts its outgoing moves (open)
+# Accepting a rebooted group aborted its outgoing moves
 
-**Found by** a model-run test of recovery. It is a regression of the fix in [bug-old-disk-votes.md](bug-old-disk-votes.md), which stays because
-the bug that it fixed lost acknowledged writes.
+Found by a model-run test of the store.
 
-**Symptom.** One source node is down, and another reboots or is upgraded from the first release. The operator runs `group accept-restore`, as `status`
-suggests. Every running disk is current, but each move out of the group aborts and must copy again. While the destination of such a move is down,
-the source serves none of its partitions.
+**Symptom.** One source node was down, and another rebooted. After `group accept-restore`, each move out of the group aborted
+although every running disk was current. While the destination of such a move was down, the source served nothing. This was a
+regression of [bug-old-disk-votes.md](bug-old-disk-votes.md).
 
-**Cause.** The command cannot tell current disks from old ones, so it treats both as old.
+**Cause.** The command cannot tell current disks from old ones. Old ones may lack a move's commit, and only a revocation at the
+destination excluded that. One fence completed the restore for the whole group.
 
-## Options, by analysis only; none was built
+**Fix.** The fence now suspends only the partitions of running moves, and the others serve (catalog/suspension.go). A source
+commits only a move that its destination has prepared. So if a linearizable read of the destination shows no prepared attempt, no
+commit was lost, and the move continues (control/restored_source.go). A copy whose checkpoint is past the source's last write is
+revoked as before, and the comparison of digests before every commit finds any other record of a lost history. Old disks can also
+lack an abort that is still in flight, so the activation of a discarded move is now rejected; it used to count as a repetition.
 
-- **Keep the move if every node passes the control group's record.** Unsafe. That record comes from polls, so it lags the log. The absent node and an
-  old disk can have committed later entries, which the destination has copied or which commit the move.
-- **Keep it if the destination has not activated the partition.** Unsafe by itself. The absent node may hold a commit that the others lost, and its
-  activation can arrive after the check, so the partition would have two owners. Only the revocation of the move's ID at the destination
-  excludes that, and it ends the move.
-- **Rely on the digest at the cutover.** It finds records of a lost history, but not a lost commit.
-- **Revoke the ID, and give the copied ranges to a new move.** This can be safe if the source proves that each snapshot behind the copy is in its
-  history. The checkpoint has only their indexes, which a restored log reuses. It would need their terms, a catalog command that transfers a store
-  between moves, and a rule for the checkpoints of earlier releases. This is the fix to try.
-- **Serve the other partitions while a destination is down.** This appears safe, but one fence completes a restore for the whole group. It needs a
-  durable state for each partition that waits.
+**Rejected.** The control group's record of the logs lags them, so passing it proves nothing. A check for an activation alone
+misses one that is in flight. A new move that takes over the copied ranges would need terms in every checkpoint.
 
-**Tests.** `TestKnownIssueRebootWithOneSourceNodeDownAbortsTheMove`, `TestKnownIssueAcceptedSourceServesNothingWhileADestinationIsDown`.
+**Tests.** `TestMoveSurvivesAcceptedRebootOfItsSource`, `TestAcceptedSourceServesWhileTheDestinationOfItsMoveIsDown`, and
+control/restored_source_test.go.
 
-Starting the absent node instead needs no command, and keeps the moves.
+**Cost.** A move that has ever attempted a cutover is still aborted, unless the destination has activated it. The moving partition
+itself waits for its destination. The catalog and the move's record have new fields.

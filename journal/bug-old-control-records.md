@@ -11,11 +11,25 @@ the destination. A drain and a removal need the group's own report, and a group 
 
 Comparing with the cluster's counter was the first design. Operations on other groups would raise that past the proof while its group was down.
 
-**Not detected:** a lost operation on a group that is down, until it returns, or on a group that the old records lack. Refusing all operations while any group is
-down would cover only the first, and one lost group would then block the recovery of every other. `TestKnownIssueOldControlRecordsPassWhileTheirProofIsDown` shows it.
-
 **Tests.** `TestOldControlRecordsChangeNothing`, `TestUnavailableGroupIsRemovedOnlyByForce`. Control nodes now also notice their old disks themselves, so the original reproduction was repeated with
 `group accept-restore 0` added.
 
 **Cost.** Old records cannot be repaired in place. A new control leader delays those commands and lookup misses until it has polled every group, up to 3 s if one is down.
 `group remove` needs `--force` for a group that does not answer.
+
+## While the group with the proof is down
+
+The first fix let old records create a second partition of a name until that group returned. Refusing every operation during any outage was rejected,
+because one lost group would then block a healthy cluster.
+
+**Fix** (control/unproven_start.go). Records can be old only after an unproven start: a control node has no sync marker, and no leader has a majority without it.
+The replicas store and share an ID of the latest such start, and each group's record has the ID after which it last reported. Until every group has, the control group
+starts no operation, denies no partition and completes no restore. `accept-restore 0 --lost-groups` waives a report, and a rebuilt group reports by itself.
+
+After a power loss that one host does not survive, every data group waits for `accept-restore`, and so could not report. Its nodes therefore send the highest
+operation ID in their logs, and a majority of them counts as the group's report.
+
+**Tests.** control/unproven_start_test.go, `TestRebootedControlGroupCreatesNothingUntilEveryGroupHasReported`, `TestClusterRecoversFromRebootOfEveryHost`.
+
+**Cost.** After a power loss of the control group, or an upgrade from a release without sync markers, one data group that stays down blocks creations, drops and new moves
+until the operator names it. A group that was added after the backup is unknown to the records, so nothing waits for it.

@@ -1,24 +1,29 @@
-# Two owners after restores of the control group and a data group (open)
+# Two owners after restores of the control group and a data group
 
-**Found by** a model-run test of moves, in 2 of 2 runs.
+Found by a model-run test of the store.
 
-**Symptom.** Back up the control group, create a partition, back up group 1, and move `p` to group 2. With group 2 down, restore and accept
-groups 0 and 1. Once group 2 is back, both groups acknowledge writes to `p`, and reads return the value from before the move.
-`status` reports old records, but not the two owners.
+**Symptom.** Back up the control group, create a partition, back up group 1, and move `p` to group 2. With group 2 down, restore
+and accept groups 0 and 1. Once group 2 was back, both groups acknowledged writes to `p`, and reads returned the value from before
+the move.
 
-**Cause.** Only group 2 knows of the move. `newStaleEpochFence` completes the restore without an answer from it, and its later answer
-revokes nothing. By reading, the same holds if both backups are from one moment: the records then assign `p` to group 1.
+**Cause.** Only group 2 knew of the move. The restore completed without its answer, and its later answer revoked nothing. A move
+that was queued in the backup had the same effect with every group up, because its ID was already known.
 
-**Not fixed.** These designs were checked against the code, but none was implemented or run:
+**Fix.** No restore completes before every group has reported ([bug-old-control-records.md](bug-old-control-records.md)), and a
+partition that a queued move has delivered proves that the records are old. Old records cannot name an owner, so
+control/owner_check.go then compares the groups' own lists. Of two copies, one that has served beats one that is being restored,
+which beats one in a group that was declared lost; otherwise the later operation wins. `QuarantinePartition` makes the loser
+redirect, and keeps its store for `node export`. Each list is read twice, because a move between two single reads would also show
+two owners. `accept-restore` is no longer refused under old records: two groups would have waited for each other.
 
-- Hold the fence until every other group has answered. This is not enough: a group that is newer than the records gets a fence that
-  deletes nothing, whatever the others report.
-- Also withhold the fence if another group has an unknown operation. Two rebooted groups with current disks, each with a later
-  creation, would then block each other permanently, and the documented export into a new cluster would fail.
-- Compare the groups' highest operation IDs. They do not say which partition an operation concerned.
+**Rejected.** Holding the fence alone is not enough, since a group that is newer than the records got a fence that deleted
+nothing. Withholding it while another group has an unknown operation blocks two rebooted groups permanently. The highest operation
+IDs do not say which partition an operation concerned.
 
-**Next attempt.** Add each owned partition's epoch and the ID of its creation or incoming move to `GroupInventory`. After a control restore,
-hold the fence until every group has reported, and make it stop serving, without deleting, each partition that another group
-acquired by a later operation. A group that is lost permanently needs an explicit override.
+**Tests.** `control.TestRestoredGroupNeverServesAPartitionThatAnotherGroupOwns`,
+`TestRestoredSourceWaitsForTheOwnerThatTheControlGroupHasForgotten`, `TestRestoredSourceServesOnceTheOwnerIsDeclaredLost`,
+`TestOwnerThatReturnsEndsAnUndetectedRollback`.
 
-**Test.** `TestKnownIssueRestoresWhileTheOwnerIsDownLeaveTwoOwners`, expected to fail.
+**Cost.** One catalog command, and two more polls per group and second while the records are old. A group that was declared lost
+and returns, or that was [rolled back unnoticed](bug-rollback-of-every-disk.md), serves its copy until the next comparison,
+normally for a second.

@@ -13,6 +13,7 @@ import (
 
 func newGroupAcceptRestoreCommand() *cobra.Command {
 	var isConfirmed, isControlGroupLost bool
+	var lostGroups []uint
 	cmd := newIDCommand("group", &cobra.Command{
 		Use:   "accept-restore GROUP --yes",
 		Short: "Let a group serve from old disks, without the writes that they lack",
@@ -24,7 +25,10 @@ lacks none. Before it serves, a data group deletes its copies of the partitions 
 since. To keep one, save it with "bulkmover node export".
 
 For group 0, the control group, the command needs no leader. Accept that group first. If it is lost for good, add
---without-control-group, and pass every node of the data group in --endpoints.`,
+--without-control-group, and pass every node of the data group in --endpoints.
+
+A control group that cannot prove its disks current waits for a report from every data group. To go on without groups
+that are lost, repeat the command for group 0 with --lost-groups, once it has a leader.`,
 		Example: "  bulkmover group accept-restore 2 --yes",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation, group uint64) error {
@@ -32,10 +36,17 @@ For group 0, the control group, the command needs no leader. Accept that group f
 			return newUsageError("accepting the restore of group %d loses the writes that its disks lack; add --yes",
 				group)
 		}
+		if len(lostGroups) > 0 && group != 0 {
+			return newUsageError("--lost-groups applies only to group 0, not to group %d", group)
+		}
 		if isControlGroupLost && group != 0 {
 			return in.acceptWithoutControlGroup(group)
 		}
-		status, err := in.client.Admin().AcceptRestore(in.ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group})
+		request := &bulkmoverpb.AcceptRestoreRequest{Group: group}
+		for _, id := range lostGroups {
+			request.LostGroups = append(request.LostGroups, uint64(id))
+		}
+		status, err := in.client.Admin().AcceptRestore(in.ctx, request)
 		if err != nil || group != 0 {
 			return in.printGroup(status, err)
 		}
@@ -49,6 +60,8 @@ For group 0, the control group, the command needs no leader. Accept that group f
 	cmd.Flags().BoolVar(&isConfirmed, "yes", false, "confirm the loss of writes")
 	cmd.Flags().BoolVar(&isControlGroupLost, "without-control-group", false,
 		"the control group is lost; a group on old disks then serves partitions that were moved away or dropped")
+	cmd.Flags().UintSliceVar(&lostGroups, "lost-groups", nil,
+		"the `IDs` of lost data groups; the control group forgets any partition that only they know of")
 	return cmd
 }
 

@@ -82,6 +82,11 @@ func (c *Catalog) Encode() ([]byte, error) {
 
 // Apply applies the command at index. An error is a refusal, and the catalog is then unchanged.
 func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error) {
+	if len(c.state.SuspendedPartitions) > 0 && IsMoveCommand(command) {
+		if err := c.checkNotSuspended(c.getMovedPartition(command)); err != nil {
+			return Effect{}, err
+		}
+	}
 	effect, err := c.dispatchCommand(index, command)
 	if err != nil {
 		return Effect{}, err
@@ -144,6 +149,9 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 		return Effect{}, c.revokeIncoming(kind.RevokeIncoming)
 	case *clusterpb.Command_FenceStaleEpochs:
 		return c.fenceStaleEpochs(kind.FenceStaleEpochs)
+	case *clusterpb.Command_QuarantinePartition:
+		c.quarantinePartition(kind.QuarantinePartition)
+		return Effect{}, nil
 	case *clusterpb.Command_ForgetNames:
 		c.forgetNames(kind.ForgetNames)
 		return Effect{}, nil

@@ -98,8 +98,11 @@ func (c *Catalog) activate(index uint64, command *clusterpb.Activate) (Effect, e
 	switch {
 	case record.GetIncoming().GetIsRevoked(), id != 0 && id == c.state.Partitions[name].GetRevokedMoveId():
 		return Effect{}, newRevokedRefusal(id)
+	case record == nil && c.isDiscarded(name, id):
+		// A source that has lost its abort in a restore can commit the move before that abort arrives.
+		return Effect{}, c.newIncomingEndedRefusal(name, id)
 	case record == nil && id <= c.getHighestID(name):
-		// A committed move is never discarded, so an earlier Activate ended it.
+		// The move was not discarded, so an earlier Activate ended it.
 		if incoming := c.state.Partitions[name].GetIncoming(); incoming != nil && incoming.Id == id && command.ExtendsRetention {
 			incoming.RetainChangesUntilUnixMs = max(incoming.RetainChangesUntilUnixMs, command.RetainChangesUntilUnixMs)
 		}
@@ -118,6 +121,12 @@ func (c *Catalog) activate(index uint64, command *clusterpb.Activate) (Effect, e
 	// Each copy checks the summary when it applies this index. Reads, writes and the source's clean-up wait for that.
 	record.Incoming.ActivatedIndex, record.Incoming.CommittedSummary = index, proto.CloneOf(command.Summary)
 	return Effect{StoreID: record.StoreId, IsStoreCommand: true}, nil
+}
+
+// isDiscarded reports whether the record of name is what discardIncoming has left of move id.
+func (c *Catalog) isDiscarded(name string, id uint64) bool {
+	record := c.state.Partitions[name]
+	return record.GetState() == Absent && record.GetIncoming() != nil && record.Incoming.Id == id && record.Incoming.PreparedAttempt == 0
 }
 
 func (c *Catalog) discardIncoming(command *clusterpb.DiscardIncoming) (Effect, error) {

@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/porchester-graph/bulkmover/api/messagepb"
+import (
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+)
 
 // GetInventory returns what the control group compares with its own records.
 func (c *Catalog) GetInventory() *messagepb.GroupInventory {
@@ -9,15 +13,28 @@ func (c *Catalog) GetInventory() *messagepb.GroupInventory {
 		HighestOperationId:    c.state.EndedThroughId,
 		StoreCount:            uint64(len(c.state.Stores)),
 		IncomingMoveIds:       map[string]uint64{},
+		SuspendedPartitions:   slices.Clone(c.state.SuspendedPartitions),
 	}
 	for name, record := range c.state.Partitions {
 		inventory.HighestOperationId = max(inventory.HighestOperationId, record.HighestId)
-		switch record.State {
-		case Incoming:
+		switch {
+		case record.Incoming.GetIsQuarantined():
+			inventory.QuarantinedCount++
+		case record.State == Incoming:
 			inventory.IncomingMoveIds[name] = record.Incoming.Id
-		case Absent:
+		case record.State == Absent:
 			inventory.AbsentNameCount++
 		}
 	}
 	return inventory
+}
+
+// GetOwnedPartitions returns GroupInventory.owned_partitions.
+func (c *Catalog) GetOwnedPartitions() map[string]*messagepb.GroupInventory_OwnedPartition {
+	owned := map[string]*messagepb.GroupInventory_OwnedPartition{}
+	for _, name := range c.ListPartitions(Serving, Frozen) {
+		record := c.state.Partitions[name]
+		owned[name] = &messagepb.GroupInventory_OwnedPartition{OperationId: getOwningOperationID(record), Epoch: record.Epoch}
+	}
+	return owned
 }

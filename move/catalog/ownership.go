@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
@@ -42,14 +44,14 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 	}
 }
 
-// ConfirmRead returns a refusal unless the group has owned partition name ever since ResolveRead returned owned. A
-// read of the store in between is then valid.
+// ConfirmRead returns a refusal unless the group has owned partition name ever since ResolveRead returned owned, and
+// the partition is not suspended. A read of the store in between is then valid.
 func (c *Catalog) ConfirmRead(name string, owned Ownership) error {
 	current, err := c.ResolveRead(name)
 	if err == nil && (current.StoreID != owned.StoreID || current.Epoch != owned.Epoch) {
 		return messagepb.NewUnavailable("partition %q moved during the read", name)
 	}
-	return err
+	return cmp.Or(c.checkNotSuspended(name), err)
 }
 
 // newRedirectRoute returns nil if record has no redirect.
@@ -76,6 +78,9 @@ func getRedirectEpoch(record *clusterpb.PartitionRecord) uint64 {
 
 // ResolveWrite returns the ownership of partition name, or the refusal for a write to it.
 func (c *Catalog) ResolveWrite(name string) (Ownership, error) {
+	if err := c.checkNotSuspended(name); err != nil {
+		return Ownership{}, err
+	}
 	if c.state.Partitions[name].GetState() == Frozen {
 		return Ownership{}, newCutoverRefusal(name, nil)
 	}

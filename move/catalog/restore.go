@@ -27,16 +27,16 @@ func IsMoveCommand(command *clusterpb.Command) bool {
 }
 
 // fenceStaleEpochs gives up the first partition that the directory no longer assigns to the group, and names its
-// store in the effect. If there is none, it completes the restore.
+// store in the effect. If there is none, it completes the restore, except for the partitions that command suspends.
 func (c *Catalog) fenceStaleEpochs(command *clusterpb.FenceStaleEpochs) (Effect, error) {
-	if command.GetRestoreCount() <= c.state.RestoreCount {
+	if command.GetRestoreCount() < c.state.RestoreCount {
 		return Effect{}, nil
 	}
 	for _, name := range c.ListPartitions(Incoming, Serving, Frozen) {
 		record := c.state.Partitions[name]
-		// The ID of the move or the creation that brought the partition here.
-		operationID := cmp.Or(record.Incoming.GetId(), record.StoreId)
-		if operationID > command.LastId || slices.Contains(command.IncomingMoveIds, operationID) {
+		operationID := getOwningOperationID(record)
+		if !c.isCoveredByFence(command, name) || operationID > command.LastId ||
+			slices.Contains(command.IncomingMoveIds, operationID) {
 			continue
 		}
 		if slices.Contains(command.RevokedMoveIds, operationID) {
@@ -53,14 +53,24 @@ func (c *Catalog) fenceStaleEpochs(command *clusterpb.FenceStaleEpochs) (Effect,
 		// The partition may have left and returned since the disks were copied. Epochs must not repeat.
 		record.Epoch = max(record.Epoch, epoch)
 	}
-	if command.EndsOutgoingMoves {
+	if command.GetEndsOutgoingMoves() {
 		if effect := c.endOutgoingMoves(command); effect.StoreID != 0 {
 			return effect, nil
 		}
 		c.fenceUnownedPartitions(command)
 	}
-	c.state.RestoreCount = command.RestoreCount
+	if command.GetRestoreCount() > c.state.RestoreCount {
+		c.state.SuspendedPartitions = slices.Sorted(slices.Values(command.SuspendedPartitions))
+	}
+	c.state.RestoreCount = command.GetRestoreCount()
+	c.state.SuspendedPartitions = slices.DeleteFunc(c.state.SuspendedPartitions,
+		func(name string) bool { return !slices.Contains(command.GetSuspendedPartitions(), name) })
 	return Effect{}, nil
+}
+
+// getOwningOperationID returns the ID of the move or the creation that brought the partition of record here.
+func getOwningOperationID(record *clusterpb.PartitionRecord) uint64 {
+	return cmp.Or(record.GetIncoming().GetId(), record.GetStoreId())
 }
 
 // getAssignedEpoch reports whether the directory assigns to the group the partition that operationID concerns, and not
@@ -77,7 +87,8 @@ func (c *Catalog) endOutgoingMoves(command *clusterpb.FenceStaleEpochs) Effect {
 	for _, id := range c.ListUnfinishedMoves() {
 		move := c.state.Moves[id]
 		switch epoch, isAssigned := getAssignedEpoch(command, move.Spec.Partition, id); {
-		case id > command.LastId:
+		case id > command.LastId, !c.isCoveredByFence(command, move.Spec.Partition),
+			slices.Contains(command.ContinuedMoveIds, id):
 			continue
 		case move.Decision == Undecided:
 			c.abortUndecidedMove(move, RestoreAbortReason)
@@ -100,6 +111,9 @@ func (c *Catalog) endOutgoingMoves(command *clusterpb.FenceStaleEpochs) Effect {
 // that have returned to the group since.
 func (c *Catalog) fenceUnownedPartitions(command *clusterpb.FenceStaleEpochs) {
 	for name, record := range c.state.Partitions {
+		if !c.isCoveredByFence(command, name) {
+			continue
+		}
 		if incoming := record.Incoming; incoming != nil && record.State != Absent && record.OutgoingMoveId == 0 &&
 			slices.Contains(command.RevokedMoveIds, incoming.Id) {
 			record.State, record.RevokedMoveId = Incoming, incoming.Id

@@ -21,6 +21,12 @@ func (s *Service) GetPartition(
 	if err != nil {
 		return nil, err
 	}
+	if current.getEntry(request.Name) == nil {
+		// Lookup decides whether the absence is final.
+		if _, err := s.Lookup(ctx, &bulkmoverpb.LookupRequest{Partition: request.Name}); err != nil {
+			return nil, err
+		}
+	}
 	return current.describePartition(ctx, request.Name)
 }
 

@@ -183,6 +183,9 @@ func (n *fakeNode) GetGroupStatus(
 	}
 	if n.incarnation != 0 {
 		groupStatus.Inventory = n.catalog.GetInventory()
+		if request.ListsOwnedPartitions {
+			groupStatus.Inventory.OwnedPartitions = n.catalog.GetOwnedPartitions()
+		}
 	}
 	for _, member := range n.catalog.GetMembers() {
 		availableBytes, isSet := n.availableBytes[member.NodeId]
@@ -263,7 +266,7 @@ func (n *fakeNode) GetOutgoingMove(
 func (n *fakeNode) WatchStore(_ context.Context, request *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return &clusterpb.StoreReport{Partition: n.catalog.GetPartition(request.Partition)}, nil
+	return &clusterpb.StoreReport{CatalogIndex: n.index + 1, Partition: n.catalog.GetPartition(request.Partition)}, nil
 }
 
 func (n *fakeNode) VerifyStore(

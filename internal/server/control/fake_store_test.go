@@ -36,8 +36,9 @@ type memoryLog struct {
 	// delayedMutations is an uncommitted write, which commits with the next one.
 	delayedMutations []*bulkmoverpb.Mutation
 	// staleTerm, if not 0, is a past term whose leader still reports that it leads.
-	staleTerm  uint64
-	writeCount int
+	staleTerm       uint64
+	writeCount      int
+	unprovenStartID uint64
 
 	// faultKind fires when stepCount reaches faultStep.
 	stepCount, faultStep int
@@ -83,6 +84,11 @@ func (s memoryStore) GetLeaderTerm() (uint64, bool) {
 		return s.staleTerm, true
 	}
 	return s.term, s.term%2 == s.nodeIndex
+}
+
+func (s memoryStore) GetUnprovenStartID() (id uint64) {
+	s.runLocked(func() { id = s.unprovenStartID })
+	return id
 }
 
 func (s memoryStore) GetJoinedMembers() *clusterpb.GroupAddress { return s.GetMembers() }

@@ -69,7 +69,9 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 	return s.runTransaction(func(changes *changeSet) error {
 		isRegistered, err := s.checkNewGroup(id, nodes)
 		if err == nil && !isRegistered {
-			changes.groups[id] = &clusterpb.GroupRecord{Id: id, Nodes: nodes, RegisteredNodes: nodes, LastId: new(uint64)}
+			changes.groups[id] = &clusterpb.GroupRecord{
+				Id: id, Nodes: nodes, RegisteredNodes: nodes, LastId: new(uint64), ReportedStartId: s.Store.GetUnprovenStartID(),
+			}
 		}
 		return err
 	})

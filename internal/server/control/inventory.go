@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -19,20 +20,42 @@ import (
 // A catalog that remembers more than maxAbsentNames names is reduced to half of that. A name takes up to 1 KiB.
 const maxAbsentNames = 10_000
 
-// compareInventory makes it durable if inventory shows that the records are old.
-func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupInventory) error {
-	record, highestID := s.getGroupRecord(target), inventory.GetHighestOperationId()
-	if highestID <= record.GetLastId() || record.UnknownOperationId != 0 {
+// compareInventory stores that target has reported after the unproven start with startID, and whether inventory shows
+// that the records are old.
+func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupInventory, startID uint64) error {
+	record := s.getGroupRecord(target)
+	if record.ReportedStartId >= startID && (record.UnknownOperationId != 0 ||
+		inventory.GetHighestOperationId() <= record.GetLastId() && !record.IsDeclaredLost) {
 		return nil
 	}
 	return s.runTransaction(func(changes *changeSet) error {
-		if !s.removedGroupIDs[target.id] {
-			edited := changes.editGroup(target.record)
-			edited.UnknownOperationId = highestID
+		if s.removedGroupIDs[target.id] {
+			return nil
+		}
+		edited := changes.editGroup(target.record)
+		edited.ReportedStartId = max(edited.ReportedStartId, startID)
+		edited.UnknownOperationId = cmp.Or(edited.UnknownOperationId, s.findUnknownOperation(edited, inventory))
+		if edited.UnknownOperationId == 0 {
+			edited.IsDeclaredLost = false
+		} else {
 			s.Logger.Error(describeOldRecords(edited))
 		}
 		return nil
 	})
+}
+
+// findUnknownOperation returns the ID of an operation in inventory that the records have not sent to the group of
+// record, or 0. It requires mutex.
+func (s *session) findUnknownOperation(record *clusterpb.GroupRecord, inventory *bulkmoverpb.GroupInventory) uint64 {
+	if highestID := inventory.GetHighestOperationId(); highestID > record.GetLastId() {
+		return highestID
+	}
+	for _, owned := range inventory.GetOwnedPartitions() {
+		if isQueued(s.moves[owned.OperationId]) {
+			return owned.OperationId
+		}
+	}
+	return 0
 }
 
 func describeOldRecords(record *clusterpb.GroupRecord) string {
@@ -47,7 +70,8 @@ func (s *session) findOldRecords() string {
 	return s.oldRecordsProof
 }
 
-// waitForOldRecords is findOldRecords, once each group has answered or failed a poll of this session.
+// waitForOldRecords is findOldRecords, once each group has answered or failed a poll of this session. It fails while
+// a group has yet to report after an unproven start.
 func (s *session) waitForOldRecords(ctx context.Context) (string, error) {
 	s.mutex.RLock()
 	groups := slices.Collect(maps.Values(s.groups))
@@ -59,7 +83,12 @@ func (s *session) waitForOldRecords(ctx context.Context) (string, error) {
 			return "", bulkmoverpb.NewUnavailable("the control leader has yet to poll group %d", target.id)
 		}
 	}
-	return s.findOldRecords(), nil
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if groupIDs := s.listUnreportedGroups(); len(groupIDs) > 0 && s.oldRecordsProof == "" {
+		return "", bulkmoverpb.NewUnavailable("the directory is unconfirmed until %s", describeAwaitedReports(groupIDs))
+	}
+	return s.oldRecordsProof, nil
 }
 
 // checkRecordsCurrent refuses a request that must not rely on old records.

@@ -236,7 +236,7 @@ func (s *session) getFreshStatus(ctx context.Context, target *group) *bulkmoverp
 		// The group's poller has stopped with the session.
 		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
-		if status, err := target.fetchStatus(ctx, s.Store.GetJoinedMembers()); err == nil {
+		if status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{Control: s.Store.GetJoinedMembers()}); err == nil {
 			return status
 		}
 	}

@@ -99,8 +99,9 @@ func (s *session) describeGroupPartitions(
 		}
 	}
 	owned := map[string]*bulkmoverpb.Partition{}
-	// A limited list asks for each partition by name, since the group may own thousands of others.
-	if request.GetMaxCount() == 0 {
+	// A limited list asks for each partition by name, since the group may own thousands of others. A suspended
+	// partition would fail the call for all.
+	if request.GetMaxCount() == 0 && len(owner.getLatestPoll().status.GetInventory().GetSuspendedPartitions()) == 0 {
 		callContext, cancel := s.newCallContext(ctx, callTimeout)
 		defer cancel()
 		response, err := owner.leader.DescribePartitions(callContext, &clusterpb.DescribePartitionsRequest{})

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -42,6 +43,8 @@ type group struct {
 	assignedAt time.Time
 	// endedThroughID is that of the latest ForgetNames. Only the poller uses it.
 	endedThroughID uint64
+	// hasMissedOwnerCheck is whether the group failed to answer the latest call of surveyOwners.
+	hasMissedOwnerCheck atomic.Bool
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -147,7 +150,11 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
-	status, err := target.fetchStatus(ctx, s.Store.GetJoinedMembers())
+	startID := s.Store.GetUnprovenStartID()
+	status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{
+		Control:              s.Store.GetJoinedMembers(),
+		ListsOwnedPartitions: target.id != controlGroupID && s.getGroupRecord(target).ReportedStartId < startID,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -169,14 +176,14 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 			return nil, err
 		}
 	}
-	if err := s.compareInventory(target, status.Inventory); err != nil {
+	if err := s.compareInventory(target, status.Inventory, startID); err != nil {
 		return nil, err
 	}
+	clear(status.Inventory.GetOwnedPartitions())
 	s.recorder.recordStatus(status)
-	if s.needsFence(status) {
-		if err := s.fenceStaleEpochs(target); err != nil {
-			return status, err
-		}
+	if isFenced, err := s.fenceStaleEpochs(target, status); err != nil {
+		return status, err
+	} else if isFenced {
 		return s.pollGroup(target)
 	}
 	s.collectGarbage(ctx, target, status.Inventory)
@@ -198,8 +205,10 @@ func checkIncarnation(
 		formatNodes(nodes), record.Id, formatNodes(voters))
 }
 
-func (g *group) fetchStatus(ctx context.Context, control *clusterpb.GroupAddress) (*bulkmoverpb.GroupStatus, error) {
-	status, err := g.leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{Control: control})
+func (g *group) fetchStatus(
+	ctx context.Context, request *clusterpb.GetGroupStatusRequest,
+) (*bulkmoverpb.GroupStatus, error) {
+	status, err := g.leader.GetGroupStatus(ctx, request)
 	if err != nil {
 		return nil, err
 	}

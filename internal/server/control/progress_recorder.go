@@ -229,6 +229,9 @@ func (w RecorderServer) GetGroupProgress(
 	progress := proto.CloneOf(current.recorder.getProgress(request.Group))
 	if target, err := current.getGroup(request.Group); err == nil {
 		progress.Voters = listVoters(current.getGroupRecord(target))
+		if err := current.compareWaitingLogs(target); err != nil {
+			return nil, err
+		}
 	}
 	return progress, nil
 }

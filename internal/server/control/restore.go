@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -30,6 +29,9 @@ func (s *Service) AcceptRestore(
 func (a *orderedAction) acceptRestore(
 	ctx context.Context, request *bulkmoverpb.AcceptRestoreRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
+	if len(request.LostGroups) > 0 {
+		return a.declareGroupsLost(ctx, request)
+	}
 	if request.Group == controlGroupID {
 		return nil, bulkmoverpb.NewInvalid("group 0 is the control group; only a data group's restore can be accepted")
 	}
@@ -45,9 +47,6 @@ func (a *orderedAction) acceptRestore(
 		case poll.isAnswered:
 			isNew = false
 		}
-		if err := a.checkRecordsCurrent(ctx); err != nil {
-			return nil, err
-		}
 	}
 	if err := a.commitSequenceNumber(); err != nil {
 		return nil, err
@@ -57,13 +56,8 @@ func (a *orderedAction) acceptRestore(
 			return nil, err
 		}
 	}
-	ctx, cancel := a.newCallContext(ctx, restoreTimeout)
-	defer cancel()
-	for isRestoreInProgress(a.recorder.getProgress(target.id)) {
-		notify.Wake(target.wakeup)
-		if notify.Sleep(ctx, retryInterval) != nil {
-			return nil, a.newRestorePendingError(target.id)
-		}
+	if err := a.waitForRestore(ctx, target); err != nil {
+		return nil, err
 	}
 	return a.getFreshStatus(ctx, target), nil
 }
@@ -94,31 +88,36 @@ func (s *session) listFencedMembers(groupID uint64) map[uint64]fenceReport {
 	return reports
 }
 
-// findMoveOutOf returns a running move whose source is groupID, if possible one to an unavailable group, or nil. A
-// restored group serves only once there is none: until then, a destination could activate a partition that it owns.
-// It requires mutex.
-func (s *session) findMoveOutOf(groupID uint64) (move *bulkmoverpb.Move) {
-	for _, id := range s.openMoveIDs {
-		if record := s.moves[id]; isRunning(record) && record.Move.SourceGroup == groupID &&
-			(move == nil || s.outages.includes(record.Move.DestinationGroup)) {
-			move = record.Move
+// waitForRestore returns once target serves every partition that does not wait for an unavailable group.
+func (s *session) waitForRestore(ctx context.Context, target *group) error {
+	ctx, cancel := s.newCallContext(ctx, restoreTimeout)
+	defer cancel()
+	for isRestoreInProgress(s.recorder.getProgress(target.id)) {
+		notify.Wake(target.wakeup)
+		if notify.Sleep(ctx, retryInterval) != nil {
+			return s.newRestorePendingError(target.id)
 		}
 	}
-	return move
+	for {
+		poll := target.waitForPoll(ctx, time.Now())
+		if poll.isAnswered && len(poll.status.Inventory.GetSuspendedPartitions()) <= s.countBlockedSuspensions(target.id) {
+			return nil
+		}
+		if notify.Sleep(ctx, retryInterval) != nil {
+			return s.newRestorePendingError(target.id)
+		}
+	}
 }
 
 // newRestorePendingError says what the accepted restore of groupID waits for.
 func (s *session) newRestorePendingError(groupID uint64) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	condition := "a majority of the group is up"
-	if s.oldRecordsProof != "" {
-		condition = "the control group has its current disks; " + s.oldRecordsProof
-	} else if move := s.findMoveOutOf(groupID); move != nil {
-		condition = fmt.Sprintf("group %d answers, which may serve partition %q through move %d",
-			move.DestinationGroup, move.Partition, move.Id)
+	const format = "the restore of group %d is accepted; it completes once %s"
+	if awaitedIDs := s.listAwaitedGroups(groupID); len(awaitedIDs) > 0 && s.ctx.Err() == nil {
+		return newDeferredByOutage(format, groupID, describeAwaitedReports(awaitedIDs))
 	}
-	return newOutcomeUnknown("the restore of group %d is accepted; it completes once %s", groupID, condition)
+	return newOutcomeUnknown(format, groupID, "a majority of the group is up")
 }
 
 // beginRestore durably replaces a group's record by an empty one with the next restore count.
@@ -162,12 +161,30 @@ func (s *session) needsFence(status *bulkmoverpb.GroupStatus) bool {
 		hasCheckedLeader(status)
 }
 
-// fenceStaleEpochs completes an accepted restore. The group refuses reads, writes and the commands of moves until then.
-func (s *session) fenceStaleEpochs(target *group) error {
-	fence := s.newStaleEpochFence(target.id, s.recorder.getProgress(target.id).RestoreCount)
-	if fence == nil {
-		return s.newRestorePendingError(target.id)
+// fenceStaleEpochs completes an accepted restore, or ends the suspension of partitions, if status shows that either is
+// due. The group refuses their reads, writes and move commands until then.
+func (s *session) fenceStaleEpochs(target *group, status *bulkmoverpb.GroupStatus) (isFenced bool, err error) {
+	restoreCount, isRestoring := s.recorder.getProgress(target.id).RestoreCount, s.needsFence(status)
+	suspendedNames := status.Inventory.GetSuspendedPartitions()
+	if !isRestoring && (len(suspendedNames) == 0 || status.RestoreCount != restoreCount) {
+		return false, nil
 	}
+	if err := s.suspendMoves(target.id, restoreCount,
+		func(name string) bool { return isRestoring || slices.Contains(suspendedNames, name) }); err != nil {
+		return false, err
+	}
+	fence := s.newStaleEpochFence(target.id, restoreCount)
+	isCovered := func(name string) bool { return fence != nil && !slices.Contains(fence.SuspendedPartitions, name) }
+	switch {
+	case !isRestoring && !slices.ContainsFunc(suspendedNames, isCovered):
+		return false, nil
+	case fence == nil:
+		return false, s.newRestorePendingError(target.id)
+	}
+	return true, s.proposeFence(target, fence)
+}
+
+func (s *session) proposeFence(target *group, fence *clusterpb.FenceStaleEpochs) error {
 	command := &clusterpb.Command{Kind: &clusterpb.Command_FenceStaleEpochs{FenceStaleEpochs: fence}}
 	for {
 		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
@@ -180,16 +197,11 @@ func (s *session) fenceStaleEpochs(target *group) error {
 	}
 }
 
-// newStaleEpochFence returns nil while a move out of the group runs, or if another group has shown that the records
-// are old: that group may own what they still assign to this one.
+// newStaleEpochFence returns nil if the records are old, or can be: another group may own what they assign to this one.
 func (s *session) newStaleEpochFence(groupID, restoreCount uint64) *clusterpb.FenceStaleEpochs {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if target := s.groups[groupID]; target != nil && target.record.UnknownOperationId != 0 {
-		// The group's disks are newer than the records, so the fence covers no operation and deletes nothing.
-		return &clusterpb.FenceStaleEpochs{RestoreCount: restoreCount}
-	}
-	if s.findMoveOutOf(groupID) != nil || s.oldRecordsProof != "" {
+	if s.oldRecordsProof != "" || len(s.listUnreportedGroups()) > 0 {
 		return nil
 	}
 	fence := &clusterpb.FenceStaleEpochs{
@@ -203,6 +215,10 @@ func (s *session) newStaleEpochFence(groupID, restoreCount uint64) *clusterpb.Fe
 	}
 	for _, record := range s.listMovesOfGroup(groupID) {
 		switch {
+		case record.Move.SourceGroup == groupID && isRunning(record) && record.IsSuspended:
+			fence.SuspendedPartitions = append(fence.SuspendedPartitions, record.Move.Partition)
+		case record.Move.SourceGroup == groupID && isRunning(record):
+			fence.ContinuedMoveIds = append(fence.ContinuedMoveIds, record.Move.Id)
 		case record.Move.DestinationGroup != groupID:
 		case record.IsAbortPending:
 			fence.RevokedMoveIds = append(fence.RevokedMoveIds, record.Move.Id)

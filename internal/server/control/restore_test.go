@@ -63,7 +63,9 @@ func (c *testCluster) startRestore(groupID uint64, restoreCatalog func()) {
 func (c *testCluster) waitForRestore(groupID uint64) {
 	c.t.Helper()
 	waitUntil(c.t, "the restore is complete", func() bool {
-		return !isRestoreInProgress(c.waitForSession().session.Load().recorder.getProgress(groupID))
+		current := c.waitForSession().session.Load()
+		target, err := current.getGroup(groupID)
+		return err == nil && current.waitForRestore(c.t.Context(), target) == nil
 	})
 }
 
@@ -146,11 +148,10 @@ func TestGroupsWithOppositeMovesCanBeRestored(t *testing.T) {
 	c.beginMove(c.startMove("q", 1, nil))
 	c.groups[1].setLeader(0)
 	c.groups[2].setLeader(0)
-	current := c.waitForSession().session.Load()
-	c.startRestore(1, func() {})
-	requireEqual(t, "whether group 1 may serve before group 2 answers", current.newStaleEpochFence(1, 1) != nil, false)
+	c.restoreGroup(1, func() {})
+	requireEqual(t, "whether group 1 serves p before group 2 answers", c.groups[1].isServing("p"), false)
 	c.restoreGroup(2, func() {})
-	c.waitForRestore(1)
+	waitUntil(t, "both partitions are served", func() bool { return c.groups[1].isServing("p") && c.groups[2].isServing("q") })
 }
 
 func TestRestoresKeepTheOnlyCopy(t *testing.T) {

@@ -50,6 +50,8 @@ type Store interface {
 	GetMembers() *clusterpb.GroupAddress
 	// GetJoinedMembers omits the nodes that are announced and have not joined, to which no caller may be sent.
 	GetJoinedMembers() *clusterpb.GroupAddress
+	// GetUnprovenStartID returns a value that rises whenever the group starts on disks that can all be old copies.
+	GetUnprovenStartID() uint64
 	// NewNotLeaderError returns a refusal with the control group's route.
 	NewNotLeaderError() error
 	// Confirm returns nil if this node led in term at some time during the call.
@@ -130,6 +132,7 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 	current.workers.Go(current.recordHistory)
 	current.workers.Go(current.watchOutages)
 	current.workers.Go(current.balanceLeaders)
+	current.workers.Go(current.runOwnerChecks)
 	<-current.ctx.Done()
 }
 

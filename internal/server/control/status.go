@@ -106,6 +106,34 @@ func (s *session) addMissingPartitions(statuses []*bulkmoverpb.GroupStatus, grou
 	}
 }
 
+// addRestoreConflicts adds what each group has yet to report, and the partitions that it may not serve.
+func (s *session) addRestoreConflicts(statuses []*bulkmoverpb.GroupStatus) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	unreportedIDs := s.listUnreportedGroups()
+	for index, status := range statuses {
+		var conflicts []string
+		if status.Id == controlGroupID && len(unreportedIDs) > 0 {
+			conflicts = append(conflicts, fmt.Sprintf("No partition can be created, dropped or moved, and no restore "+
+				"completes, until %s.", describeAwaitedReports(unreportedIDs)))
+		}
+		for _, name := range status.Inventory.GetSuspendedPartitions() {
+			if move := s.moves[s.openMoveIDByPartition[name]].GetMove(); move != nil {
+				conflicts = append(conflicts, fmt.Sprintf("Partition %q waits for group %d, which may serve it through move %d.",
+					name, move.DestinationGroup, move.Id))
+			}
+		}
+		if count := status.Inventory.GetQuarantinedCount(); count > 0 {
+			conflicts = append(conflicts, fmt.Sprintf("Group %d has stopped serving %d of its partitions, which another group "+
+				"owns too or which were dropped; 'bulkmover node export' lists and saves its copies.", status.Id, count))
+		}
+		if len(conflicts) > 0 {
+			statuses[index] = proto.CloneOf(status)
+			statuses[index].Conflicts = append(statuses[index].Conflicts, conflicts...)
+		}
+	}
+}
+
 // GetStatus reports every group from a poll at most getMaxStatusAge old. A group that does not answer
 // within refreshTimeout is reported without a leader.
 func (s *Service) GetStatus(
@@ -136,6 +164,7 @@ func (s *Service) GetStatus(
 	}
 	refreshes.Wait()
 	current.addMissingPartitions(status.Groups, groups, polls)
+	current.addRestoreConflicts(status.Groups)
 	status.Moves, status.LoadHistory = current.listMoves(ctx, 0), current.getHistory(request.GetHistoryGroup())
 	if current.ctx.Err() != nil {
 		return nil, current.newEndedRefusal()

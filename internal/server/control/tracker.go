@@ -13,7 +13,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
-	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 const (
@@ -137,9 +136,8 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 	if record.IsAbortPending {
 		return s.deliverPendingAbort(tracker, record, spec)
 	}
-	if isRunning(record) && isRestoreInProgress(s.recorder.getProgress(tracker.source.id)) {
-		// The destination's copy can have writes that the restored source lacks, so the move cannot continue.
-		return s.revokeMove(tracker, record, cmp.Or(record.AbortReason, catalog.RestoreAbortReason))
+	if isRunning(record) && s.isSourceUnchecked(tracker) {
+		return s.checkMoveAfterRestore(tracker, record)
 	}
 	outgoing, err := s.pollMove(tracker, record)
 	switch {

@@ -20,7 +20,7 @@ type adminServer struct {
 func (s adminServer) AcceptRestore(
 	ctx context.Context, request *bulkmoverpb.AcceptRestoreRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	if request.Group != controlGroupID {
+	if request.Group != controlGroupID || len(request.LostGroups) > 0 {
 		return s.Service.AcceptRestore(ctx, request)
 	}
 	return s.replica.DescribeGroup(), s.replica.AcceptRestore()

@@ -29,6 +29,8 @@ func (s controlStore) GetMembers() *clusterpb.GroupAddress { return s.replica.Ge
 
 func (s controlStore) GetJoinedMembers() *clusterpb.GroupAddress { return s.replica.GetJoinedAddress() }
 
+func (s controlStore) GetUnprovenStartID() uint64 { return s.replica.GetUnprovenStartID() }
+
 func (s controlStore) NewNotLeaderError() error { return s.replica.NewNotLeaderError() }
 
 func (s controlStore) Confirm(ctx context.Context, term uint64) error {

@@ -50,7 +50,11 @@ func (s peerServer) GetGroupStatus(
 	total, loads := s.load.getLoads()
 	status := s.replica.DescribeGroup()
 	status.LeaderNodeId, status.Load, status.LeaderCoreCount = s.config.ID, total, uint32(s.load.coreCount)
-	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { status.Inventory = current.GetInventory() })
+	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		if status.Inventory = current.GetInventory(); request.ListsOwnedPartitions {
+			status.Inventory.OwnedPartitions = current.GetOwnedPartitions()
+		}
+	})
 	status.Inventory.MaxStoreCount = uint64(s.resources.StoreCount)
 	partitions := s.listOwnedPartitions()
 	status.PartitionCount, status.LogicalBytes = uint64(len(partitions)), s.sumLogicalBytes(partitions)

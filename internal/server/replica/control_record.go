@@ -59,6 +59,7 @@ func (r *Replica) recordStart() error {
 // runControlCalls fetches the control group's record while the replica is unchecked or fenced. A replica in
 // normal operation makes no call.
 func (r *Replica) runControlCalls(ctx context.Context) {
+	var highestOperationID *uint64
 	_ = notify.RunPeriodically(ctx, controlCallInterval, func() error {
 		fenceReason := r.control.fenceReason.Load()
 		if r.config.GetGroupProgress == nil || r.control.isChecked.Load() && fenceReason == nil {
@@ -70,6 +71,12 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 		}
 		if fenceReason != nil {
 			request.FenceReason = *fenceReason
+		}
+		if r.isWaitingForProof() {
+			if highestOperationID == nil {
+				highestOperationID = r.readHighestOperationID()
+			}
+			request.HighestOperationId = highestOperationID
 		}
 		ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
 		defer cancel()

@@ -134,6 +134,12 @@ func (r *Replica) startProof(answers peerAnswers) error {
 		}
 		return r.markLogProven()
 	}
+	if !answers.hasIndependentLeader {
+		r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
+			// The clock orders the ID after those that old disks have forgotten.
+			metadata.UnprovenStartId = max(metadata.UnprovenStartId+1, uint64(max(0, time.Now().UnixNano())))
+		})
+	}
 	r.proof.voteFloor = answers.latestLogEnd
 	accepted := r.peers.getMetadata().AcceptedRestore.GetVoteFloor()
 	if comparePositions(accepted.GetPosition(), answers.latestLogEnd.GetPosition()) > 0 {

@@ -276,6 +276,9 @@ func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 		return bulkmoverpb.NewInvalid("the disk of node %d or %d is from before a rebuild of group %d",
 			other.NodeId, p.nodeID, p.group)
 	}
+	p.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
+		metadata.UnprovenStartId = max(metadata.UnprovenStartId, other.UnprovenStartId)
+	})
 	// An accepted restore invalidates all earlier knowledge, so only replicas with equal restore counts share any.
 	p.observeRestoreCount(other.RestoreCount, other.RestoreInProgress)
 	if other.RestoreCount != p.restoreCount {

@@ -94,17 +94,28 @@ func (r *Replica) adoptRestore() (err error) {
 
 // readCommittedMembers returns the membership at the log's commit index, which the catalog need not have reached.
 func (r *Replica) readCommittedMembers() (members []*clusterpb.Member, index uint64, err error) {
+	hardState, _, err := r.log.InitialState()
+	if err != nil {
+		return nil, 0, err
+	}
+	replayed, index, err := r.replayCatalog(hardState.GetCommit())
+	if err != nil || index == 0 {
+		return nil, 0, err
+	}
+	return replayed.GetMembers(), index, nil
+}
+
+// replayCatalog applies the log through lastIndex to the catalog of its snapshot. index is 0 if there is no snapshot.
+func (r *Replica) replayCatalog(lastIndex uint64) (replayed *catalog.Catalog, index uint64, err error) {
 	snapshot, err := r.log.Snapshot()
 	if index = snapshot.GetMetadata().GetIndex(); err != nil || index == 0 {
 		return nil, 0, err
 	}
-	replayed, decodeErr := catalog.Decode(snapshot.GetData())
-	hardState, _, err := r.log.InitialState()
-	if err := errors.Join(decodeErr, err); err != nil {
+	if replayed, err = catalog.Decode(snapshot.GetData()); err != nil {
 		return nil, 0, err
 	}
-	for index < hardState.GetCommit() {
-		entries, err := r.log.Entries(index+1, hardState.GetCommit()+1, maxCommittedBytes)
+	for index < lastIndex {
+		entries, err := r.log.Entries(index+1, lastIndex+1, maxCommittedBytes)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -118,7 +129,7 @@ func (r *Replica) readCommittedMembers() (members []*clusterpb.Member, index uin
 			}
 		}
 	}
-	return replayed.GetMembers(), index, nil
+	return replayed, index, nil
 }
 
 // isRestoring reports whether current can still own partitions at stale epochs. The control group has no epochs.

@@ -1,12 +1,6 @@
 package scenario
 
-import (
-	"testing"
-
-	"github.com/porchester-graph/bulkmover/client"
-	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
-	"github.com/porchester-graph/bulkmover/move/catalog"
-)
+import "testing"
 
 // rebootDuringReadyMove kills one source node of a new move, and reboots another, which then waits.
 func (c *testCluster) rebootDuringReadyMove(records *recordSet) (moveID, absentNodeID uint64) {
@@ -30,17 +24,29 @@ func TestMoveSurvivesRebootIfTheAbsentSourceNodeReturns(t *testing.T) {
 	records.checkRecords(destinationGroup)
 }
 
-// See journal/bug-accepted-reboot-aborts-moves.md.
-func TestKnownIssueRebootWithOneSourceNodeDownAbortsTheMove(t *testing.T) {
+func TestMoveSurvivesAcceptedRebootOfItsSource(t *testing.T) {
 	c := startCluster(t)
 	records := c.newRecordSet("moved", sourceGroup)
 	id, _ := c.rebootDuringReadyMove(records)
 	c.runCommand("group accept-restore %d --yes", sourceGroup)
 	records.checkRecords(sourceGroup)
+	records.putRecord("later", "value")
+	c.finishMove(id)
+	records.checkRecords(destinationGroup)
+}
 
-	move := c.getMove(id)
-	if reason := move.Progress.GetAbortReason(); client.HasEnded(move) && reason != catalog.RestoreAbortReason {
-		t.Fatalf("the move ended with the reason %q; expected %q", reason, catalog.RestoreAbortReason)
-	}
-	knownissue.ExpectFailure(t, checkCondition(!client.HasEnded(move), "every disk is current, but the move is %v", move))
+func TestAcceptedSourceServesWhileTheDestinationOfItsMoveIsDown(t *testing.T) {
+	c := startCluster(t)
+	moved, resident := c.newRecordSet("moved", sourceGroup), c.newRecordSet("resident", sourceGroup)
+	id, absentNodeID := c.rebootDuringReadyMove(moved)
+	c.applyToNodes(c.KillNode, listInitialMembers(destinationGroup)...)
+	c.runCommand("group accept-restore %d --yes", sourceGroup)
+	resident.putRecord("key", "value")
+	resident.checkRecords(sourceGroup)
+	c.requireSilence(moved.partition, listPeers(absentNodeID)...)
+
+	c.applyToNodes(c.StartNode, listInitialMembers(destinationGroup)...)
+	moved.putRecord("later", "value")
+	c.finishMove(id)
+	moved.checkRecords(destinationGroup)
 }

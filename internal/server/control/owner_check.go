@@ -1,0 +1,150 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+// Records that are proven old cannot say who owns a partition. This file then compares the groups with each other, and
+// quarantines every copy of a partition but one. It deletes nothing. Only its goroutine completes restores then, so no
+// group starts to serve between a comparison and the commands that follow from it.
+// See journal/bug-two-owners-after-control-and-data-restore.md.
+
+// ownerRank orders the groups that own one partition. The highest keeps serving it.
+type ownerRank int
+
+const (
+	// rankDeclaredLost is that of a group whose writes the operator has given up.
+	rankDeclaredLost ownerRank = iota
+	// rankRestoring is that of a copy that has not served since its restore.
+	rankRestoring
+	rankServing
+)
+
+// ownerClaim is one group's report that it owns a partition.
+type ownerClaim struct {
+	owner              *group
+	operationID, epoch uint64
+	rank               ownerRank
+}
+
+// ownerSurvey is the result of one linearizable read of each data group.
+type ownerSurvey struct {
+	// claims is by partition name.
+	claims map[string][]ownerClaim
+	// unfencedCounts has the restore count of each group that waits for a fence.
+	unfencedCounts map[*group]uint64
+	// isComplete is whether every group that is not declared lost has answered.
+	isComplete bool
+}
+
+func (s *session) runOwnerChecks() {
+	for notify.Sleep(s.ctx, groupPollInterval) == nil {
+		if s.findOldRecords() == "" {
+			continue
+		}
+		if err := s.checkOwners(); err != nil && s.ctx.Err() == nil {
+			s.Logger.Warn("cannot resolve the owners of the partitions", "error", err)
+		}
+	}
+}
+
+func (s *session) checkOwners() error {
+	// A move between two reads shows two owners as well. Claims that are in both surveys have held at the same time.
+	first, second := s.surveyOwners(), s.surveyOwners()
+	isStable, errs := first.isComplete && second.isComplete, []error{}
+	for name, claims := range second.claims {
+		if slices.Equal(claims, first.claims[name]) {
+			errs = append(errs, s.quarantineSupersededCopies(name, claims))
+		} else {
+			isStable = false
+		}
+	}
+	if err := errors.Join(errs...); err != nil || !isStable {
+		return err
+	}
+	for target, restoreCount := range second.unfencedCounts {
+		// This fence covers no operation.
+		errs = append(errs, s.proposeFence(target, &clusterpb.FenceStaleEpochs{RestoreCount: restoreCount}))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *session) surveyOwners() ownerSurvey {
+	s.mutex.RLock()
+	groups := slices.SortedFunc(maps.Values(s.groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })[1:]
+	s.mutex.RUnlock()
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	statuses := make([]*bulkmoverpb.GroupStatus, len(groups))
+	var calls sync.WaitGroup
+	for index, target := range groups {
+		calls.Go(func() {
+			// The poller logs the errors.
+			statuses[index], _ = target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true})
+			target.hasMissedOwnerCheck.Store(statuses[index] == nil)
+		})
+	}
+	calls.Wait()
+	survey := ownerSurvey{claims: map[string][]ownerClaim{}, unfencedCounts: map[*group]uint64{}, isComplete: true}
+	for index, target := range groups {
+		status, isDeclaredLost := statuses[index], s.getGroupRecord(target).IsDeclaredLost
+		if status == nil {
+			survey.isComplete = survey.isComplete && isDeclaredLost
+			continue
+		}
+		restoreCount, suspendedNames := s.recorder.getProgress(target.id).RestoreCount, status.Inventory.GetSuspendedPartitions()
+		if s.needsFence(status) || len(suspendedNames) > 0 && status.RestoreCount == restoreCount {
+			survey.unfencedCounts[target] = restoreCount
+		}
+		for name, owned := range status.Inventory.GetOwnedPartitions() {
+			claim := ownerClaim{owner: target, operationID: owned.OperationId, epoch: owned.Epoch, rank: rankServing}
+			if isDeclaredLost {
+				claim.rank = rankDeclaredLost
+			} else if status.RestoreCount < restoreCount || slices.Contains(suspendedNames, name) {
+				claim.rank = rankRestoring
+			}
+			survey.claims[name] = append(survey.claims[name], claim)
+		}
+	}
+	return survey
+}
+
+// quarantineSupersededCopies leaves at most one of the claims to partition name.
+func (s *session) quarantineSupersededCopies(name string, claims []ownerClaim) error {
+	// Old records still know what has become of the operations that they have sent.
+	candidates := slices.DeleteFunc(slices.Clone(claims), func(claim ownerClaim) bool {
+		return claim.rank == rankRestoring && claim.operationID <= s.getGroupRecord(claim.owner).GetLastId() &&
+			s.isCopyObsolete(claim.owner.id, name, claim.operationID)
+	})
+	var winner ownerClaim
+	var winnerAddress *clusterpb.GroupAddress
+	if len(candidates) > 0 {
+		winner = slices.MaxFunc(candidates, func(a, b ownerClaim) int {
+			return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.operationID, b.operationID))
+		})
+		winnerAddress = &clusterpb.GroupAddress{Id: winner.owner.id, Nodes: s.getNodes(winner.owner)}
+	}
+	var errs []error
+	for _, claim := range claims {
+		if claim == winner {
+			continue
+		}
+		s.Logger.Error("quarantining a superseded copy of a partition", "partition", name,
+			"holder_group", claim.owner.id, "owner_group", winnerAddress.GetId())
+		errs = append(errs, claim.owner.proposeCommand(s.ctx, &clusterpb.Command{Kind: &clusterpb.Command_QuarantinePartition{
+			QuarantinePartition: &clusterpb.QuarantinePartition{
+				Partition: name, OperationId: claim.operationID, Owner: winnerAddress, OwnerEpoch: winner.epoch,
+			},
+		}}))
+	}
+	return errors.Join(errs...)
+}

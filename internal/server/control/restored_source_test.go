@@ -1,0 +1,70 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// isServing reports whether the catalog permits a read or a write of partition name.
+func (g *fakeGroup) isServing(name string) (isServing bool) {
+	g.runLocked(func() {
+		owned, _ := g.catalog.ResolveRead(name)
+		_, writeError := g.catalog.ResolveWrite(name)
+		isServing = g.catalog.ConfirmRead(name, owned) == nil || writeError == nil
+	})
+	return isServing
+}
+
+func TestAcceptedSourceServesAllButTheMovingPartitionWhileItsDestinationIsDown(t *testing.T) {
+	c := startRestorableCluster(t)
+	c.createPartition("resident", 1)
+	move := c.startMove("p", 2, nil)
+	c.beginMove(move)
+	c.groups[2].setLeader(0)
+	c.restoreGroup(1, func() {})
+	c.log.changeLeader()
+	c.waitForConflict(1, `"p" waits for group 2`)
+	requireEqual(t, "whether the resident partition is served", c.groups[1].isServing("resident"), true)
+	requireEqual(t, "whether the moving partition is served", c.groups[1].isServing("p"), false)
+	_, err := c.groups[1].applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_Freeze{Freeze: &clusterpb.Freeze{MoveId: move.Id}}})
+	requireEqual(t, "the refusal of a freeze", getReason(err), bulkmoverpb.Refusal_REASON_UNAVAILABLE)
+
+	c.resumeGroup(2)
+	waitUntil(t, "the moving partition is served", func() bool { return c.groups[1].isServing("p") })
+	c.completeMove(move)
+	c.requireRoute("p", 2, 2)
+}
+
+func TestAcceptedSourceGivesUpAPartitionWhoseCommitItHasLost(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startMove("p", 2, nil)
+	c.beginMove(move)
+	restoreSource := c.backUpCatalog(1)
+	c.groups[1].setLeader(0)
+	c.commitMove(move)
+	c.restoreGroup(1, restoreSource)
+	waitUntil(t, "the stale copy is deleted", func() bool {
+		requireEqual(t, "whether the source serves", c.groups[1].isServing("p"), false)
+		return c.groups[1].getPartition("p").State == catalog.Absent
+	})
+	c.requireRoute("p", 2, 2)
+}
+
+func TestDelayedAbortThatTheSourceHasLostLosesNoPartition(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startMove("p", 2, nil)
+	c.beginMove(move)
+	c.restoreGroup(1, func() {})
+	waitUntil(t, "the move continues", func() bool { return c.groups[1].isServing("p") })
+	c.commitAtSource(move)
+	c.applyCommand(2, newDiscardCommand("p", move.Id))
+	_, err := c.groups[2].applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_Activate{
+		Activate: &clusterpb.Activate{MoveId: move.Id, Partition: "p"},
+	}})
+	requireEqual(t, "whether the activation is rejected", isRejected(err), true)
+	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
+	c.requireSourceIsOnlyOwner(move)
+}

@@ -1,0 +1,114 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// After an unproven start, every disk of the control group can be an old copy, and any one data group can hold the only
+// proof of that. So the records start no operation, deny no partition and complete no restore until each data group has
+// reported its operations, or an operator has declared it lost. See journal/bug-old-control-records.md.
+
+// listDataGroups returns, in order, the IDs of the data groups that are not declared lost and for which isSelected
+// holds. It requires mutex.
+func (s *session) listDataGroups(isSelected func(*group) bool) (ids []uint64) {
+	for id, target := range s.groups {
+		if id != controlGroupID && !target.record.IsDeclaredLost && isSelected(target) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// listUnreportedGroups returns the groups that the records wait for. It requires mutex.
+func (s *session) listUnreportedGroups() []uint64 {
+	startID := s.Store.GetUnprovenStartID()
+	return s.listDataGroups(func(target *group) bool { return target.record.ReportedStartId < startID })
+}
+
+// listAwaitedGroups returns the other groups that the accepted restore of groupID waits for. It requires mutex.
+func (s *session) listAwaitedGroups(groupID uint64) []uint64 {
+	ids := s.listUnreportedGroups()
+	if s.oldRecordsProof != "" {
+		ids = s.listDataGroups(func(target *group) bool { return target.hasMissedOwnerCheck.Load() })
+	}
+	return removeSorted(ids, groupID)
+}
+
+// describeAwaitedReports returns a condition, and the command that waives it.
+func describeAwaitedReports(groupIDs []uint64) string {
+	var ids []string
+	for _, id := range groupIDs {
+		ids = append(ids, strconv.FormatUint(id, 10))
+	}
+	return fmt.Sprintf("every data group has reported, because the control group's disks may be old. Missing: group %[1]s. "+
+		"Start or accept each one; if it is lost, run 'bulkmover group accept-restore 0 --yes --lost-groups %[1]s'",
+		strings.Join(ids, ","))
+}
+
+// compareWaitingLogs takes the place of the poll of a group that has no leader because its nodes cannot prove their
+// logs. A majority's logs hold every operation that such a leader could report as acknowledged.
+func (s *session) compareWaitingLogs(target *group) error {
+	record, startID := s.getGroupRecord(target), s.Store.GetUnprovenStartID()
+	if record.ReportedStartId >= startID {
+		return nil
+	}
+	voters, reports, knownLogCount := listVoters(record), s.recorder.listFenceReports(target.id), 0
+	for _, voter := range voters {
+		if report, isFenced := reports[voter.Id]; isFenced && report.HighestOperationId != nil &&
+			report.GetHighestOperationId() <= record.GetLastId() {
+			knownLogCount++
+		}
+	}
+	s.mutex.RLock()
+	// last_id covers a queued move, so only an inventory shows whether it has run.
+	hasQueuedMove := slices.ContainsFunc(s.listMovesOfGroup(target.id), isQueued)
+	s.mutex.RUnlock()
+	if knownLogCount <= len(voters)/2 || hasQueuedMove {
+		return nil
+	}
+	return s.compareInventory(target, nil, startID)
+}
+
+// declareGroupsLost ends the wait for the reports of request.LostGroups.
+func (a *orderedAction) declareGroupsLost(
+	ctx context.Context, request *bulkmoverpb.AcceptRestoreRequest,
+) (*bulkmoverpb.GroupStatus, error) {
+	if request.Group != controlGroupID {
+		return nil, bulkmoverpb.NewInvalid("lost_groups applies only to group 0, not to group %d", request.Group)
+	}
+	startTime := time.Now()
+	for _, id := range request.LostGroups {
+		target, err := a.getGroup(id)
+		if err != nil {
+			return nil, err
+		}
+		if !a.getOutages().includes(id) && a.refreshGroup(ctx, target, startTime).isAnswered {
+			return nil, bulkmoverpb.NewInvalid("group %d has a leader, so it is not lost", id)
+		}
+	}
+	err := a.commitChanges(func(changes *changeSet) error {
+		for _, id := range request.LostGroups {
+			if err := a.checkDataGroup(id); err != nil {
+				return err
+			}
+			changes.editGroup(a.groups[id].record).IsDeclaredLost = true
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	control, err := a.getGroup(controlGroupID)
+	if err != nil {
+		return nil, err
+	}
+	return a.getFreshStatus(ctx, control), nil
+}

@@ -1,0 +1,146 @@
+package scenario
+
+import (
+	"context"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
+)
+
+// rollBackControlAndSource moves a partition, changes its key from "old" to "new", and kills every node. The control
+// group and the source then have disks from before the move, of which the source's are the later ones.
+func (c *testCluster) rollBackControlAndSource() (moved *recordSet, restoredIDs []uint64) {
+	moved = c.newRecordSet("moved", sourceGroup)
+	moved.putRecord("key", "old")
+	restoreControl := c.backUpGroup(controlGroup)
+	c.newRecordSet("resident", sourceGroup)
+	restoreSource := c.backUpGroup(sourceGroup)
+	c.runMove(moved.partition, destinationGroup)
+	moved.putRecord("key", "new")
+	c.applyToNodes(c.KillNode, listInitialMembers(destinationGroup)...)
+	restoreControl()
+	restoreSource()
+	return moved, slices.Concat(listInitialMembers(controlGroup), listInitialMembers(sourceGroup))
+}
+
+// acceptControlAndSource returns once the source has adopted its restore, which need not complete.
+func (c *testCluster) acceptControlAndSource() {
+	for _, id := range listInitialMembers(controlGroup) {
+		c.waitUntil(func() error { return checkCondition(c.getReplicaStatus(id).Fenced, "node %d is not fenced", id) })
+	}
+	for _, group := range []uint64{controlGroup, sourceGroup} {
+		c.waitUntil(func() error {
+			ctx, cancel := context.WithTimeout(c.t.Context(), 5*statusTimeout)
+			defer cancel()
+			_, err := c.admin.AcceptRestore(ctx, &bulkmoverpb.AcceptRestoreRequest{Group: group})
+			return checkCondition(group == controlGroup && err == nil || c.getReplicaStatus(listInitialMembers(group)[0]).RestoreCount > 0,
+				"the restore of group %d is not accepted: %v", group, err)
+		})
+	}
+}
+
+// waitForDirectRead returns the first value that a node of group serves for the key of partition.
+func (c *testCluster) waitForDirectRead(group uint64, partition string) (value string) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		response, err := c.readDirectly(c.getLeader(group), partition)
+		value = string(response.GetValue())
+		return err
+	})
+	return value
+}
+
+// checkQuarantine requires that only the group with ownerID serves records, and that holderID can export its own copy.
+func (c *testCluster) checkQuarantine(records *recordSet, holderID, ownerID uint64, heldValue string) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		inventory := c.getGroupStatus(holderID).Inventory
+		return checkCondition(inventory.QuarantinedCount == 1, "group %d has the inventory %v", holderID, inventory)
+	})
+	c.client = c.newClient()
+	records.putRecord("later", "value")
+	records.checkRecords(ownerID)
+	leader := c.getLeader(holderID)
+	c.applyToNodes(c.KillNode, leader)
+	output, err := exec.CommandContext(c.newContext(), binaryPath,
+		"node", "export", c.getNode(leader).DataDirectory, records.partition).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), `"`+heldValue+`"`) {
+		c.t.Fatalf("node export ended with %v: %s; expected the value %q", err, output, heldValue)
+	}
+}
+
+func TestRestoredSourceWaitsForTheOwnerThatTheControlGroupHasForgotten(t *testing.T) {
+	c := startCluster(t)
+	moved, restoredIDs := c.rollBackControlAndSource()
+	c.applyToNodes(c.StartNode, restoredIDs...)
+	c.acceptControlAndSource()
+	c.requireSilence(moved.partition, listInitialMembers(sourceGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(destinationGroup)...)
+	c.checkQuarantine(moved, sourceGroup, destinationGroup, "old")
+	c.waitForDirectRead(sourceGroup, "resident")
+}
+
+func TestRestoredSourceServesOnceTheOwnerIsDeclaredLost(t *testing.T) {
+	c := startCluster(t)
+	moved, restoredIDs := c.rollBackControlAndSource()
+	c.applyToNodes(c.StartNode, restoredIDs...)
+	c.acceptControlAndSource()
+	c.runCommand("group accept-restore 0 --yes --lost-groups %d", destinationGroup)
+	c.client = c.newClient()
+	moved.putRecord("key", "restored")
+	c.applyToNodes(c.StartNode, listInitialMembers(destinationGroup)...)
+	c.checkQuarantine(moved, destinationGroup, sourceGroup, "new")
+}
+
+func TestOwnerThatReturnsEndsAnUndetectedRollback(t *testing.T) {
+	c := startCluster(t)
+	moved, restoredIDs := c.rollBackControlAndSource()
+	c.applyToNodes(c.rebootHost, restoredIDs...)
+	c.applyToNodes(c.StartNode, slices.Concat(restoredIDs, listInitialMembers(destinationGroup))...)
+	c.checkQuarantine(moved, sourceGroup, destinationGroup, "old")
+}
+
+func TestRebootedControlGroupCreatesNothingUntilEveryGroupHasReported(t *testing.T) {
+	c := startCluster(t)
+	restoreControl := c.backUpGroup(controlGroup)
+	c.newRecordSet("later", destinationGroup)
+	c.applyToNodes(c.KillNode, listInitialMembers(destinationGroup)...)
+	restoreControl()
+	c.applyToNodes(c.rebootHost, listInitialMembers(controlGroup)...)
+	c.applyToNodes(c.StartNode, listInitialMembers(controlGroup)...)
+	waitForRefusal := func(expectedText string) {
+		c.waitUntil(func() error {
+			_, err := bulkmoverpb.NewAdminClient(c.getConnection(c.getLeader(controlGroup))).CreatePartition(c.newContext(),
+				&bulkmoverpb.CreatePartitionRequest{Name: "later", Group: sourceGroup})
+			if err == nil {
+				t.Fatal(`a second partition "later" was created`)
+			}
+			return checkCondition(strings.Contains(err.Error(), expectedText), "the creation failed with %v", err)
+		})
+	}
+	waitForRefusal("--lost-groups 2'")
+	c.applyToNodes(c.StartNode, listInitialMembers(destinationGroup)...)
+	waitForRefusal("disks are old")
+}
+
+// See journal/bug-rollback-of-every-disk.md.
+func TestKnownIssueRollbackOfEveryDiskAcrossARebootIsServed(t *testing.T) {
+	c := startCluster(t)
+	records := c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "old")
+	restores := []func(){c.backUpGroup(controlGroup), c.backUpGroup(sourceGroup), c.backUpGroup(destinationGroup)}
+	records.putRecord("key", "new")
+	for _, restoreGroup := range restores {
+		restoreGroup()
+	}
+	for _, node := range c.GetNodes() {
+		c.applyToNodes(c.rebootHost, node.ID)
+		c.applyToNodes(c.StartNode, node.ID)
+	}
+	value := c.waitForDirectRead(sourceGroup, records.partition)
+	knownissue.ExpectFailure(t, checkCondition(value == "new", `a read returned %q after "new" was acknowledged`, value))
+}
