@@ -21,39 +21,40 @@ func withDialFilter(isReachable func(address string) bool) Option {
 		if !isReachable(address) {
 			return nil, syscall.ECONNREFUSED
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return dialInMemory(ctx, address)
 	}))
 }
 
 func TestAnsweredLookupsPostponeTheUnreachableTimeout(t *testing.T) {
-	t.Parallel()
-	const timeout = 4 * refreshInterval
-	cluster := startMockCluster(t)
-	cluster.control.setLeader(0, handleLookups(respondWith(cluster.source.getRoute(0, 1))))
-	control, restartAt := cluster.control.nodes[0].address, time.Now().Add(timeout+time.Second)
-	c := newTestClient(t, []string{control}, WithUnreachableTimeout(timeout),
-		withDialFilter(func(address string) bool { return address == control || time.Now().After(restartAt) }))
-	requireSuccess(t, putTestKey(t, c))
+	runSimulated(t, func(t *testing.T) {
+		const timeout = 4 * refreshInterval
+		cluster := startMockCluster(t)
+		cluster.control.setLeader(0, handleLookups(respondWith(cluster.source.getRoute(0, 1))))
+		control, restartAt := cluster.control.nodes[0].address, time.Now().Add(timeout+time.Second)
+		c := newTestClient(t, []string{control}, WithUnreachableTimeout(timeout),
+			withDialFilter(func(address string) bool { return address == control || time.Now().After(restartAt) }))
+		requireSuccess(t, putTestKey(t, c))
+	})
 }
 
 // The endpoint and then the owner each take over half of the retry timeout to connect, as while a name server is down.
 func TestRetryTimeoutOmitsTheClientsFirstConnection(t *testing.T) {
-	t.Parallel()
-	const timeout = 6 * time.Second
-	cluster, startedAt := startMockCluster(t), time.Now()
-	cluster.control.setLeader(0, handleLookups(respondWith(cluster.source.getRoute(0, 1))))
-	control := cluster.control.nodes[0].address
-	c := newTestClient(t, []string{control}, WithRetryTimeout(timeout), withDialFilter(func(address string) bool {
-		elapsed := time.Since(startedAt)
-		return address == control && elapsed > timeout/2 || elapsed > timeout+maxStallTimeout
-	}))
-	requireSuccess(t, putTestKey(t, c))
+	runSimulated(t, func(t *testing.T) {
+		const timeout = 6 * time.Second
+		cluster, startedAt := startMockCluster(t), time.Now()
+		cluster.control.setLeader(0, handleLookups(respondWith(cluster.source.getRoute(0, 1))))
+		control := cluster.control.nodes[0].address
+		c := newTestClient(t, []string{control}, WithRetryTimeout(timeout), withDialFilter(func(address string) bool {
+			elapsed := time.Since(startedAt)
+			return address == control && elapsed > timeout/2 || elapsed > timeout+maxStallTimeout
+		}))
+		requireSuccess(t, putTestKey(t, c))
+	})
 }
 
 func TestUnreachableTimeoutExpiresAfterAnAnswer(t *testing.T) {
 	for _, fault := range []string{"stopped", "silent"} {
-		t.Run(fault, func(t *testing.T) {
-			t.Parallel()
+		runSimulatedSubtest(t, fault, func(t *testing.T) {
 			var isSilent atomic.Bool
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t, withWriteFilter(func() func([]byte) bool {
@@ -76,8 +77,8 @@ func TestUnreachableTimeoutExpiresAfterAnAnswer(t *testing.T) {
 			if <-retried.Done(); fault == "silent" {
 				isSilent.Store(true)
 			} else {
-				cluster.control.stopNodes(t)
-				cluster.source.stopNodes(t)
+				cluster.control.stopNodes()
+				cluster.source.stopNodes()
 			}
 			if err := <-result; err == nil || !strings.HasPrefix(err.Error(), "cannot reach the cluster") {
 				t.Errorf("Get returned %v, expected the unreachable timeout's error", err)

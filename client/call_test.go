@@ -36,7 +36,7 @@ func TestRefusalsAreRetriedUnlessDisabled(t *testing.T) {
 		bulkmoverpb.Refusal_REASON_NOT_LEADER, bulkmoverpb.Refusal_REASON_CUTOVER, bulkmoverpb.Refusal_REASON_MOVED,
 		bulkmoverpb.Refusal_REASON_OVERLOADED, bulkmoverpb.Refusal_REASON_UNAVAILABLE,
 	} {
-		t.Run(reason.String(), func(t *testing.T) {
+		runSimulatedSubtest(t, reason.String(), func(t *testing.T) {
 			cluster := startMockCluster(t)
 			retrying, nonRetrying := cluster.newWarmClient(t), cluster.newWarmClient(t, WithoutRetries())
 			cluster.source.setHandler(switchAfter(8, refuseWith(reason, nil), respondWith(nil)))
@@ -57,7 +57,7 @@ func TestWriteWithUnknownOutcomeIsResentWithItsID(t *testing.T) {
 		valueBytes       int
 		multiplexedCount int64
 	}{{false, 0, 1}, {true, 0, 1}, {false, multiplex.MaxPayloadBytes, 0}, {true, multiplex.MaxPayloadBytes, 0}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+		runSimulatedSubtest(t, fmt.Sprintf("%+v", test), func(t *testing.T) {
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t)
 			recorder := &idRecorder{}
@@ -79,51 +79,61 @@ func TestWriteWithUnknownOutcomeIsResentWithItsID(t *testing.T) {
 }
 
 func TestRedirectDoesNotHideLeaderRefusal(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t, WithRetryTimeout(30*time.Millisecond))
-	cluster.source.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_UNAVAILABLE, nil))
-	err := putTestKey(t, c)
-	requireErrorClass(t, err, ErrRetryable)
-	if actual := bulkmoverpb.GetRefusal(err).GetReason(); actual != bulkmoverpb.Refusal_REASON_UNAVAILABLE {
-		t.Fatalf("error %q has reason %v, expected the leader's REASON_UNAVAILABLE", err, actual)
-	}
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t, WithRetryTimeout(30*time.Millisecond))
+		cluster.source.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_UNAVAILABLE, nil))
+		err := putTestKey(t, c)
+		requireErrorClass(t, err, ErrRetryable)
+		if actual := bulkmoverpb.GetRefusal(err).GetReason(); actual != bulkmoverpb.Refusal_REASON_UNAVAILABLE {
+			t.Fatalf("error %q has reason %v, expected the leader's REASON_UNAVAILABLE", err, actual)
+		}
+	})
 }
 
 func TestReadIsRepeatedAfterFailure(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.source.setLeader(0, switchAfter(2, failWith(errMockUnknownOutcome), respondWith(nil)))
-	_, _, err := c.Get(newTestContext(t), testPartition, testKey)
-	requireSuccess(t, err)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.setLeader(0, switchAfter(2, failWith(errMockUnknownOutcome), respondWith(nil)))
+		_, _, err := c.Get(newTestContext(t), testPartition, testKey)
+		requireSuccess(t, err)
+	})
 }
 
 func TestContextEndDuringBackoffIsRetryable(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	routed := call{client: newTestClient(t, []string{listenOnLoopback(t).Addr().String()}), kind: kindWrite}
-	routed.record(t.Context(), newUnsentOutcome("mock refusal"))
-	err := routed.fail(routed.waitForNextRound(ctx))
-	requireErrorClass(t, err, ErrRetryable)
-	if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "mock refusal") {
-		t.Fatalf("error is %v, expected context.Canceled and the refusal", err)
-	}
+	runSimulated(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		routed := call{client: newTestClient(t, []string{listenInMemory(t).Addr().String()}), kind: kindWrite}
+		routed.record(t.Context(), newUnsentOutcome("mock refusal"))
+		err := routed.fail(routed.waitForNextRound(ctx))
+		requireErrorClass(t, err, ErrRetryable)
+		if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "mock refusal") {
+			t.Fatalf("error is %v, expected context.Canceled and the refusal", err)
+		}
+	})
 }
 
 func TestEndedContextSendsNothing(t *testing.T) {
-	cluster := startMockCluster(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	for _, c := range []*Client{cluster.newWarmClient(t), newTestClient(t, cluster.control.getAddresses())} {
-		requireErrorClass(t, c.Put(ctx, testPartition, testKey, nil), ErrRetryable)
-	}
-	requireCallCount(t, cluster.source, "Put", 0)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		for _, c := range []*Client{cluster.newWarmClient(t), newTestClient(t, cluster.control.getAddresses())} {
+			requireErrorClass(t, c.Put(ctx, testPartition, testKey, nil), ErrRetryable)
+		}
+		requireCallCount(t, cluster.source, "Put", 0)
+	})
 }
 
 func TestRetryTimeoutEndsRetries(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t, WithRetryTimeout(30*time.Millisecond))
-	cluster.source.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_OVERLOADED, nil))
-	requireErrorClass(t, putTestKey(t, c), ErrRetryable)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t, WithRetryTimeout(30*time.Millisecond))
+		cluster.source.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_OVERLOADED, nil))
+		requireErrorClass(t, putTestKey(t, c), ErrRetryable)
+	})
 }
 
 func TestBackoffStaysShortDuringCutover(t *testing.T) {
@@ -139,39 +149,43 @@ func TestBackoffStaysShortDuringCutover(t *testing.T) {
 }
 
 func TestInvokeReturnsServerStatusUnchanged(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t, WithoutRetries())
-	for _, expected := range []error{
-		bulkmoverpb.NewInvalid("mock conflict"),
-		bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_CUTOVER, cluster.source.getRoute(0, 1), "mock cutover"),
-		errMockUnknownOutcome,
-	} {
-		cluster.source.setHandler(failWith(expected))
-		if actual := status.Convert(putTestKey(t, c)).Proto(); !proto.Equal(actual, status.Convert(expected).Proto()) {
-			t.Errorf("status is %v, expected %v", actual, expected)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t, WithoutRetries())
+		for _, expected := range []error{
+			bulkmoverpb.NewInvalid("mock conflict"),
+			bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_CUTOVER, cluster.source.getRoute(0, 1), "mock cutover"),
+			errMockUnknownOutcome,
+		} {
+			cluster.source.setHandler(failWith(expected))
+			if actual := status.Convert(putTestKey(t, c)).Proto(); !proto.Equal(actual, status.Convert(expected).Proto()) {
+				t.Errorf("status is %v, expected %v", actual, expected)
+			}
 		}
-	}
+	})
 }
 
 func TestLimitsAreCheckedBeforeSending(t *testing.T) {
-	cluster := startMockCluster(t)
-	c, ctx := newTestClient(t, cluster.control.getAddresses()), newTestContext(t)
-	largest := &bulkmoverpb.Mutation{Key: testKey, Value: make([]byte, bulkmoverpb.MaxValueBytes)}
-	_, multiGetError := c.MultiGet(ctx, testPartition, [][]byte{testKey, nil})
-	_, createError := c.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: "\xff", Group: 1})
-	for _, err := range []error{
-		c.Put(ctx, "", testKey, nil),
-		c.Put(ctx, strings.Repeat("p", bulkmoverpb.MaxPartitionNameBytes+1), testKey, nil),
-		c.Put(ctx, testPartition, testKey, make([]byte, bulkmoverpb.MaxValueBytes+1)),
-		c.Delete(ctx, testPartition, make([]byte, bulkmoverpb.MaxKeyBytes+1)),
-		c.Batch(ctx, testPartition, nil),
-		c.Batch(ctx, testPartition, []*bulkmoverpb.Mutation{largest, largest}),
-		multiGetError, createError,
-	} {
-		requireErrorClass(t, err, ErrInvalid)
-	}
-	requireCallCount(t, cluster.control, "Lookup", 0)
-	requireCallCount(t, cluster.control, "CreatePartition", 0)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c, ctx := newTestClient(t, cluster.control.getAddresses()), newTestContext(t)
+		largest := &bulkmoverpb.Mutation{Key: testKey, Value: make([]byte, bulkmoverpb.MaxValueBytes)}
+		_, multiGetError := c.MultiGet(ctx, testPartition, [][]byte{testKey, nil})
+		_, createError := c.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: "\xff", Group: 1})
+		for _, err := range []error{
+			c.Put(ctx, "", testKey, nil),
+			c.Put(ctx, strings.Repeat("p", bulkmoverpb.MaxPartitionNameBytes+1), testKey, nil),
+			c.Put(ctx, testPartition, testKey, make([]byte, bulkmoverpb.MaxValueBytes+1)),
+			c.Delete(ctx, testPartition, make([]byte, bulkmoverpb.MaxKeyBytes+1)),
+			c.Batch(ctx, testPartition, nil),
+			c.Batch(ctx, testPartition, []*bulkmoverpb.Mutation{largest, largest}),
+			multiGetError, createError,
+		} {
+			requireErrorClass(t, err, ErrInvalid)
+		}
+		requireCallCount(t, cluster.control, "Lookup", 0)
+		requireCallCount(t, cluster.control, "CreatePartition", 0)
+	})
 }
 
 func TestNewRejectsInvalidConfiguration(t *testing.T) {
@@ -186,40 +200,46 @@ func TestNewRejectsInvalidConfiguration(t *testing.T) {
 }
 
 func TestClosedClientRefusesCalls(t *testing.T) {
-	c := startMockCluster(t).newWarmClient(t)
-	c.Close()
-	requireErrorClass(t, putTestKey(t, c), ErrInvalid)
+	runSimulated(t, func(t *testing.T) {
+		c := startMockCluster(t).newWarmClient(t)
+		c.Close()
+		requireErrorClass(t, putTestKey(t, c), ErrInvalid)
+	})
 }
 
 func TestEveryMethodHasKind(t *testing.T) {
-	for service, methods := range startMockNode(t, nil).server.GetServiceInfo() {
-		for _, method := range methods.Methods {
-			if _, ok := methodKinds["/"+service+"/"+method.Name]; !ok && !method.IsClientStream {
-				t.Errorf("methodKinds lacks %s/%s", service, method.Name)
+	runSimulated(t, func(t *testing.T) {
+		for service, methods := range startMockNode(t, nil).server.GetServiceInfo() {
+			for _, method := range methods.Methods {
+				if _, ok := methodKinds["/"+service+"/"+method.Name]; !ok && !method.IsClientStream {
+					t.Errorf("methodKinds lacks %s/%s", service, method.Name)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestStartMoveIsRepeatedWithOneRequestID(t *testing.T) {
-	control := startMockGroup(t, 0, respondWith(nil))
-	requestIDs := make(chan string, 2)
-	handler := switchAfter(1, failWith(errMockUnknownOutcome), respondWith(&bulkmoverpb.Move{Id: 7}))
-	control.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
-		start, ok := request.(*bulkmoverpb.StartMoveRequest)
-		if !ok {
-			return nil, errMockUnknownOutcome
+	runSimulated(t, func(t *testing.T) {
+		control := startMockGroup(t, 0, respondWith(nil))
+		requestIDs := make(chan string, 2)
+		handler := switchAfter(1, failWith(errMockUnknownOutcome), respondWith(&bulkmoverpb.Move{Id: 7}))
+		control.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
+			start, ok := request.(*bulkmoverpb.StartMoveRequest)
+			if !ok {
+				return nil, errMockUnknownOutcome
+			}
+			requestIDs <- start.RequestId
+			return handler(ctx, request)
+		})
+		request := &bulkmoverpb.StartMoveRequest{Partition: testPartition, DestinationGroup: 2}
+		_, err := newTestClient(t, control.getAddresses()).Admin().StartMove(newTestContext(t), request)
+		requireSuccess(t, err)
+		if first, second := <-requestIDs, <-requestIDs; first == "" || first != second || request.RequestId != "" {
+			t.Fatalf("request IDs are %q and %q, and the caller's is %q; expected two equal IDs and an unchanged request",
+				first, second, request.RequestId)
 		}
-		requestIDs <- start.RequestId
-		return handler(ctx, request)
 	})
-	request := &bulkmoverpb.StartMoveRequest{Partition: testPartition, DestinationGroup: 2}
-	_, err := newTestClient(t, control.getAddresses()).Admin().StartMove(newTestContext(t), request)
-	requireSuccess(t, err)
-	if first, second := <-requestIDs, <-requestIDs; first == "" || first != second || request.RequestId != "" {
-		t.Fatalf("request IDs are %q and %q, and the caller's is %q; expected two equal IDs and an unchanged request",
-			first, second, request.RequestId)
-	}
 }
 
 func TestGroupChangesGetRequestID(t *testing.T) {
@@ -233,96 +253,106 @@ func TestGroupChangesGetRequestID(t *testing.T) {
 }
 
 func TestCreateAndDropAreNotRepeatedWithoutASequenceNumber(t *testing.T) {
-	control := startMockGroup(t, 0, failWith(errMockUnknownOutcome))
-	for _, node := range control.nodes {
-		// No node redirects, so every call that arrives is an attempt that may have applied.
-		node.setHandler(failWith(errMockUnknownOutcome))
-		node.lacksSequenceNumbers.Store(true)
-	}
-	admin := newTestClient(t, control.getAddresses()).Admin()
-	_, err := admin.CreatePartition(newTestContext(t),
-		&bulkmoverpb.CreatePartitionRequest{Name: testPartition, Group: 1})
-	requireErrorClass(t, err, ErrOutcomeUnknown)
-	requireCallCount(t, control, "CreatePartition", 1)
-	_, err = admin.DropPartition(newTestContext(t), &bulkmoverpb.PartitionRequest{Name: testPartition})
-	requireErrorClass(t, err, ErrOutcomeUnknown)
-	requireCallCount(t, control, "DropPartition", 1)
+	runSimulated(t, func(t *testing.T) {
+		control := startMockGroup(t, 0, failWith(errMockUnknownOutcome))
+		for _, node := range control.nodes {
+			// No node redirects, so every call that arrives is an attempt that may have applied.
+			node.setHandler(failWith(errMockUnknownOutcome))
+			node.lacksSequenceNumbers.Store(true)
+		}
+		admin := newTestClient(t, control.getAddresses()).Admin()
+		_, err := admin.CreatePartition(newTestContext(t),
+			&bulkmoverpb.CreatePartitionRequest{Name: testPartition, Group: 1})
+		requireErrorClass(t, err, ErrOutcomeUnknown)
+		requireCallCount(t, control, "CreatePartition", 1)
+		_, err = admin.DropPartition(newTestContext(t), &bulkmoverpb.PartitionRequest{Name: testPartition})
+		requireErrorClass(t, err, ErrOutcomeUnknown)
+		requireCallCount(t, control, "DropPartition", 1)
+	})
 }
 
 func TestDropIsRepeatedWithTheSameSequenceNumber(t *testing.T) {
-	control := startMockGroup(t, 0, respondWith(nil))
-	numbers := make(chan uint64, 2)
-	handler := switchAfter(1, failWith(errMockUnknownOutcome), respondWith(nil))
-	control.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
-		numbers <- request.(sequencedRequest).GetSequenceNumber()
-		return handler(ctx, request)
+	runSimulated(t, func(t *testing.T) {
+		control := startMockGroup(t, 0, respondWith(nil))
+		numbers := make(chan uint64, 2)
+		handler := switchAfter(1, failWith(errMockUnknownOutcome), respondWith(nil))
+		control.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
+			numbers <- request.(sequencedRequest).GetSequenceNumber()
+			return handler(ctx, request)
+		})
+		admin := newTestClient(t, control.getAddresses()).Admin()
+		_, err := admin.DropPartition(newTestContext(t), &bulkmoverpb.PartitionRequest{Name: testPartition})
+		requireSuccess(t, err)
+		if first, second := <-numbers, <-numbers; first == 0 || first != second {
+			t.Errorf("the sequence numbers are %d and %d; expected one nonzero number", first, second)
+		}
 	})
-	admin := newTestClient(t, control.getAddresses()).Admin()
-	_, err := admin.DropPartition(newTestContext(t), &bulkmoverpb.PartitionRequest{Name: testPartition})
-	requireSuccess(t, err)
-	if first, second := <-numbers, <-numbers; first == 0 || first != second {
-		t.Errorf("the sequence numbers are %d and %d; expected one nonzero number", first, second)
-	}
 }
 
 func TestRefusalAfterUnknownOutcomeStaysUnknown(t *testing.T) {
-	control := startMockGroup(t, 0, respondWith(nil))
-	control.setHandler(switchAfter(1, failWith(errMockUnknownOutcome),
-		refuseWith(bulkmoverpb.Refusal_REASON_UNAVAILABLE, nil)))
-	_, err := newTestClient(t, control.getAddresses(), WithoutRetries()).Admin().CancelMove(newTestContext(t),
-		&bulkmoverpb.MoveRequest{Id: 7})
-	requireErrorClass(t, err, ErrOutcomeUnknown)
-	if refusal := bulkmoverpb.GetRefusal(err); refusal != nil {
-		t.Fatalf("error has refusal %v, expected none", refusal)
-	}
+	runSimulated(t, func(t *testing.T) {
+		control := startMockGroup(t, 0, respondWith(nil))
+		control.setHandler(switchAfter(1, failWith(errMockUnknownOutcome),
+			refuseWith(bulkmoverpb.Refusal_REASON_UNAVAILABLE, nil)))
+		_, err := newTestClient(t, control.getAddresses(), WithoutRetries()).Admin().CancelMove(newTestContext(t),
+			&bulkmoverpb.MoveRequest{Id: 7})
+		requireErrorClass(t, err, ErrOutcomeUnknown)
+		if refusal := bulkmoverpb.GetRefusal(err); refusal != nil {
+			t.Fatalf("error has refusal %v, expected none", refusal)
+		}
+	})
 }
 
 func TestWaitForMoveReportsUntilEnd(t *testing.T) {
-	expected := []bulkmoverpb.MoveState{
-		bulkmoverpb.MoveState_MOVE_STATE_COPYING, bulkmoverpb.MoveState_MOVE_STATE_ABORTED,
-	}
-	respondWithState := func(state bulkmoverpb.MoveState) mockHandler {
-		return respondWith(&bulkmoverpb.Move{Progress: &bulkmoverpb.MoveProgress{State: state}})
-	}
-	control := startMockGroup(t, 0, switchAfter(1, respondWithState(expected[0]), respondWithState(expected[1])))
-	var states []bulkmoverpb.MoveState
-	move, err := newTestClient(t, control.getAddresses()).WaitForMove(newTestContext(t), 7,
-		func(move *bulkmoverpb.Move) {
-			states = append(states, move.Progress.State)
-		})
-	if err != nil || !HasEnded(move) || !slices.Equal(states, expected) {
-		t.Fatalf("WaitForMove reported %v and returned %v, %v; expected %v", states, move, err, expected)
-	}
+	runSimulated(t, func(t *testing.T) {
+		expected := []bulkmoverpb.MoveState{
+			bulkmoverpb.MoveState_MOVE_STATE_COPYING, bulkmoverpb.MoveState_MOVE_STATE_ABORTED,
+		}
+		respondWithState := func(state bulkmoverpb.MoveState) mockHandler {
+			return respondWith(&bulkmoverpb.Move{Progress: &bulkmoverpb.MoveProgress{State: state}})
+		}
+		control := startMockGroup(t, 0, switchAfter(1, respondWithState(expected[0]), respondWithState(expected[1])))
+		var states []bulkmoverpb.MoveState
+		move, err := newTestClient(t, control.getAddresses()).WaitForMove(newTestContext(t), 7,
+			func(move *bulkmoverpb.Move) {
+				states = append(states, move.Progress.State)
+			})
+		if err != nil || !HasEnded(move) || !slices.Equal(states, expected) {
+			t.Fatalf("WaitForMove reported %v and returned %v, %v; expected %v", states, move, err, expected)
+		}
+	})
 }
 
 func TestScanAllJoinsPagesUpToLimit(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.source.setLeader(0, func(_ context.Context, request any) (proto.Message, error) {
-		scan, _ := request.(*bulkmoverpb.ScanRequest)
-		page := &bulkmoverpb.ScanResponse{}
-		for _, key := range []string{"a", "b", "c", "d", "e"} {
-			if count := len(page.Records); count == 2 || count > 0 && count == int(scan.GetLimit()) {
-				page.NextKey = []byte(key)
-				break
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.setLeader(0, func(_ context.Context, request any) (proto.Message, error) {
+			scan, _ := request.(*bulkmoverpb.ScanRequest)
+			page := &bulkmoverpb.ScanResponse{}
+			for _, key := range []string{"a", "b", "c", "d", "e"} {
+				if count := len(page.Records); count == 2 || count > 0 && count == int(scan.GetLimit()) {
+					page.NextKey = []byte(key)
+					break
+				}
+				if key >= string(scan.GetStartKey()) {
+					page.Records = append(page.Records, &bulkmoverpb.Record{Key: []byte(key)})
+				}
 			}
-			if key >= string(scan.GetStartKey()) {
-				page.Records = append(page.Records, &bulkmoverpb.Record{Key: []byte(key)})
+			return page, nil
+		})
+		for limit, expected := range map[uint32]string{0: "abcde", 2: "ab", 3: "abc", 9: "abcde"} {
+			keys := ""
+			for record, err := range c.ScanAll(newTestContext(t),
+				&bulkmoverpb.ScanRequest{Partition: testPartition, Limit: limit}) {
+				requireSuccess(t, err)
+				keys += string(record.Key)
+			}
+			if keys != expected {
+				t.Errorf("limit %d gave keys %q, expected %q", limit, keys, expected)
 			}
 		}
-		return page, nil
 	})
-	for limit, expected := range map[uint32]string{0: "abcde", 2: "ab", 3: "abc", 9: "abcde"} {
-		keys := ""
-		for record, err := range c.ScanAll(newTestContext(t),
-			&bulkmoverpb.ScanRequest{Partition: testPartition, Limit: limit}) {
-			requireSuccess(t, err)
-			keys += string(record.Key)
-		}
-		if keys != expected {
-			t.Errorf("limit %d gave keys %q, expected %q", limit, keys, expected)
-		}
-	}
 }
 
 // BenchmarkGet measures the client together with a mock server in the same process.
@@ -346,22 +376,24 @@ func BenchmarkGet(b *testing.B) {
 }
 
 func TestInterceptorFromDialOptionsSeesOnlyUnaryCalls(t *testing.T) {
-	var putCount atomic.Int64
-	countPuts := func(
-		ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
-		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-	) error {
-		if method == bulkmoverpb.KV_Put_FullMethodName {
-			putCount.Add(1)
+	runSimulated(t, func(t *testing.T) {
+		var putCount atomic.Int64
+		countPuts := func(
+			ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
+			invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		) error {
+			if method == bulkmoverpb.KV_Put_FullMethodName {
+				putCount.Add(1)
+			}
+			return invoke(ctx, method, request, response, connection, options...)
 		}
-		return invoke(ctx, method, request, response, connection, options...)
-	}
-	c := startMockCluster(t).newWarmClient(t, WithDialOptions(grpc.WithChainUnaryInterceptor(countPuts)))
-	for expectedCount, valueBytes := range []int{0, multiplex.MaxPayloadBytes} {
-		requireSuccess(t, c.Put(newTestContext(t), testPartition, testKey, make([]byte, valueBytes)))
-		if count := putCount.Load(); count != int64(expectedCount) {
-			t.Errorf("the interceptor saw %d calls after a Put of %d bytes, expected %d",
-				count, valueBytes, expectedCount)
+		c := startMockCluster(t).newWarmClient(t, WithDialOptions(grpc.WithChainUnaryInterceptor(countPuts)))
+		for expectedCount, valueBytes := range []int{0, multiplex.MaxPayloadBytes} {
+			requireSuccess(t, c.Put(newTestContext(t), testPartition, testKey, make([]byte, valueBytes)))
+			if count := putCount.Load(); count != int64(expectedCount) {
+				t.Errorf("the interceptor saw %d calls after a Put of %d bytes, expected %d",
+					count, valueBytes, expectedCount)
+			}
 		}
-	}
+	})
 }

@@ -14,7 +14,7 @@ import (
 
 // startClusterNode starts a group of one mock node, behind the checks that a real node of clusterID applies.
 func startClusterNode(t *testing.T, clusterID string, groupID uint64, handler mockHandler) *mockGroup {
-	listener := listenOnLoopback(t)
+	listener := listenInMemory(t)
 	n := &mockNode{listener: listener, address: listener.Addr().String()}
 	n.setHandler(handler)
 	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall}, testBudget)
@@ -29,34 +29,38 @@ func startClusterNode(t *testing.T, clusterID string, groupID uint64, handler mo
 }
 
 func TestClientKeepsTheClusterOfItsFirstAnswer(t *testing.T) {
-	owner, otherOwner :=
-		startClusterNode(t, "öwn", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
-	control := startClusterNode(t, "öwn", 0, respondWith(otherOwner.getRoute(0, 1)))
-	c := newTestClient(t, control.getAddresses(), WithoutRetries())
-	// The first write is unary and tries to open the stream, which the later ones would use.
-	for range 20 {
-		err := putTestKey(t, c)
-		requireErrorClass(t, err, ErrRetryable)
-		if !strings.Contains(err.Error(), `for cluster "öwn"; this node is in cluster "other"`) {
-			t.Fatalf("error %q does not name both clusters", err)
+	runSimulated(t, func(t *testing.T) {
+		owner, otherOwner :=
+			startClusterNode(t, "öwn", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
+		control := startClusterNode(t, "öwn", 0, respondWith(otherOwner.getRoute(0, 1)))
+		c := newTestClient(t, control.getAddresses(), WithoutRetries())
+		// The first write is unary and tries to open the stream, which the later ones would use.
+		for range 20 {
+			err := putTestKey(t, c)
+			requireErrorClass(t, err, ErrRetryable)
+			if !strings.Contains(err.Error(), `for cluster "öwn"; this node is in cluster "other"`) {
+				t.Fatalf("error %q does not name both clusters", err)
+			}
+			time.Sleep(5 * time.Millisecond)
 		}
-		time.Sleep(5 * time.Millisecond)
-	}
 
-	control.setHandler(respondWith(owner.getRoute(0, 2)))
-	for owner.countCalls("Multiplex") == 0 {
-		putUntilSuccess(t, c)
-	}
-	requireCallCount(t, otherOwner, "Put", 0)
+		control.setHandler(respondWith(owner.getRoute(0, 2)))
+		for owner.countCalls("Multiplex") == 0 {
+			putUntilSuccess(t, c)
+		}
+		requireCallCount(t, otherOwner, "Put", 0)
+	})
 }
 
 func TestConfiguredClusterSkipsAnEndpointOfAnother(t *testing.T) {
-	owner, otherOwner :=
-		startClusterNode(t, "own", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
-	control := startClusterNode(t, "own", 0, respondWith(owner.getRoute(0, 1)))
-	otherControl := startClusterNode(t, "other", 0, respondWith(otherOwner.getRoute(0, 1)))
-	c := newTestClient(t, append(otherControl.getAddresses(), control.getAddresses()...), WithClusterID("own"))
-	requireSuccess(t, putTestKey(t, c))
-	requireCallCount(t, owner, "Put", 1)
-	requireCallCount(t, otherControl, "Lookup", 0)
+	runSimulated(t, func(t *testing.T) {
+		owner, otherOwner :=
+			startClusterNode(t, "own", 1, respondWith(nil)), startClusterNode(t, "other", 1, respondWith(nil))
+		control := startClusterNode(t, "own", 0, respondWith(owner.getRoute(0, 1)))
+		otherControl := startClusterNode(t, "other", 0, respondWith(otherOwner.getRoute(0, 1)))
+		c := newTestClient(t, append(otherControl.getAddresses(), control.getAddresses()...), WithClusterID("own"))
+		requireSuccess(t, putTestKey(t, c))
+		requireCallCount(t, owner, "Put", 1)
+		requireCallCount(t, otherControl, "Lookup", 0)
+	})
 }

@@ -29,7 +29,7 @@ func TestCallLeavesAnAddressThatAnotherGroupReuses(t *testing.T) {
 	for _, reason := range []bulkmoverpb.Refusal_Reason{
 		bulkmoverpb.Refusal_REASON_NOT_LEADER, bulkmoverpb.Refusal_REASON_MOVED,
 	} {
-		t.Run(reason.String(), func(t *testing.T) {
+		runSimulatedSubtest(t, reason.String(), func(t *testing.T) {
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t)
 			cluster.source.nodes[0].setHandler(refuseWith(reason, cluster.destination.getRoute(0, 0)))
@@ -44,50 +44,58 @@ func TestCallLeavesAnAddressThatAnotherGroupReuses(t *testing.T) {
 }
 
 func TestDiscoveryIgnoresFollowersOfOtherGroups(t *testing.T) {
-	cluster := startMockCluster(t)
-	cluster.control.stopNodes(t)
-	cluster.destination.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil))
-	cluster.source.setLeader(0, func(context.Context, any) (proto.Message, error) {
-		time.Sleep(checkInterval) // A leader's read takes longer than a follower's refusal.
-		return nil, nil
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		cluster.control.stopNodes()
+		cluster.destination.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil))
+		cluster.source.setLeader(0, func(context.Context, any) (proto.Message, error) {
+			time.Sleep(checkInterval) // A leader's read takes longer than a follower's refusal.
+			return nil, nil
+		})
+		cluster.source.redirectLookups(cluster.control)
+		cluster.destination.redirectLookups(cluster.control)
+		c := newTestClient(t, append(cluster.destination.getAddresses(), cluster.source.nodes[0].address))
+		requireSuccess(t, putTestKey(t, c))
+		requireCallCount(t, cluster.destination, "GetWritePosition", 0)
 	})
-	cluster.source.redirectLookups(cluster.control)
-	cluster.destination.redirectLookups(cluster.control)
-	c := newTestClient(t, append(cluster.destination.getAddresses(), cluster.source.nodes[0].address))
-	requireSuccess(t, putTestKey(t, c))
-	requireCallCount(t, cluster.destination, "GetWritePosition", 0)
 }
 
 func TestRedirectOfRecreatedPartitionIsFollowedWithoutControlGroup(t *testing.T) {
-	cluster := startMockCluster(t)
-	cluster.control.setLeader(0, respondWith(cluster.source.getRoute(0, 5)))
-	c := cluster.newWarmClient(t)
-	cluster.control.stopNodes(t)
-	cluster.source.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
-	requireSuccess(t, putTestKey(t, c))
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		cluster.control.setLeader(0, respondWith(cluster.source.getRoute(0, 5)))
+		c := cluster.newWarmClient(t)
+		cluster.control.stopNodes()
+		cluster.source.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
+		requireSuccess(t, putTestKey(t, c))
+	})
 }
 
 func TestClientFindsReplacedControlGroupThroughDataNodes(t *testing.T) {
-	cluster := startMockCluster(t)
-	running := cluster.newWarmClient(t)
-	cluster.control.stopNodes(t)
-	cluster.source.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil))
-	cluster.source.redirectLookups(cluster.control)
-	leader := &mockGroup{nodes: slices.Clone(cluster.source.nodes[:1])}
-	leader.redirectLookups(startMockGroup(t, 0, respondWith(cluster.destination.getRoute(0, 1))))
-	for _, c := range []*Client{running, newTestClient(t, []string{cluster.source.nodes[1].address})} {
-		requireSuccess(t, c.Put(newTestContext(t), "unseen", testKey, nil))
-	}
-	directory := bulkmoverpb.NewDirectoryClient(newTestClient(t, []string{cluster.source.nodes[1].address}))
-	_, err := directory.Lookup(newTestContext(t), &bulkmoverpb.LookupRequest{Partition: "unseen"})
-	requireSuccess(t, err)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		running := cluster.newWarmClient(t)
+		cluster.control.stopNodes()
+		cluster.source.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil))
+		cluster.source.redirectLookups(cluster.control)
+		leader := &mockGroup{nodes: slices.Clone(cluster.source.nodes[:1])}
+		leader.redirectLookups(startMockGroup(t, 0, respondWith(cluster.destination.getRoute(0, 1))))
+		for _, c := range []*Client{running, newTestClient(t, []string{cluster.source.nodes[1].address})} {
+			requireSuccess(t, c.Put(newTestContext(t), "unseen", testKey, nil))
+		}
+		directory := bulkmoverpb.NewDirectoryClient(newTestClient(t, []string{cluster.source.nodes[1].address}))
+		_, err := directory.Lookup(newTestContext(t), &bulkmoverpb.LookupRequest{Partition: "unseen"})
+		requireSuccess(t, err)
+	})
 }
 
 func TestStalledCallLeavesSilentFormerOwner(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.source.setHandler(blockUntilCancelled)
-	cluster.control.setLeader(0, respondWith(cluster.destination.getRoute(0, 2)))
-	_, _, err := c.Get(newTestContext(t), testPartition, testKey)
-	requireSuccess(t, err)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.setHandler(blockUntilCancelled)
+		cluster.control.setLeader(0, respondWith(cluster.destination.getRoute(0, 2)))
+		_, _, err := c.Get(newTestContext(t), testPartition, testKey)
+		requireSuccess(t, err)
+	})
 }

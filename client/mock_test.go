@@ -3,12 +3,10 @@ package client
 import (
 	"context"
 	"net"
-	"net/netip"
 	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -49,10 +47,20 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
+// isBenchmark reports whether t needs the real clock and TCP.
+func isBenchmark(t testing.TB) bool {
+	_, isMatch := t.(*testing.B)
+	return isMatch
+}
+
 var testBudget = &resources.Budget{CallBytes: 128 << 20, ResultBytes: 128 << 20}
 
 func startMockNode(t testing.TB, handler mockHandler) *mockNode {
-	listener := listenOnLoopback(t)
+	listen := listenInMemory
+	if isBenchmark(t) {
+		listen = listenOnLoopback
+	}
+	listener := listen(t)
 	n := &mockNode{listener: listener, address: listener.Addr().String()}
 	n.setHandler(handler)
 	multiplexer := multiplex.NewServer(multiplex.Handler{Serve: n.serveMultiplexedCall}, testBudget)
@@ -202,18 +210,10 @@ func (g *mockGroup) setHandler(handler mockHandler) {
 	}
 }
 
-func (g *mockGroup) stopNodes(t *testing.T) {
+func (g *mockGroup) stopNodes() {
 	for _, member := range g.nodes {
 		member.server.Stop()
 		_ = member.listener.Close() // Stop closes it only if Serve has begun.
-		// A bound socket that does not listen refuses connections, and keeps the port from other tests' servers.
-		address := netip.MustParseAddrPort(member.address)
-		socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
-		requireSuccess(t, err)
-		t.Cleanup(func() { _ = syscall.Close(socket) })
-		requireSuccess(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
-		requireSuccess(t, syscall.Bind(socket,
-			&syscall.SockaddrInet4{Port: int(address.Port()), Addr: address.Addr().As4()}))
 	}
 }
 
@@ -239,6 +239,10 @@ func startMockCluster(t testing.TB) *mockCluster {
 }
 
 func newTestClient(t testing.TB, endpoints []string, options ...Option) *Client {
+	if !isBenchmark(t) {
+		options = append([]Option{WithDialOptions(grpc.WithContextDialer(dialInMemory),
+			grpc.WithChainUnaryInterceptor(delayCall))}, options...)
+	}
 	c, err := New(endpoints, options...)
 	if err != nil {
 		t.Fatal(err)

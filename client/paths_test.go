@@ -33,7 +33,7 @@ func (c filteredConnection) Write(data []byte) (int, error) {
 // withWriteFilter gives each connection the filter that newFilter returns.
 func withWriteFilter(newFilter func() func(data []byte) bool) Option {
 	return WithDialOptions(grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		socket, err := dialInMemory(ctx, address)
 		return filteredConnection{socket, newFilter()}, err
 	}))
 }
@@ -53,8 +53,7 @@ func withOneStalledConnection(marker []byte, hasStalled *atomic.Bool) Option {
 func TestCallsLeaveAStalledConnection(t *testing.T) {
 	marker := []byte("stall-this-connection")
 	for name, valueBytes := range map[string]int{"multiplexed": 0, "unary": multiplex.MaxPayloadBytes} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSimulatedSubtest(t, name, func(t *testing.T) {
 			var hasStalled atomic.Bool
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t, withOneStalledConnection(marker, &hasStalled))
@@ -72,22 +71,22 @@ func TestCallsLeaveAStalledConnection(t *testing.T) {
 
 // Every connection that carries the write seems to have stalled, so a fixed timeout would abandon each attempt.
 func TestWriteCompletesAlthoughItDelaysEachConnection(t *testing.T) {
-	t.Parallel()
-	marker := []byte("delay-this-connection")
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t, withWriteFilter(func() func([]byte) bool {
-		return func(data []byte) bool {
-			return !bytes.Contains(data, marker) || notify.Sleep(t.Context(), 3*maxStallTimeout) == nil
-		}
-	}))
-	requireSuccess(t, c.Put(newTestContext(t), testPartition, marker, nil))
+	runSimulated(t, func(t *testing.T) {
+		marker := []byte("delay-this-connection")
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t, withWriteFilter(func() func([]byte) bool {
+			return func(data []byte) bool {
+				return !bytes.Contains(data, marker) || notify.Sleep(t.Context(), 3*maxStallTimeout) == nil
+			}
+		}))
+		requireSuccess(t, c.Put(newTestContext(t), testPartition, marker, nil))
+	})
 }
 
 // The write may have applied, so the refusals that follow its change of connection must not end the call.
 func TestWriteThatLeftAConnectionIsRepeatedUntilItsDeadline(t *testing.T) {
 	for name, options := range map[string][]Option{"with retries": nil, "without retries": {WithoutRetries()}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSimulatedSubtest(t, name, func(t *testing.T) {
 			marker := []byte("stall-this-connection")
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t, append(options, withOneStalledConnection(marker, new(atomic.Bool)))...)
@@ -111,14 +110,15 @@ func TestWriteThatLeftAConnectionIsRepeatedUntilItsDeadline(t *testing.T) {
 
 // A creation is not sent again, so leaving its connection could only make its outcome unknown.
 func TestCreationOutlastsAShortStallOfItsConnection(t *testing.T) {
-	t.Parallel()
-	const name = "delay-this-connection"
-	control := startMockGroup(t, 0, func(context.Context, any) (proto.Message, error) { return &bulkmoverpb.Empty{}, nil })
-	admin := newTestClient(t, control.getAddresses(), withWriteFilter(func() func([]byte) bool {
-		return func(data []byte) bool {
-			return !bytes.Contains(data, []byte(name)) || notify.Sleep(t.Context(), 2*minAbandonedWriteAge) == nil
-		}
-	})).Admin()
-	_, err := admin.CreatePartition(newTestContext(t), &bulkmoverpb.CreatePartitionRequest{Name: name, Group: 1})
-	requireSuccess(t, err)
+	runSimulated(t, func(t *testing.T) {
+		const name = "delay-this-connection"
+		control := startMockGroup(t, 0, func(context.Context, any) (proto.Message, error) { return &bulkmoverpb.Empty{}, nil })
+		admin := newTestClient(t, control.getAddresses(), withWriteFilter(func() func([]byte) bool {
+			return func(data []byte) bool {
+				return !bytes.Contains(data, []byte(name)) || notify.Sleep(t.Context(), 2*minAbandonedWriteAge) == nil
+			}
+		})).Admin()
+		_, err := admin.CreatePartition(newTestContext(t), &bulkmoverpb.CreatePartitionRequest{Name: name, Group: 1})
+		requireSuccess(t, err)
+	})
 }

@@ -40,88 +40,103 @@ func waitUntilDisconnected(t *testing.T, c *Client, stopped *mockNode) {
 }
 
 func TestConcurrentCallsShareOneLookup(t *testing.T) {
-	cluster := startMockCluster(t)
-	putConcurrently(t, newTestClient(t, cluster.control.getAddresses()))
-	requireCallCount(t, cluster.control, "Lookup", 1)
-	requireCallCount(t, cluster.source, "Put", 50)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		putConcurrently(t, newTestClient(t, cluster.control.getAddresses()))
+		requireCallCount(t, cluster.control, "Lookup", 1)
+		requireCallCount(t, cluster.source, "Put", 50)
+	})
 }
 
 func TestLeaderIsCachedAfterRedirect(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t, WithoutRetries())
-	cluster.source.setLeader(2, respondWith(nil))
-	for range 5 {
-		requireSuccess(t, putTestKey(t, c))
-	}
-	requireCallCount(t, cluster.source, "Put", 6)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t, WithoutRetries())
+		cluster.source.setLeader(2, respondWith(nil))
+		for range 5 {
+			requireSuccess(t, putTestKey(t, c))
+		}
+		requireCallCount(t, cluster.source, "Put", 6)
+	})
 }
 
 func TestDataNodeEndpointLeadsToControlGroup(t *testing.T) {
-	cluster := startMockCluster(t)
-	cluster.control.setLeader(1, respondWith(cluster.source.getRoute(0, 1)))
-	route := &bulkmoverpb.Route{Addresses: cluster.control.getAddresses()}
-	endpoint := startMockNode(t, refuseWith(bulkmoverpb.Refusal_REASON_NOT_LEADER, route))
-	requireSuccess(t, putTestKey(t, newTestClient(t, []string{endpoint.address}, WithoutRetries())))
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		cluster.control.setLeader(1, respondWith(cluster.source.getRoute(0, 1)))
+		route := &bulkmoverpb.Route{Addresses: cluster.control.getAddresses()}
+		endpoint := startMockNode(t, refuseWith(bulkmoverpb.Refusal_REASON_NOT_LEADER, route))
+		requireSuccess(t, putTestKey(t, newTestClient(t, []string{endpoint.address}, WithoutRetries())))
+	})
 }
 
 func TestMoveWithRouteNeedsNoLookup(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t, WithoutRetries())
-	cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(1, 2)))
-	putConcurrently(t, c)
-	requireCallCount(t, cluster.control, "Lookup", 1)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t, WithoutRetries())
+		cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(1, 2)))
+		putConcurrently(t, c)
+		requireCallCount(t, cluster.control, "Lookup", 1)
+	})
 }
 
 func TestRouteWithLowerEpochIsIgnored(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 3)))
-	stale := refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.source.getRoute(0, 2))
-	cluster.destination.setLeader(0, switchAfter(3, stale, respondWith(nil)))
-	requireSuccess(t, putTestKey(t, c))
-	requireCallCount(t, cluster.source, "Put", 1)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 3)))
+		stale := refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.source.getRoute(0, 2))
+		cluster.destination.setLeader(0, switchAfter(3, stale, respondWith(nil)))
+		requireSuccess(t, putTestKey(t, c))
+		requireCallCount(t, cluster.source, "Put", 1)
+	})
 }
 
 func TestRecreatedPartitionIsFoundAtLowerEpoch(t *testing.T) {
-	cluster := startMockCluster(t)
-	cluster.control.setLeader(0, respondWith(cluster.source.getRoute(0, 9)))
-	c := cluster.newWarmClient(t, WithoutRetries())
-	cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil))
-	cluster.control.setLeader(0, respondWith(cluster.destination.getRoute(0, 1)))
-	requireSuccess(t, putTestKey(t, c))
-	requireCallCount(t, cluster.destination, "Put", 1)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		cluster.control.setLeader(0, respondWith(cluster.source.getRoute(0, 9)))
+		c := cluster.newWarmClient(t, WithoutRetries())
+		cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil))
+		cluster.control.setLeader(0, respondWith(cluster.destination.getRoute(0, 1)))
+		requireSuccess(t, putTestKey(t, c))
+		requireCallCount(t, cluster.destination, "Put", 1)
+	})
 }
 
 func TestDroppedPartitionIsNotFound(t *testing.T) {
-	for _, options := range [][]Option{nil, {WithoutRetries()}} {
-		cluster := startMockCluster(t)
-		c := cluster.newWarmClient(t, options...)
-		cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil))
-		cluster.control.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_NOT_FOUND, nil))
-		err := putTestKey(t, c)
-		requireErrorClass(t, err, ErrInvalid)
-		if _, isCached := c.partitions.Load(testPartition); isCached || !errors.Is(err, ErrNotFound) {
-			t.Fatalf("error %v, cached %t; expected ErrNotFound and no cache entry", err, isCached)
+	runSimulated(t, func(t *testing.T) {
+		for _, options := range [][]Option{nil, {WithoutRetries()}} {
+			cluster := startMockCluster(t)
+			c := cluster.newWarmClient(t, options...)
+			cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil))
+			cluster.control.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_NOT_FOUND, nil))
+			err := putTestKey(t, c)
+			requireErrorClass(t, err, ErrInvalid)
+			if _, isCached := c.partitions.Load(testPartition); isCached || !errors.Is(err, ErrNotFound) {
+				t.Fatalf("error %v, cached %t; expected ErrNotFound and no cache entry", err, isCached)
+			}
 		}
-	}
+	})
 }
 
 func TestWarmCacheFollowsMoveWithoutControlGroup(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.control.stopNodes(t)
-	cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
-	cluster.destination.setLeader(0,
-		switchAfter(2, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil), respondWith(nil)))
-	requireSuccess(t, putTestKey(t, c))
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.control.stopNodes()
+		cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
+		cluster.destination.setLeader(0,
+			switchAfter(2, refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil), respondWith(nil)))
+		requireSuccess(t, putTestKey(t, c))
+	})
 }
 
 func TestColdCacheAsksEndpointsWithoutControlGroup(t *testing.T) {
 	for name, ownerIndex := range map[string]int{"leader": 0, "follower": 1} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSimulatedSubtest(t, name, func(t *testing.T) {
 			cluster := startMockCluster(t)
-			cluster.control.stopNodes(t)
+			cluster.control.stopNodes()
 			redirectLookups := func(handler mockHandler) mockHandler {
 				return func(ctx context.Context, request any) (proto.Message, error) {
 					if _, isLookup := request.(*bulkmoverpb.LookupRequest); isLookup {
@@ -146,51 +161,55 @@ func TestColdCacheAsksEndpointsWithoutControlGroup(t *testing.T) {
 }
 
 func TestReplacedReplicasAreLookedUpAgain(t *testing.T) {
-	t.Parallel()
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.source.stopNodes(t)
-	waitUntilDisconnected(t, c, cluster.source.nodes[0])
-	cluster.destination.id = cluster.source.id
-	cluster.control.setLeader(0, respondWith(cluster.destination.getRoute(0, 1)))
-	requireSuccess(t, putTestKey(t, c))
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.stopNodes()
+		waitUntilDisconnected(t, c, cluster.source.nodes[0])
+		cluster.destination.id = cluster.source.id
+		cluster.control.setLeader(0, respondWith(cluster.destination.getRoute(0, 1)))
+		requireSuccess(t, putTestKey(t, c))
+	})
 }
 
 func TestUnsentWriteGoesToAnotherReplica(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t, WithoutRetries())
-	cluster.source.nodes[0].server.Stop()
-	waitUntilDisconnected(t, c, cluster.source.nodes[0])
-	cluster.source.setLeader(2, respondWith(nil))
-	requireSuccess(t, putTestKey(t, c))
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t, WithoutRetries())
+		cluster.source.nodes[0].server.Stop()
+		waitUntilDisconnected(t, c, cluster.source.nodes[0])
+		cluster.source.setLeader(2, respondWith(nil))
+		requireSuccess(t, putTestKey(t, c))
+	})
 }
 
 func TestWriteSkipsNodeThatNeverCompletesHandshake(t *testing.T) {
-	t.Parallel()
-	cluster := startMockCluster(t)
-	route := cluster.source.getRoute(0, 1)
-	route.LeaderAddress = listenOnLoopback(t).Addr().String()
-	route.Addresses = append(route.Addresses, route.LeaderAddress)
-	cluster.control.setLeader(0, respondWith(route))
-	requireSuccess(t, putTestKey(t, newTestClient(t, cluster.control.getAddresses(), WithoutRetries())))
-	requireCallCount(t, cluster.source, "Put", 1)
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		route := cluster.source.getRoute(0, 1)
+		route.LeaderAddress = listenInMemory(t).Addr().String()
+		route.Addresses = append(route.Addresses, route.LeaderAddress)
+		cluster.control.setLeader(0, respondWith(route))
+		requireSuccess(t, putTestKey(t, newTestClient(t, cluster.control.getAddresses(), WithoutRetries())))
+		requireCallCount(t, cluster.source, "Put", 1)
+	})
 }
 
 func TestStalledReadGoesToNewLeader(t *testing.T) {
-	t.Parallel()
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.source.setLeader(2, respondWith(&bulkmoverpb.GetResponse{Found: true}))
-	cluster.source.nodes[0].setHandler(blockUntilCancelled)
-	if _, found, err := c.Get(newTestContext(t), testPartition, testKey); err != nil || !found {
-		t.Fatalf("Get returned found %t and error %v, expected the new leader's response", found, err)
-	}
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.setLeader(2, respondWith(&bulkmoverpb.GetResponse{Found: true}))
+		cluster.source.nodes[0].setHandler(blockUntilCancelled)
+		if _, found, err := c.Get(newTestContext(t), testPartition, testKey); err != nil || !found {
+			t.Fatalf("Get returned found %t and error %v, expected the new leader's response", found, err)
+		}
+	})
 }
 
 func TestStalledWriteIsResentToTheNewOwner(t *testing.T) {
 	for _, event := range []string{"election", "move"} {
-		t.Run(event, func(t *testing.T) {
-			t.Parallel()
+		runSimulatedSubtest(t, event, func(t *testing.T) {
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t)
 			recorder := &idRecorder{}
@@ -208,43 +227,47 @@ func TestStalledWriteIsResentToTheNewOwner(t *testing.T) {
 }
 
 func TestSlowWriteAtLiveLeaderCompletes(t *testing.T) {
-	t.Parallel()
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.source.setLeader(0, func(ctx context.Context, request any) (proto.Message, error) {
-		if _, isPut := request.(*bulkmoverpb.PutRequest); isPut {
-			_ = notify.Sleep(ctx, minAbandonedWriteAge+maxStallTimeout)
-		}
-		return nil, nil
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.setLeader(0, func(ctx context.Context, request any) (proto.Message, error) {
+			if _, isPut := request.(*bulkmoverpb.PutRequest); isPut {
+				_ = notify.Sleep(ctx, minAbandonedWriteAge+maxStallTimeout)
+			}
+			return nil, nil
+		})
+		requireSuccess(t, putTestKey(t, c))
+		requireCallCount(t, cluster.source, "Put", 1)
 	})
-	requireSuccess(t, putTestKey(t, c))
-	requireCallCount(t, cluster.source, "Put", 1)
 }
 
 func TestTimeoutStopsPreferringNode(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.source.setLeader(1, respondWith(nil))
-	cluster.source.nodes[0].setHandler(blockUntilCancelled)
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	if err := c.Put(ctx, testPartition, testKey, nil); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("error is %v, expected context.DeadlineExceeded", err)
-	}
-	requireSuccess(t, putTestKey(t, c))
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.setLeader(1, respondWith(nil))
+		cluster.source.nodes[0].setHandler(blockUntilCancelled)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if err := c.Put(ctx, testPartition, testKey, nil); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("error is %v, expected context.DeadlineExceeded", err)
+		}
+		requireSuccess(t, putTestKey(t, c))
+	})
 }
 
 func TestUnreachableClusterNamesEndpoints(t *testing.T) {
-	t.Parallel()
-	stopped := startMockGroup(t, 0, respondWith(nil))
-	stopped.stopNodes(t)
-	c := newTestClient(t, stopped.getAddresses(), WithUnreachableTimeout(50*time.Millisecond))
-	_, statusError := c.Admin().GetStatus(newTestContext(t), &bulkmoverpb.GetStatusRequest{})
-	for _, err := range []error{putTestKey(t, c), statusError} {
-		requireErrorClass(t, err, ErrRetryable)
-		if !strings.Contains(err.Error(),
-			"cannot reach the cluster through endpoints "+strings.Join(stopped.getAddresses(), ",")) {
-			t.Errorf("error %q does not name the endpoints", err)
+	runSimulated(t, func(t *testing.T) {
+		stopped := startMockGroup(t, 0, respondWith(nil))
+		stopped.stopNodes()
+		c := newTestClient(t, stopped.getAddresses(), WithUnreachableTimeout(50*time.Millisecond))
+		_, statusError := c.Admin().GetStatus(newTestContext(t), &bulkmoverpb.GetStatusRequest{})
+		for _, err := range []error{putTestKey(t, c), statusError} {
+			requireErrorClass(t, err, ErrRetryable)
+			if !strings.Contains(err.Error(),
+				"cannot reach the cluster through endpoints "+strings.Join(stopped.getAddresses(), ",")) {
+				t.Errorf("error %q does not name the endpoints", err)
+			}
 		}
-	}
+	})
 }

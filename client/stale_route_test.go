@@ -26,7 +26,7 @@ func putUntilSuccess(t *testing.T, c *Client) {
 
 func TestShortCallsLeaveAStaleRoute(t *testing.T) {
 	const cachedEpoch = 2
-	stopSource := func(t *testing.T, cluster *mockCluster) { cluster.source.stopNodes(t) }
+	stopSource := func(_ *testing.T, cluster *mockCluster) { cluster.source.stopNodes() }
 	triggers := map[string]struct {
 		listedEpoch uint64
 		apply       func(*testing.T, *mockCluster)
@@ -43,8 +43,7 @@ func TestShortCallsLeaveAStaleRoute(t *testing.T) {
 	}
 	for triggerName, trigger := range triggers {
 		for optionName, options := range map[string][]Option{"retries": nil, "no retries": {WithoutRetries()}} {
-			t.Run(triggerName+" with "+optionName, func(t *testing.T) {
-				t.Parallel()
+			runSimulatedSubtest(t, triggerName+" with "+optionName, func(t *testing.T) {
 				cluster := startMockCluster(t)
 				cluster.control.setLeader(0, respondWith(cluster.source.getRoute(0, cachedEpoch)))
 				c := cluster.newWarmClient(t, options...)
@@ -61,14 +60,16 @@ func TestShortCallsLeaveAStaleRoute(t *testing.T) {
 
 // The source is lost before the control group learns that its move has committed.
 func TestLaggingDirectoryDoesNotReplaceANewerRoute(t *testing.T) {
-	cluster := startMockCluster(t)
-	c := cluster.newWarmClient(t)
-	cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
-	requireSuccess(t, putTestKey(t, c))
-	cluster.source.stopNodes(t)
-	entry := c.getPartitionEntry(testPartition)
-	<-c.startLookup(entry, nil, 0).done
-	if group := entry.route.Load().group.id; group != cluster.destination.id {
-		t.Errorf("the cached route names group %d; expected %d", group, cluster.destination.id)
-	}
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.setHandler(refuseWith(bulkmoverpb.Refusal_REASON_MOVED, cluster.destination.getRoute(0, 2)))
+		requireSuccess(t, putTestKey(t, c))
+		cluster.source.stopNodes()
+		entry := c.getPartitionEntry(testPartition)
+		<-c.startLookup(entry, nil, 0).done
+		if group := entry.route.Load().group.id; group != cluster.destination.id {
+			t.Errorf("the cached route names group %d; expected %d", group, cluster.destination.id)
+		}
+	})
 }

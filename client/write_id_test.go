@@ -51,30 +51,34 @@ func newStaleRefusal(writePosition uint64) error {
 }
 
 func TestWriteUsesThePositionThatItReadsOrIsTold(t *testing.T) {
-	cluster, recorder := startMockCluster(t), &idRecorder{}
-	cluster.source.nodes[0].writePosition.Store(7)
-	cluster.source.setLeader(0, recorder.wrapHandler(switchAfter(1, failWith(newStaleRefusal(9)), respondWith(nil))))
-	requireSuccess(t, putTestKey(t, newTestClient(t, cluster.control.getAddresses(), WithoutRetries())))
-	if ids := recorder.ids; len(ids) != 2 || ids[0].Position != 7 || ids[1].Position != 9 || !ids[1].IsFirstAttempt {
-		t.Fatalf("the attempts have the IDs %v, expected first attempts at positions 7 and 9", ids)
-	}
+	runSimulated(t, func(t *testing.T) {
+		cluster, recorder := startMockCluster(t), &idRecorder{}
+		cluster.source.nodes[0].writePosition.Store(7)
+		cluster.source.setLeader(0, recorder.wrapHandler(switchAfter(1, failWith(newStaleRefusal(9)), respondWith(nil))))
+		requireSuccess(t, putTestKey(t, newTestClient(t, cluster.control.getAddresses(), WithoutRetries())))
+		if ids := recorder.ids; len(ids) != 2 || ids[0].Position != 7 || ids[1].Position != 9 || !ids[1].IsFirstAttempt {
+			t.Fatalf("the attempts have the IDs %v, expected first attempts at positions 7 and 9", ids)
+		}
+	})
 }
 
 func TestSuppliedWriteIDNeverChanges(t *testing.T) {
-	cluster, recorder := startMockCluster(t), &idRecorder{}
-	service := bulkmoverpb.NewKVClient(cluster.newWarmClient(t))
-	id := &bulkmoverpb.WriteID{Position: 5, Nonce: make([]byte, bulkmoverpb.NonceBytes), IsFirstAttempt: true}
-	request := &bulkmoverpb.PutRequest{Partition: testPartition, Key: testKey, WriteId: id}
-	cluster.source.setLeader(0, failWith(newStaleRefusal(9)))
-	if _, err := service.Put(newTestContext(t), request); bulkmoverpb.GetRefusal(err).GetWritePosition() != 9 {
-		t.Fatalf("error is %v, expected the refusal", err)
-	}
-	cluster.source.setLeader(0, recorder.wrapHandler(switchAfter(1, failWith(errMockUnknownOutcome), respondWith(nil))))
-	_, err := service.Put(newTestContext(t), request)
-	requireSuccess(t, err)
-	if recorder.requireOneWrite(t); !proto.Equal(recorder.ids[0], id) {
-		t.Fatalf("the first attempt has the ID %v, expected %v", recorder.ids[0], id)
-	}
+	runSimulated(t, func(t *testing.T) {
+		cluster, recorder := startMockCluster(t), &idRecorder{}
+		service := bulkmoverpb.NewKVClient(cluster.newWarmClient(t))
+		id := &bulkmoverpb.WriteID{Position: 5, Nonce: make([]byte, bulkmoverpb.NonceBytes), IsFirstAttempt: true}
+		request := &bulkmoverpb.PutRequest{Partition: testPartition, Key: testKey, WriteId: id}
+		cluster.source.setLeader(0, failWith(newStaleRefusal(9)))
+		if _, err := service.Put(newTestContext(t), request); bulkmoverpb.GetRefusal(err).GetWritePosition() != 9 {
+			t.Fatalf("error is %v, expected the refusal", err)
+		}
+		cluster.source.setLeader(0, recorder.wrapHandler(switchAfter(1, failWith(errMockUnknownOutcome), respondWith(nil))))
+		_, err := service.Put(newTestContext(t), request)
+		requireSuccess(t, err)
+		if recorder.requireOneWrite(t); !proto.Equal(recorder.ids[0], id) {
+			t.Fatalf("the first attempt has the ID %v, expected %v", recorder.ids[0], id)
+		}
+	})
 }
 
 func TestNoRefusalAfterAnUnknownAttemptIsDefinite(t *testing.T) {
@@ -84,7 +88,7 @@ func TestNoRefusalAfterAnUnknownAttemptIsDefinite(t *testing.T) {
 		"cutover":   refuseWith(bulkmoverpb.Refusal_REASON_CUTOVER, nil),
 		"evicted":   failWith(bulkmoverpb.NewStaleWriteIDError(testPartition, &bulkmoverpb.WriteID{}, 9)),
 	} {
-		t.Run(name, func(t *testing.T) {
+		runSimulatedSubtest(t, name, func(t *testing.T) {
 			cluster := startMockCluster(t)
 			c := cluster.newWarmClient(t, WithRetryTimeout(maxStallTimeout))
 			cluster.source.setHandler(switchAfter(1, failWith(errMockUnknownOutcome), second))
@@ -98,36 +102,40 @@ func TestNoRefusalAfterAnUnknownAttemptIsDefinite(t *testing.T) {
 }
 
 func TestFencedBatchKeepsItsIDWhenTheFenceChanges(t *testing.T) {
-	cluster, recorder := startMockCluster(t), &idRecorder{}
-	writer, err := cluster.newWarmClient(t).NewFencedWriter(newTestContext(t), testPartition)
-	requireSuccess(t, err)
-	fence := []byte("0123456789abcdef")
-	checkFence := func(_ context.Context, request any) (proto.Message, error) {
-		if string(request.(*bulkmoverpb.BatchRequest).Fence) != string(fence) {
-			return nil, bulkmoverpb.ConvertToStatus(messagepb.NewStaleFenceRefusal(testPartition, fence))
+	runSimulated(t, func(t *testing.T) {
+		cluster, recorder := startMockCluster(t), &idRecorder{}
+		writer, err := cluster.newWarmClient(t).NewFencedWriter(newTestContext(t), testPartition)
+		requireSuccess(t, err)
+		fence := []byte("0123456789abcdef")
+		checkFence := func(_ context.Context, request any) (proto.Message, error) {
+			if string(request.(*bulkmoverpb.BatchRequest).Fence) != string(fence) {
+				return nil, bulkmoverpb.ConvertToStatus(messagepb.NewStaleFenceRefusal(testPartition, fence))
+			}
+			return nil, nil
 		}
-		return nil, nil
-	}
-	handleBatch := recorder.wrapHandler(switchAfter(1, failWith(errMockUnknownOutcome), checkFence))
-	handleAdvance := switchAfter(1, respondWith(nil), respondWith(&bulkmoverpb.AdvanceFenceResponse{Fence: fence}))
-	cluster.source.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
-		if _, isAdvance := request.(*bulkmoverpb.AdvanceFenceRequest); isAdvance {
-			return handleAdvance(ctx, request)
-		}
-		return handleRequests[*bulkmoverpb.BatchRequest](handleBatch)(ctx, request)
+		handleBatch := recorder.wrapHandler(switchAfter(1, failWith(errMockUnknownOutcome), checkFence))
+		handleAdvance := switchAfter(1, respondWith(nil), respondWith(&bulkmoverpb.AdvanceFenceResponse{Fence: fence}))
+		cluster.source.setHandler(func(ctx context.Context, request any) (proto.Message, error) {
+			if _, isAdvance := request.(*bulkmoverpb.AdvanceFenceRequest); isAdvance {
+				return handleAdvance(ctx, request)
+			}
+			return handleRequests[*bulkmoverpb.BatchRequest](handleBatch)(ctx, request)
+		})
+		requireSuccess(t, writer.Batch(newTestContext(t), []*bulkmoverpb.Mutation{{Key: testKey}}))
+		recorder.requireOneWrite(t)
 	})
-	requireSuccess(t, writer.Batch(newTestContext(t), []*bulkmoverpb.Mutation{{Key: testKey}}))
-	recorder.requireOneWrite(t)
 }
 
 func TestWriteToAnEarlierReleaseIsNotResent(t *testing.T) {
-	cluster := startMockCluster(t)
-	cluster.source.nodes[0].writePositionError = status.Error(codes.Unimplemented, "unknown method")
-	cluster.source.setLeader(0, failWith(errMockUnknownOutcome))
-	requireErrorClass(t, putTestKey(t, newTestClient(t, cluster.control.getAddresses())), ErrOutcomeUnknown)
-	if count := cluster.source.nodes[0].getCounter("Put").Load(); count != 1 {
-		t.Fatalf("the leader received %d Put calls, expected 1", count)
-	}
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		cluster.source.nodes[0].writePositionError = status.Error(codes.Unimplemented, "unknown method")
+		cluster.source.setLeader(0, failWith(errMockUnknownOutcome))
+		requireErrorClass(t, putTestKey(t, newTestClient(t, cluster.control.getAddresses())), ErrOutcomeUnknown)
+		if count := cluster.source.nodes[0].getCounter("Put").Load(); count != 1 {
+			t.Fatalf("the leader received %d Put calls, expected 1", count)
+		}
+	})
 }
 
 func TestCopyOfAWriteHasEveryField(t *testing.T) {

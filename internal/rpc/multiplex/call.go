@@ -2,7 +2,6 @@ package multiplex
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
@@ -27,12 +26,13 @@ type Call struct {
 	err    error
 }
 
-var timers = sync.Pool{New: func() any { return time.NewTimer(time.Hour) }}
-
 // WaitForAnswer reports whether the node sent a response or a status within timeout and before ctx ended.
 func (c *Call) WaitForAnswer(ctx context.Context, timeout time.Duration) bool {
-	timer := timers.Get().(*time.Timer)
-	defer timers.Put(timer)
+	timer, isPooled := c.stream.timers.Get().(*time.Timer)
+	if !isPooled {
+		timer = time.NewTimer(timeout)
+	}
+	defer c.stream.timers.Put(timer)
 	timer.Reset(timeout)
 	defer timer.Stop()
 	select {

@@ -114,6 +114,8 @@ type clientStream struct {
 	incoming lockfree.Queue[*Call]
 	// queuedBytes counts incoming and unsent.
 	queuedBytes atomic.Int64
+	// timers holds the *time.Timer values of WaitForAnswer. A global pool would share them between synctest bubbles.
+	timers sync.Pool
 
 	mutex  sync.Mutex
 	lastID uint64
