@@ -25,6 +25,19 @@ type leaderRejection struct {
 	silentSamples int
 	leaderStatus  *clusterpb.ReplicaStatus
 	appliedIndex  uint64
+	// blockedSamples counts the consecutive samples in which this replica lacked the space for an entry of the leader,
+	// and the leader stayed at leaderAppliedIndex.
+	blockedSamples     int
+	leaderAppliedIndex uint64
+}
+
+// updateBlockedSamples detects a write that a full majority cannot append. Every later command would wait behind it,
+// also one that frees space, unless another leader replaces it.
+func (j *leaderRejection) updateBlockedSamples(leader Leadership, leaderAppliedIndex uint64) {
+	j.blockedSamples++
+	if leader.NodeID == 0 || j.unappendedTerm.Load() != leader.Term || leaderAppliedIndex != j.leaderAppliedIndex {
+		j.blockedSamples, j.leaderAppliedIndex = 0, leaderAppliedIndex
+	}
 }
 
 // update returns the term whose leader this replica rejects after latest, or 0.
@@ -35,12 +48,13 @@ func (j *leaderRejection) update(latest *decision) (rejectedTerm uint64) {
 	if leader.NodeID == 0 || leaderStatus != j.leaderStatus || appliedIndex != j.appliedIndex {
 		j.silentSamples, j.leaderStatus, j.appliedIndex = 0, leaderStatus, appliedIndex
 	}
+	j.updateBlockedSamples(leader, leaderStatus.GetAppliedIndex())
 	var successorID uint64
 	switch {
 	case leader.IsLeader:
 	case latest.verdict == leadership.Stalled:
 		successorID = latest.successorID
-	case j.silentSamples >= leadership.ShortWindow*latest.timeoutFactor:
+	case max(j.silentSamples, j.blockedSamples) >= leadership.ShortWindow*latest.timeoutFactor:
 		successorID = latest.view.FindSuccessor(func(leadership.Member) bool { return true })
 	}
 	switch {

@@ -64,6 +64,9 @@ func (r *Replica) measureDisk() error {
 	space.availableBytes = space.freeBytes - min(space.freeBytes, space.marginBytes+space.reservedBytes)
 	space.writeRefusal = r.findWriteRefusal(space.freeBytes, members)
 	r.disk.Store(space)
+	if space.freeBytes >= minFreeBytesForAppends {
+		r.unappendedTerm.Store(0)
+	}
 	r.config.Engine.SetAvailableDiskBytes(space.availableBytes)
 	r.config.Engine.SetFreeDiskBytes(space.freeBytes)
 	return nil

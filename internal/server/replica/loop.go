@@ -214,7 +214,11 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 		if isChecked, err := l.checkDivergence(message); err != nil || !isChecked {
 			return err
 		}
-		if l.appender.isFull() || l.lacksSpaceToAppend(message) {
+		if l.appender.isFull() {
+			return nil
+		}
+		if l.lacksSpaceToAppend(message) {
+			l.unappendedTerm.Store(message.GetTerm())
 			return nil
 		}
 	case raftpb.MsgHeartbeat:

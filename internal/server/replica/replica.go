@@ -146,6 +146,8 @@ type Replica struct {
 	// metadataMutex keeps an older copy of the metadata from being stored after a newer one.
 	metadataMutex sync.Mutex
 	disk          atomic.Pointer[diskSpace]
+	// unappendedTerm is that of the last leader whose message was dropped for lack of space; 0 once there is space.
+	unappendedTerm atomic.Uint64
 	// syncTimer times the append worker's synced writes of entries.
 	syncTimer leadership.Stopwatch
 	// unflushed is a truncation point that the stores are not durable through, or nil. It stays until they are.
