@@ -171,6 +171,9 @@ type GroupProgress struct {
 	MembersIndex uint64 `protobuf:"varint,6,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	// The highest index that the group is known to have committed.
 	CommittedIndex uint64 `protobuf:"varint,7,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	// The only nodes whose logs take part in the restore with restore_count, in order; empty if all may. Logs with
+	// different memberships could otherwise form two majorities.
+	RestoredNodeIds []uint64 `protobuf:"varint,8,rep,packed,name=restored_node_ids,json=restoredNodeIds,proto3" json:"restored_node_ids,omitempty"`
 	// Only in the answer to GetGroupProgress: the recorded voters, in order of ID; empty if the group is not registered.
 	// Only exactly these nodes may form the group again.
 	Voters        []*messagepb.NodeAddress `protobuf:"bytes,15,rep,name=voters,proto3" json:"voters,omitempty"`
@@ -257,6 +260,13 @@ func (x *GroupProgress) GetCommittedIndex() uint64 {
 	return 0
 }
 
+func (x *GroupProgress) GetRestoredNodeIds() []uint64 {
+	if x != nil {
+		return x.RestoredNodeIds
+	}
+	return nil
+}
+
 func (x *GroupProgress) GetVoters() []*messagepb.NodeAddress {
 	if x != nil {
 		return x.Voters
@@ -275,8 +285,12 @@ type GetGroupProgressRequest struct {
 	FenceReason string `protobuf:"bytes,5,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
 	// The highest ID of a creation, drop or move in the caller's log. Present only while it waits to prove that log.
 	HighestOperationId *uint64 `protobuf:"varint,6,opt,name=highest_operation_id,json=highestOperationId,proto3,oneof" json:"highest_operation_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With fence_reason, unless the log is empty or damaged: its last entry, and the IDs of the nodes that are members
+	// there or at its commit index, in order.
+	LogEnd        *LogPosition `protobuf:"bytes,7,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
+	LogNodeIds    []uint64     `protobuf:"varint,8,rep,packed,name=log_node_ids,json=logNodeIds,proto3" json:"log_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetGroupProgressRequest) Reset() {
@@ -351,11 +365,25 @@ func (x *GetGroupProgressRequest) GetHighestOperationId() uint64 {
 	return 0
 }
 
+func (x *GetGroupProgressRequest) GetLogEnd() *LogPosition {
+	if x != nil {
+		return x.LogEnd
+	}
+	return nil
+}
+
+func (x *GetGroupProgressRequest) GetLogNodeIds() []uint64 {
+	if x != nil {
+		return x.LogNodeIds
+	}
+	return nil
+}
+
 var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\n" +
-	"\x1eclusterpb/group_progress.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\"\\\n" +
+	"\x1eclusterpb/group_progress.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\\\n" +
 	"\x11AcknowledgedState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1f\n" +
@@ -366,7 +394,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\x84\x04\n" +
+	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\xb0\x04\n" +
 	"\rGroupProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x127\n" +
@@ -374,18 +402,22 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\x12l\n" +
 	"\x13acknowledged_states\x18\x05 \x03(\v2;.bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntryR\x12acknowledgedStates\x12#\n" +
 	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x12'\n" +
-	"\x0fcommitted_index\x18\a \x01(\x04R\x0ecommittedIndex\x121\n" +
+	"\x0fcommitted_index\x18\a \x01(\x04R\x0ecommittedIndex\x12*\n" +
+	"\x11restored_node_ids\x18\b \x03(\x04R\x0frestoredNodeIds\x121\n" +
 	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\x82\x02\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xe0\x02\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\x12!\n" +
 	"\ffence_reason\x18\x05 \x01(\tR\vfenceReason\x125\n" +
-	"\x14highest_operation_id\x18\x06 \x01(\x04H\x00R\x12highestOperationId\x88\x01\x01B\x17\n" +
+	"\x14highest_operation_id\x18\x06 \x01(\x04H\x00R\x12highestOperationId\x88\x01\x01\x12:\n" +
+	"\alog_end\x18\a \x01(\v2!.bulkmover.cluster.v1.LogPositionR\x06logEnd\x12 \n" +
+	"\flog_node_ids\x18\b \x03(\x04R\n" +
+	"logNodeIdsB\x17\n" +
 	"\x15_highest_operation_idB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
@@ -408,16 +440,18 @@ var file_clusterpb_group_progress_proto_goTypes = []any{
 	(*GetGroupProgressRequest)(nil), // 3: bulkmover.cluster.v1.GetGroupProgressRequest
 	nil,                             // 4: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
 	(*messagepb.NodeAddress)(nil),   // 5: bulkmover.v1.NodeAddress
+	(*LogPosition)(nil),             // 6: bulkmover.cluster.v1.LogPosition
 }
 var file_clusterpb_group_progress_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.GroupProgress.acknowledged_states:type_name -> bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
 	5, // 1: bulkmover.cluster.v1.GroupProgress.voters:type_name -> bulkmover.v1.NodeAddress
-	0, // 2: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: bulkmover.cluster.v1.GetGroupProgressRequest.log_end:type_name -> bulkmover.cluster.v1.LogPosition
+	0, // 3: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_group_progress_proto_init() }
@@ -425,6 +459,7 @@ func file_clusterpb_group_progress_proto_init() {
 	if File_clusterpb_group_progress_proto != nil {
 		return
 	}
+	file_clusterpb_store_proto_init()
 	file_clusterpb_group_progress_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

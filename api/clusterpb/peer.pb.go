@@ -154,6 +154,7 @@ type ReplicaStatus struct {
 	// As in ReplicaMetadata.
 	RestoreCount    uint64            `protobuf:"varint,17,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	UnprovenStartId uint64            `protobuf:"varint,50,opt,name=unproven_start_id,json=unprovenStartId,proto3" json:"unproven_start_id,omitempty"`
+	RestoredNodeIds []uint64          `protobuf:"varint,51,rep,packed,name=restored_node_ids,json=restoredNodeIds,proto3" json:"restored_node_ids,omitempty"`
 	Leadership      *LeadershipReport `protobuf:"bytes,20,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// The newest committed membership that the sender has heard of, and a committed entry that has it. Empty if the
 	// sender knows only its seeds, or its log has diverged.
@@ -324,6 +325,13 @@ func (x *ReplicaStatus) GetUnprovenStartId() uint64 {
 		return x.UnprovenStartId
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetRestoredNodeIds() []uint64 {
+	if x != nil {
+		return x.RestoredNodeIds
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetLeadership() *LeadershipReport {
@@ -500,6 +508,8 @@ type ReplicaMetadata struct {
 	// Rises whenever a member starts with an unproven log and no leader has a majority without it. The whole group
 	// can then be running on old disks.
 	UnprovenStartId uint64 `protobuf:"varint,20,opt,name=unproven_start_id,json=unprovenStartId,proto3" json:"unproven_start_id,omitempty"`
+	// The GroupProgress.restored_node_ids of restore_count.
+	RestoredNodeIds []uint64 `protobuf:"varint,21,rep,packed,name=restored_node_ids,json=restoredNodeIds,proto3" json:"restored_node_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -623,6 +633,13 @@ func (x *ReplicaMetadata) GetUnprovenStartId() uint64 {
 		return x.UnprovenStartId
 	}
 	return 0
+}
+
+func (x *ReplicaMetadata) GetRestoredNodeIds() []uint64 {
+	if x != nil {
+		return x.RestoredNodeIds
+	}
+	return nil
 }
 
 type AcceptedRestore struct {
@@ -2707,7 +2724,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\x99\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xc5\n" +
 	"\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
@@ -2729,7 +2746,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0elast_log_index\x18\x0f \x01(\x04R\flastLogIndex\x12'\n" +
 	"\x0ftruncated_index\x18\x10 \x01(\x04R\x0etruncatedIndex\x12#\n" +
 	"\rrestore_count\x18\x11 \x01(\x04R\frestoreCount\x12*\n" +
-	"\x11unproven_start_id\x182 \x01(\x04R\x0funprovenStartId\x12F\n" +
+	"\x11unproven_start_id\x182 \x01(\x04R\x0funprovenStartId\x12*\n" +
+	"\x11restored_node_ids\x183 \x03(\x04R\x0frestoredNodeIds\x12F\n" +
 	"\n" +
 	"leadership\x18\x14 \x01(\v2&.bulkmover.cluster.v1.LeadershipReportR\n" +
 	"leadership\x12C\n" +
@@ -2751,7 +2769,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10pause_start_tick\x18\b \x01(\x03R\x0epauseStartTick\x12(\n" +
 	"\x10pause_tick_count\x18\t \x01(\x03R\x0epauseTickCount\x12)\n" +
 	"\x10unix_nanoseconds\x18\n" +
-	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcb\x06\n" +
+	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf7\x06\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2767,7 +2785,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	" \x01(\x04R\vmembersTerm\x12%\n" +
 	"\x0elog_generation\x18\v \x01(\x04R\rlogGeneration\x12P\n" +
 	"\x10accepted_restore\x18\f \x01(\v2%.bulkmover.cluster.v1.AcceptedRestoreR\x0facceptedRestore\x12*\n" +
-	"\x11unproven_start_id\x18\x14 \x01(\x04R\x0funprovenStartId\x1an\n" +
+	"\x11unproven_start_id\x18\x14 \x01(\x04R\x0funprovenStartId\x12*\n" +
+	"\x11restored_node_ids\x18\x15 \x03(\x04R\x0frestoredNodeIds\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"N\n" +

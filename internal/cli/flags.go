@@ -43,7 +43,7 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 		fmt.Sprintf("addresses of any nodes, as `HOST:PORT,...` (default $%s, or %s)",
 			endpointsVariable, defaultEndpoints))
 	cmd.Flags().StringVar(&flags.clusterID, "cluster-id", os.Getenv(clusterIDVariable),
-		"call only the cluster `NAME` (or set $"+clusterIDVariable+"; default: that of the first endpoint to answer)")
+		"call only the cluster `NAME` (or set $"+clusterIDVariable+"; default: that of the endpoints, which must agree)")
 	addCertificatesFlag(cmd, &flags.certificateDirectory)
 	cmd.Flags().DurationVar(&flags.retryTimeout, "retry-timeout", defaultRetryTimeout,
 		"how long to retry a refused request; 0 is no limit")

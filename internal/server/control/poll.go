@@ -196,6 +196,11 @@ func checkIncarnation(
 	status *bulkmoverpb.GroupStatus, record *clusterpb.GroupRecord, progress *clusterpb.GroupProgress,
 ) error {
 	nodes, voters := listMembers(status), listVoters(record)
+	if status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount &&
+		!isRestoreInProgress(progress) {
+		return fmt.Errorf("nodes %s lack the completed restore of group %d, so they form a second group; stop them",
+			formatNodes(nodes), record.Id)
+	}
 	if progress.Incarnation == 0 || status.Incarnation == 0 || status.Incarnation == progress.Incarnation ||
 		hasSameNodes(nodes, voters) {
 		return nil

@@ -118,7 +118,7 @@ func resetProgress(progress *clusterpb.GroupProgress, incarnation, restoreCount 
 	superseded := slices.DeleteFunc(append(progress.SupersededIncarnations, progress.Incarnation),
 		func(other uint64) bool { return other == 0 || other == incarnation })
 	progress.SupersededIncarnations = superseded[max(0, len(superseded)-maxSupersededIncarnations):]
-	progress.Incarnation, progress.RestoreCount = incarnation, restoreCount
+	progress.Incarnation, progress.RestoreCount, progress.RestoredNodeIds = incarnation, restoreCount, nil
 	progress.AcknowledgedStates, progress.MembersIndex, progress.CommittedIndex = nil, 0, 0
 }
 

@@ -39,7 +39,7 @@ func (a *orderedAction) acceptRestore(
 	if err != nil {
 		return nil, err
 	}
-	isNew := a.needsNewRestore(target.id)
+	isNew := a.needsNewRestore(target.id) || a.hasOtherRestoredNodes(ctx, target)
 	if isNew {
 		switch poll := a.refreshGroup(ctx, target, time.Now()); {
 		case poll.isAnswered && poll.status.RestoreCount == 0:
@@ -52,7 +52,7 @@ func (a *orderedAction) acceptRestore(
 		return nil, err
 	}
 	if isNew {
-		if err := a.beginRestore(target.id); err != nil {
+		if err := a.beginRestore(target.id, a.selectRestoredNodes(ctx, target)...); err != nil {
 			return nil, err
 		}
 	}
@@ -121,7 +121,7 @@ func (s *session) newRestorePendingError(groupID uint64) error {
 }
 
 // beginRestore durably replaces a group's record by an empty one with the next restore count.
-func (s *session) beginRestore(groupID uint64) error {
+func (s *session) beginRestore(groupID uint64, restoredNodeIDs ...uint64) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.ctx.Err() != nil {
@@ -143,6 +143,7 @@ func (s *session) beginRestore(groupID uint64) error {
 	// Restored records have forgotten later counts, which an absent node can still have. The clock supplies an unused one.
 	restoreCount = max(restoreCount+1, uint64(max(0, time.Now().Unix())))
 	resetProgress(progress, slices.Collect(maps.Keys(incarnations))[0], restoreCount)
+	progress.RestoredNodeIds = restoredNodeIDs
 	if err := s.saveProgress(progress); err != nil {
 		s.cancel()
 		return newOutcomeUnknown("the control group did not confirm the request, which may still take effect: %s",
@@ -158,7 +159,7 @@ func (s *session) beginRestore(groupID uint64) error {
 func (s *session) needsFence(status *bulkmoverpb.GroupStatus) bool {
 	progress := s.recorder.getProgress(status.Id)
 	return status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount &&
-		hasCheckedLeader(status)
+		isRestoreInProgress(progress) && hasCheckedLeader(status)
 }
 
 // fenceStaleEpochs completes an accepted restore, or ends the suspension of partitions, if status shows that either is

@@ -49,8 +49,9 @@ func checkLogState(state *clusterpb.LogState, acknowledged *clusterpb.Acknowledg
 // accepted that.
 func (r *Replica) checkLostState() error {
 	// A damaged log goes to rejoin, which tries its repair first.
-	if err := r.peers.checkRestoreCount(); err != nil && r.logDamage == nil {
-		return err
+	restoreError := r.classifyObservedRestore()
+	if errors.Is(restoreError, errRestoreAccepted) && r.logDamage == nil {
+		return restoreError
 	}
 	// The metadata is read first: the log can only have advanced since it was recorded.
 	metadata := r.peers.getMetadata()
@@ -59,6 +60,9 @@ func (r *Replica) checkLostState() error {
 	}
 	if r.logDamage != nil {
 		return fmt.Errorf("%w: %w", errLostState, r.logDamage)
+	}
+	if restoreError != nil {
+		return restoreError
 	}
 	state, err := r.getLogState()
 	if err != nil {

@@ -59,7 +59,7 @@ func (r *Replica) recordStart() error {
 // runControlCalls fetches the control group's record while the replica is unchecked or fenced. A replica in
 // normal operation makes no call.
 func (r *Replica) runControlCalls(ctx context.Context) {
-	var highestOperationID *uint64
+	var summary logSummary
 	_ = notify.RunPeriodically(ctx, controlCallInterval, func() error {
 		fenceReason := r.control.fenceReason.Load()
 		if r.config.GetGroupProgress == nil || r.control.isChecked.Load() && fenceReason == nil {
@@ -70,19 +70,17 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			RestoreCount: r.peers.restoreCount,
 		}
 		if fenceReason != nil {
-			request.FenceReason = *fenceReason
-		}
-		if r.isWaitingForProof() {
-			if highestOperationID == nil {
-				highestOperationID = r.readHighestOperationID()
+			summary = r.summarizeLog(summary)
+			request.FenceReason, request.LogEnd, request.LogNodeIds = *fenceReason, summary.end, summary.nodeIDs
+			if r.isWaitingForProof() {
+				request.HighestOperationId = summary.highestOperationID
 			}
-			request.HighestOperationId = highestOperationID
 		}
 		ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
 		defer cancel()
 		if progress, err := r.config.GetGroupProgress(ctx, request); err == nil {
 			if progress.Incarnation == request.Incarnation {
-				r.peers.observeRestoreCount(progress.RestoreCount, progress.MembersIndex == 0)
+				r.peers.observeRestoreCount(progress.RestoreCount, progress.MembersIndex == 0, progress.RestoredNodeIds...)
 			}
 			r.control.progress.Store(progress)
 		} else if !r.control.hasCallEnded.Load() && !errors.Is(ctx.Err(), context.Canceled) {
@@ -100,7 +98,7 @@ func (r *Replica) checkControlRecord() error {
 	if progress == nil || r.control.isChecked.Load() {
 		return nil
 	}
-	if err := r.peers.checkRestoreCount(); err != nil {
+	if err := r.classifyObservedRestore(); err != nil {
 		return err
 	}
 	if err := checkStart(r.peers.getMetadata(), progress); err != nil {

@@ -71,6 +71,7 @@ type peerSet struct {
 	// highestRestoreCount is the highest that a peer or the control group has reported.
 	highestRestoreCount uint64
 	isRestoreInProgress bool
+	restoredNodeIDs     []uint64
 	// metadata is what the replica stores with its log. Its members are the newest heard of, or the seeds.
 	metadata *clusterpb.ReplicaMetadata
 	// membersPosition is the latest committed entry known to have those members; nil for the seeds. It is immutable.
@@ -280,7 +281,7 @@ func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 		metadata.UnprovenStartId = max(metadata.UnprovenStartId, other.UnprovenStartId)
 	})
 	// An accepted restore invalidates all earlier knowledge, so only replicas with equal restore counts share any.
-	p.observeRestoreCount(other.RestoreCount, other.RestoreInProgress)
+	p.observeRestoreCount(other.RestoreCount, other.RestoreInProgress, other.RestoredNodeIds...)
 	if other.RestoreCount != p.restoreCount {
 		return nil
 	}

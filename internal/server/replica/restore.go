@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -18,13 +20,18 @@ const runningPeerAge = 3 * time.Second
 // errRestoreAccepted means that an operator has accepted a restore of the group since the replica was opened.
 var errRestoreAccepted = errors.New("an operator has accepted the group's restore from old disks")
 
+// errOutsideRestore means that such a restore goes on from a log that does not list this node.
+var errOutsideRestore = fmt.Errorf("%w: the group's accepted restore goes on from a log in which this node is no member",
+	errLostState)
+
 // observeRestoreCount records the restore count of a peer or of the control group. isInProgress is false once the group
-// can have acknowledged writes since that restore, which the operator has not agreed to lose.
-func (p *peerSet) observeRestoreCount(restoreCount uint64, isInProgress bool) {
+// can have acknowledged writes since that restore, which the operator has not agreed to lose. nodeIDs is
+// GroupProgress.restored_node_ids.
+func (p *peerSet) observeRestoreCount(restoreCount uint64, isInProgress bool, nodeIDs ...uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if restoreCount > p.highestRestoreCount {
-		p.highestRestoreCount, p.isRestoreInProgress = restoreCount, isInProgress
+		p.highestRestoreCount, p.isRestoreInProgress, p.restoredNodeIDs = restoreCount, isInProgress, nodeIDs
 	}
 }
 
@@ -38,14 +45,33 @@ func (p *peerSet) checkRestoreCount() error {
 	return nil
 }
 
-// checkRestoreCount is that of peerSet, except that only a restore in progress concerns a damaged log. Its adoption cuts
-// the log, which no operator has agreed to for a node that returns later.
+func (p *peerSet) getRestoredNodeIDs() []uint64 {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.restoredNodeIDs
+}
+
+// classifyObservedRestore returns nil, errRestoreAccepted or errOutsideRestore.
+func (r *Replica) classifyObservedRestore() error {
+	err := r.peers.checkRestoreCount()
+	lastIndex, _ := r.log.GetLastPosition()
+	if ids := r.peers.getRestoredNodeIDs(); err != nil && lastIndex > 0 && len(ids) > 0 && !slices.Contains(ids, r.config.NodeID) {
+		return errOutsideRestore
+	}
+	return err
+}
+
+// checkRestoreCount returns errRestoreAccepted if a fenced replica must adopt a restore. Only one in progress concerns a
+// damaged log. Its adoption cuts the log, which no operator has agreed to for a node that returns later.
 func (r *Replica) checkRestoreCount() error {
 	_, accepted := r.peers.getObservedRestore()
 	if r.logDamage != nil && accepted == nil || errors.Is(r.logDamage, errStorePastDamage) {
 		return nil
 	}
-	return r.peers.checkRestoreCount()
+	if err := r.classifyObservedRestore(); errors.Is(err, errRestoreAccepted) {
+		return err
+	}
+	return nil
 }
 
 // getObservedRestore returns the highest restore count. accepted is nil unless that restore is in progress.
@@ -74,7 +100,7 @@ func (r *Replica) adoptRestore() (err error) {
 	// The exchanges of status go on meanwhile, so the stored metadata is a copy.
 	metadata := r.peers.getMetadata()
 	metadata.RestoreCount, metadata.AcceptedRestore = r.peers.getObservedRestore()
-	metadata.AcknowledgedStates, metadata.Fence = nil, nil
+	metadata.AcknowledgedStates, metadata.Fence, metadata.RestoredNodeIds = nil, nil, r.peers.getRestoredNodeIDs()
 	advanceLogGeneration(metadata)
 	if metadata.Members, metadata.MembersIndex, err = r.readCommittedMembers(); err != nil {
 		return err
@@ -94,42 +120,11 @@ func (r *Replica) adoptRestore() (err error) {
 
 // readCommittedMembers returns the membership at the log's commit index, which the catalog need not have reached.
 func (r *Replica) readCommittedMembers() (members []*clusterpb.Member, index uint64, err error) {
-	hardState, _, err := r.log.InitialState()
-	if err != nil {
-		return nil, 0, err
-	}
-	replayed, index, err := r.replayCatalog(hardState.GetCommit())
+	replayed, index, err := r.replayCommittedEntries()
 	if err != nil || index == 0 {
 		return nil, 0, err
 	}
 	return replayed.GetMembers(), index, nil
-}
-
-// replayCatalog applies the log through lastIndex to the catalog of its snapshot. index is 0 if there is no snapshot.
-func (r *Replica) replayCatalog(lastIndex uint64) (replayed *catalog.Catalog, index uint64, err error) {
-	snapshot, err := r.log.Snapshot()
-	if index = snapshot.GetMetadata().GetIndex(); err != nil || index == 0 {
-		return nil, 0, err
-	}
-	if replayed, err = catalog.Decode(snapshot.GetData()); err != nil {
-		return nil, 0, err
-	}
-	for index < lastIndex {
-		entries, err := r.log.Entries(index+1, lastIndex+1, maxCommittedBytes)
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, entry := range entries {
-			header, command, _, err := decodeRaftEntry(entry)
-			if err != nil {
-				return nil, 0, err
-			}
-			if index++; header.term == entry.GetTerm() {
-				_, _ = replayed.Apply(index, command) // A refused command changes nothing.
-			}
-		}
-	}
-	return replayed, index, nil
 }
 
 // isRestoring reports whether current can still own partitions at stale epochs. The control group has no epochs.

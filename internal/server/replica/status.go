@@ -22,8 +22,9 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	files := r.config.Bulk.GetCounters()
 	status := &clusterpb.ReplicaStatus{
 		NodeId: r.config.NodeID, Group: r.config.Group, ReplicaId: metadata.ReplicaId,
-		RestoreCount: metadata.RestoreCount, UnprovenStartId: metadata.UnprovenStartId,
-		InitialMembers: metadata.InitialMembers, AcknowledgedStates: metadata.AcknowledgedStates,
+		RestoreCount: metadata.RestoreCount, RestoredNodeIds: metadata.RestoredNodeIds,
+		UnprovenStartId: metadata.UnprovenStartId,
+		InitialMembers:  metadata.InitialMembers, AcknowledgedStates: metadata.AcknowledgedStates,
 		Members: members, LeaderNodeId: r.GetLeadership().NodeID, AppliedIndex: appliedIndex,
 		DurableIndex: copies.DurableIndex, TruncatedIndex: r.truncatedIndex.Load(), LaggingStoreIds: copies.LaggingIDs,
 		TruncatedStoreIds: copies.TruncatedIDs, Pacing: r.config.Budget.GetReport(),

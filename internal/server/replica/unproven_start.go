@@ -11,14 +11,3 @@ func (r *Replica) GetUnprovenStartID() uint64 {
 func (r *Replica) isWaitingForProof() bool {
 	return r.control.isChecked.Load() && !r.proof.isProven.Load() && !r.IsRunning() && r.peers.getMetadata().Fence == nil
 }
-
-// readHighestOperationID includes the entries that are not known to be committed. It returns nil if the log is empty
-// or unreadable.
-func (r *Replica) readHighestOperationID() *uint64 {
-	lastIndex, _ := r.log.GetLastPosition()
-	replayed, index, err := r.replayCatalog(lastIndex)
-	if err != nil || index == 0 {
-		return nil
-	}
-	return &replayed.GetInventory().HighestOperationId
-}
