@@ -15,9 +15,6 @@ const (
 	// maxPrefetchWorkers is a disk queue depth: a worker mostly waits for reads that miss the caches.
 	maxPrefetchWorkers       = 16
 	minKeysPerPrefetchWorker = 8
-	// No client waits for a store that is still being copied, and parallel reads would take every core at once.
-	// A worker then has minKeysPerCopyWorker, or the keys of bytesPerCopyWorker if the records are large.
-	minKeysPerCopyWorker, bytesPerCopyWorker = 1024, 1 << 20
 	// minScanKeys is the key count from which a scan that finds them sparse adds little to the reads.
 	minScanKeys = 64
 	// A scan that resolves fewer than minDenseRunKeys is followed by sparseRunKeys point reads.
@@ -56,14 +53,13 @@ func mergeEqualKeys(keys [][]byte) (distinct []trackedRecord, byPosition []*trac
 	return distinct, byPosition
 }
 
-// prefetchRecords reads the sorted records of a batch of writtenBytes. isComplete tells whether the store covers every key.
-func (s *Store) prefetchRecords(records []trackedRecord, writtenBytes int, isComplete bool) error {
-	minWorkerKeys := minKeysPerPrefetchWorker
-	if !isComplete {
-		minWorkerKeys = max(minWorkerKeys, min(len(records)*bytesPerCopyWorker/max(writtenBytes, 1), minKeysPerCopyWorker))
-	}
+// recordReader reads sorted records, and returns the cost as readSortedRecords does.
+type recordReader func(records []*trackedRecord) (costBytes int, _ error)
+
+// prefetchRecords reads the sorted records of a batch. isComplete tells whether the store covers every key.
+func (s *Store) prefetchRecords(records []trackedRecord, read recordReader, isComplete bool) error {
 	candidates := s.loadFilter.listCandidates(records)
-	costBytes, err := s.readRecordsInParallel(candidates, minWorkerKeys)
+	costBytes, err := read(candidates)
 	if err != nil {
 		return err
 	}
@@ -80,8 +76,8 @@ func (s *Store) prefetchRecords(records []trackedRecord, writtenBytes int, isCom
 }
 
 // readRecordsInParallel is readSortedRecords with one contiguous key range for each worker.
-func (s *Store) readRecordsInParallel(records []*trackedRecord, minWorkerKeys int) (costBytes int, _ error) {
-	keysPerWorker := max((len(records)+maxPrefetchWorkers-1)/maxPrefetchWorkers, minWorkerKeys)
+func (s *Store) readRecordsInParallel(records []*trackedRecord, maxWorkerCount int) (costBytes int, _ error) {
+	keysPerWorker := max((len(records)+maxWorkerCount-1)/maxWorkerCount, minKeysPerPrefetchWorker)
 	if len(records) <= keysPerWorker {
 		return s.readSortedRecords(records)
 	}

@@ -103,7 +103,8 @@ func (s *Store) applyTransfer(
 func (s *Store) applyChanges(
 	state *clusterpb.StoreState, index uint64, changes *clusterpb.ChangeBatch, content fileContent,
 ) error {
-	writer, err := s.newRecordWriter(state, []IndexedWrite{{Write: &clusterpb.Write{Mutations: content.mutations}}})
+	writes := []IndexedWrite{{Write: &clusterpb.Write{Mutations: content.mutations}}}
+	writer, err := s.newRecordWriterWithReader(state, writes, s.readChangedRecords)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ type Store struct {
 	damagedTables  damagedTables
 	scrub          scrubState
 	cachedResults  cachedResults
+
+	changeReadWorkers changeReadWorkers
 	// rejectedTables has, by path, why the open found that a file is not the manifest's table. No read uses such a file.
 	rejectedTables map[string]error
 	// obsoleteBlocks is nil until CheckDamageIsObsolete has succeeded.

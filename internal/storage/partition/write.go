@@ -67,6 +67,14 @@ type recordWriter struct {
 // newRecordWriter reads the current record of every key of writes. The caller must then apply
 // exactly these writes, in order.
 func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWrite) (*recordWriter, error) {
+	return s.newRecordWriterWithReader(state, writes, func(records []*trackedRecord) (int, error) {
+		return s.readRecordsInParallel(records, maxPrefetchWorkers)
+	})
+}
+
+func (s *Store) newRecordWriterWithReader(
+	state *clusterpb.StoreState, writes []IndexedWrite, read recordReader,
+) (*recordWriter, error) {
 	useCount, writtenBytes, batchBytes := 0, 0, 1<<10
 	for _, write := range writes {
 		useCount += len(write.Write.GetMutations()) + 1
@@ -95,7 +103,7 @@ func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWri
 	}
 	// Only the summary needs the previous records of a repair's changes, and they may be in another damaged table.
 	if !state.IsSummaryUnknown {
-		if err := s.prefetchRecords(distinct, writtenBytes, keyrange.IsFull(state.Coverage)); err != nil {
+		if err := s.prefetchRecords(distinct, read, keyrange.IsFull(state.Coverage)); err != nil {
 			return nil, err
 		}
 	}
