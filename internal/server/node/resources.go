@@ -32,6 +32,7 @@ func newResourceBudget(config Config) (*resources.Budget, error) {
 		return nil, fmt.Errorf("the open file limit (RLIMIT_NOFILE) is %d; the minimum is %d",
 			environment.DescriptorCount, resources.MinDescriptorCount)
 	}
+	resources.PreallocateDescriptorTable(environment.DescriptorCount)
 	stores, err := os.ReadDir(filepath.Join(config.DataDirectory, "stores"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

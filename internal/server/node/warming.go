@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -31,7 +32,8 @@ type cacheWarming struct {
 	loader *warming.Loader
 }
 
-// newCacheWarming assumes that the block cache and the page cache together hold half of the node's memory.
+// newCacheWarming assumes that the block cache and the page cache together hold half of the node's memory. Its
+// workers leave half of the processors to requests.
 func newCacheWarming(budget *resources.Budget, pool *transport.Pool) *cacheWarming {
 	send := func(ctx context.Context, address clusterpb.PeerAddress, request *clusterpb.WarmCacheRequest) error {
 		connection, err := pool.Get(address, transport.ClassControl)
@@ -46,7 +48,7 @@ func newCacheWarming(budget *resources.Budget, pool *transport.Pool) *cacheWarmi
 			Send:  send,
 		},
 		loader: warming.NewLoader(max(budget.MemoryBytes/2, budget.CacheBytes),
-			min(budget.ReadCount/2, maxWarmingWorkerCount)),
+			min(budget.ReadCount/2, maxWarmingWorkerCount, max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
 }
 
@@ -88,14 +90,20 @@ func (s peerServer) PrepareHandover(
 func (s peerServer) WarmCache(ctx context.Context, request *clusterpb.WarmCacheRequest) (*bulkmoverpb.Empty, error) {
 	for _, reads := range request.Reads {
 		var storeID uint64
+		var isArriving bool
 		s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-			storeID = current.GetPartition(reads.Partition).GetStoreId()
+			record := current.GetPartition(reads.Partition)
+			storeID = record.GetStoreId()
+			isArriving = record.GetIncoming() != nil && record.GetIncoming().GetActivatedIndex() == 0
 		})
 		store := partition.GetUsable(s.replica.GetMoves().GetCopy(storeID))
 		if store == nil {
 			continue
 		}
 		pacer := s.budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: storeID})
+		if isArriving {
+			pacer = warming.StepPacer{Pacer: pacer}
+		}
 		if err := s.warming.loader.RepeatReads(ctx, store, reads, request.TotalReadCount, pacer); err != nil {
 			return nil, err
 		}

@@ -81,6 +81,15 @@ func (l *Loader) RepeatReads(
 	return workers.Wait()
 }
 
+// StepPacer charges each step of a Loader as a full one, because a step of one block costs about as much CPU time as
+// copying maxStepBytes. It spreads out the warming of a move. A handover has a timeout of seconds, and does not use it.
+type StepPacer struct{ pacing.Pacer }
+
+// Wait implements pacing.Pacer.
+func (p StepPacer) Wait(ctx context.Context, byteCount int) error {
+	return p.Pacer.Wait(ctx, max(byteCount, maxStepBytes))
+}
+
 // keyReads is all recent reads of one key.
 type keyReads struct {
 	key []byte
