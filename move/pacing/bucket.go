@@ -29,6 +29,8 @@ type bucket struct {
 
 	mutex          sync.Mutex
 	bytesPerSecond float64
+	// groupBytesPerSecond is the limit that the group's latency sets, or 0. It selects the size of a write.
+	groupBytesPerSecond float64
 	// nextAt is when the bytes admitted so far are within the rate.
 	nextAt time.Time
 	// resumeAt is the end of the latest pause.

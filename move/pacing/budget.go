@@ -179,6 +179,7 @@ func (b *Budget) step(now time.Time) (remaining time.Duration) {
 	b.tickStartedAt, b.report = now, report
 	b.isPaused = pause{report.PauseStartTick, report.PauseTickCount}.containsTick(tick)
 
+	b.writes.bucket.setGroupLimit(report.GroupBytesPerSecond)
 	groupLimit := report.GroupBytesPerSecond
 	if groupLimit == 0 {
 		groupLimit = math.Inf(1)

@@ -10,10 +10,10 @@ var diskModels = map[string]func(bytesPerSecond float64) diskModel{"queue": newQ
 
 func TestLatencyLimitHoldsForSeveralSeedsAndOnAVeryFastDisk(t *testing.T) {
 	if testing.Short() {
-		t.Skip("-short: the test simulates three million writes")
+		t.Skip("-short: the test simulates ten million writes")
 	}
 	for name, newDisk := range diskModels {
-		for capacity, seedCount := range map[float64]uint64{referenceCapacity: 5, 2000 * megabyte: 1} {
+		for capacity, seedCount := range map[float64]uint64{referenceCapacity: 5, 2000 * megabyte: 5} {
 			newSizedDisk := func() diskModel { return newDisk(capacity) }
 			for seed := range seedCount {
 				t.Run(fmt.Sprintf("%s/%.0f/%d", name, capacity/megabyte, seed), func(t *testing.T) {

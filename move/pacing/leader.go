@@ -62,12 +62,15 @@ func (l *harmLimit) addComparison(harm, usage float64, windowTicks int64) {
 }
 
 // groupController runs on a group's leader. It schedules pauses, and limits every member's bulk work by how much
-// faster the requests are within them. It reads no clock.
+// faster the requests are within them, and by the share of slow requests. It reads no clock.
 type groupController struct {
 	logger *slog.Logger
 	limits [signalCount]harmLimit
-	// scheduled is the pause that is measured next.
-	scheduled                  pause
+	tails  [signalCount]tailLimit
+	// peakUsage follows the usage as that of a resource does.
+	peakUsage float64
+	// scheduled is the pause that is measured next, and compared is the one before it.
+	scheduled, compared        pause
 	comparisonCount, idleTicks int
 	// pausedLogLatency is the result of getLogLatency for the latest pause. It is valid once comparisonCount > 0.
 	pausedLogLatency [signalCount]float64
@@ -75,7 +78,16 @@ type groupController struct {
 
 // restart forgets all measurements, and continues from bytesPerSecond, which is 0 for no limit.
 func (c *groupController) restart(bytesPerSecond float64) {
-	*c = groupController{logger: c.logger}
+	c.peakUsage = 0
+	for signal := range c.tails {
+		c.tails[signal] = tailLimit{bytesPerSecond: math.Inf(1)}
+	}
+	c.restartComparisons(bytesPerSecond)
+}
+
+// restartComparisons is like restart, but keeps the tail limits, whose baselines come from the time without bulk work.
+func (c *groupController) restartComparisons(bytesPerSecond float64) {
+	*c = groupController{logger: c.logger, tails: c.tails, peakUsage: c.peakUsage}
 	if bytesPerSecond == 0 {
 		bytesPerSecond = math.Inf(1)
 	}
@@ -86,12 +98,13 @@ func (c *groupController) restart(bytesPerSecond float64) {
 
 // getLimit returns the lowest limit in bytes per second, or +Inf, and the signal that sets it.
 func (c *groupController) getLimit() (bytesPerSecond float64, signal Signal) {
+	bytesPerSecond = math.Inf(1)
 	for other := range signalCount {
-		if c.limits[other].bytesPerSecond < c.limits[signal].bytesPerSecond {
-			signal = other
+		if limit := min(c.limits[other].bytesPerSecond, c.tails[other].bytesPerSecond); limit < bytesPerSecond {
+			bytesPerSecond, signal = limit, other
 		}
 	}
-	return c.limits[signal].bytesPerSecond, signal
+	return bytesPerSecond, signal
 }
 
 // step runs at the start of tick. usage is the highest of any member and resource, in bytes per second.
@@ -99,14 +112,16 @@ func (c *groupController) step(tick int64, usage float64, history *latencyHistor
 	limit, _ := c.getLimit()
 	if c.idleTicks++; usage > min(busyBytesPerSecond, limit/2) {
 		c.idleTicks = 0
-	} else if c.idleTicks > forgetTicks {
-		c.restart(0)
+	}
+	c.stepTails(tick-1-completionTicks, usage, history)
+	if c.idleTicks > forgetTicks {
+		c.restartComparisons(0)
 		return
 	}
 	// The window after the pause must have ended, and its requests too.
 	if c.scheduled != (pause{}) && tick >= c.scheduled.getEndTick()+2*c.scheduled.tickCount {
 		c.comparePause(usage, history)
-		c.scheduled = pause{}
+		c.scheduled, c.compared = pause{}, c.scheduled
 	}
 	if c.scheduled.startTick > tick+noticeTicks && c.hasLatencyJumped(tick, history) {
 		c.scheduled = findNextPause(tick+noticeTicks, c.scheduled.tickCount, 1)
@@ -117,11 +132,22 @@ func (c *groupController) step(tick int64, usage float64, history *latencyHistor
 	windowTicks := history.selectWindowTicks(tick)
 	switch {
 	case windowTicks == 0:
-		c.restart(0)
-	case c.comparisonCount < steadyPeriodCount || c.limits[ReadLatency].isSearching || c.limits[WriteLatency].isSearching:
+		c.restartComparisons(0)
+	case c.comparisonCount < steadyPeriodCount || c.limits[ReadLatency].isSearching || c.limits[WriteLatency].isSearching,
+		c.tails[ReadLatency].isExceeded() || c.tails[WriteLatency].isExceeded():
 		c.scheduled = findNextPause(tick+noticeTicks, windowTicks, 1)
 	default:
 		c.scheduled = findNextPause(tick+noticeTicks, windowTicks, steadyPeriodCount)
+	}
+}
+
+// stepTails passes the requests that began in pastTick to the tail limits.
+func (c *groupController) stepTails(pastTick int64, usage float64, history *latencyHistory) {
+	c.peakUsage = advancePeakUsage(c.peakUsage, usage)
+	wasIdle := c.idleTicks > 1+completionTicks
+	hadBulkWork := !wasIdle && !c.scheduled.isSettledAt(pastTick) && !c.compared.isSettledAt(pastTick)
+	for signal := range signalCount {
+		c.tails[signal].addTick(pastTick, history.sumTicks(signal, pastTick, pastTick+1), hadBulkWork, c.peakUsage)
 	}
 }
 
@@ -151,5 +177,6 @@ func (c *groupController) comparePause(usage float64, history *latencyHistory) {
 	}
 	limit, _ := c.getLimit()
 	c.logger.Debug("pacing comparison", "read_ratio", float32(ratios[ReadLatency]), "write_ratio", float32(ratios[WriteLatency]),
+		"read_tail_load", float32(c.tails[ReadLatency].meanLoad), "write_tail_load", float32(c.tails[WriteLatency].meanLoad),
 		"window_ticks", c.scheduled.tickCount, "used_mb", int(usage/1e6), "limit_mb", int(limit/1e6))
 }

@@ -42,6 +42,11 @@ func (p pause) getEndTick() int64 { return p.startTick + p.tickCount }
 
 func (p pause) containsTick(tick int64) bool { return p.startTick <= tick && tick < p.getEndTick() }
 
+// isSettledAt reports whether tick is in the second half of the pause, when the queues of bulk work have drained.
+func (p pause) isSettledAt(tick int64) bool {
+	return p.containsTick(tick) && tick >= p.startTick+p.tickCount/2
+}
+
 // findNextPause returns the first pause that begins at or after earliestTick, if only every periodCount-th
 // period has one. It depends on nothing but the time, so groups with synchronized clocks pause together, and a move
 // loses one pause, not one for each of its groups. Its position varies, so that it meets no periodic load.

@@ -33,8 +33,13 @@ func (r *resource) addTick(elapsed time.Duration, wasPaused bool) {
 	r.delivered = float64(r.bucket.takeUsage()) / elapsed.Seconds()
 	if !wasPaused {
 		r.usage += (r.delivered - r.usage) * tickDuration.Seconds() / usageTimeConstant.Seconds()
-		r.peakUsage = max(r.usage, r.peakUsage*(1-tickDuration.Seconds()/peakTimeConstant.Seconds()))
+		r.peakUsage = advancePeakUsage(r.peakUsage, r.usage)
 	}
+}
+
+// advancePeakUsage returns the peak usage one tick later.
+func advancePeakUsage(peakUsage, usage float64) float64 {
+	return max(usage, peakUsage*(1-tickDuration.Seconds()/peakTimeConstant.Seconds()))
 }
 
 // selectRate returns the rate for the next tick, which is within limit.

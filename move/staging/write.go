@@ -66,8 +66,8 @@ type blockWriter struct {
 func (w blockWriter) copyContent(ctx context.Context, input io.Reader, id fileID, pacer pacing.Pacer) error {
 	buffer, hasher := bufferPool.Get().(*writeBuffer), xxh3.New()
 	defer bufferPool.Put(buffer)
-	for offset := uint64(0); offset < id.size; offset += writeBytes {
-		data := buffer[:min(writeBytes, id.size-offset)]
+	for offset := uint64(0); offset < id.size; {
+		data := buffer[:min(uint64(pacing.SelectWriteBytes(pacer, writeBytes)), id.size-offset)]
 		if err := readBlock(ctx, input, data, pacer); err != nil {
 			return fmt.Errorf("read at offset %d of %d bytes: %w", offset, id.size, err)
 		}
@@ -79,6 +79,7 @@ func (w blockWriter) copyContent(ctx context.Context, input io.Reader, id fileID
 		if err := w.runWrite(ctx, func() error { return write(data, offset) }); err != nil {
 			return err
 		}
+		offset += uint64(len(data))
 	}
 	if excessBytes, _ := io.ReadFull(input, make([]byte, 1)); excessBytes > 0 {
 		return fmt.Errorf("%w: source has more than %d bytes", ErrDamaged, id.size)

@@ -70,3 +70,14 @@ func (h *Histogram) GetQuantile(quantile float64) float64 {
 	}
 	return math.Inf(1)
 }
+
+// CountAbove returns the number of requests that failed, or whose bucket ends above milliseconds.
+func (h *Histogram) CountAbove(milliseconds float64) uint64 {
+	total := h.FailureCount
+	for bucket, count := range h.Counts {
+		if float64(bucket)/1000 > milliseconds {
+			total += count
+		}
+	}
+	return total
+}
