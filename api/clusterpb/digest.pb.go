@@ -27,7 +27,9 @@ type DigestSample struct {
 	AppliedIndex uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Summary      *Summary               `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The SampleDigests entry that requested the sample. Correct replicas have equal samples for one entry.
-	Entry         *LogPosition `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry *LogPosition `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Whether a majority of several replicas has had this summary at applied_index.
+	IsConfirmed   bool `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *DigestSample) GetEntry() *LogPosition {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *DigestSample) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
 }
 
 // DigestSamples holds a replica's latest sample of each store that has one.
@@ -177,11 +186,12 @@ var File_clusterpb_digest_proto protoreflect.FileDescriptor
 
 const file_clusterpb_digest_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/digest.proto\x12\x14bulkmover.cluster.v1\x1a\x15clusterpb/store.proto\"\xa5\x01\n" +
+	"\x16clusterpb/digest.proto\x12\x14bulkmover.cluster.v1\x1a\x15clusterpb/store.proto\"\xc8\x01\n" +
 	"\fDigestSample\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x127\n" +
 	"\asummary\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x127\n" +
-	"\x05entry\x18\x03 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\x05entry\"\x87\x02\n" +
+	"\x05entry\x18\x03 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\x05entry\x12!\n" +
+	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\"\x87\x02\n" +
 	"\rDigestSamples\x12R\n" +
 	"\vby_store_id\x18\x01 \x03(\v22.bulkmover.cluster.v1.DigestSamples.ByStoreIdEntryR\tbyStoreId\x12@\n" +
 	"\townership\x18\x14 \x01(\v2\".bulkmover.cluster.v1.DigestSampleR\townership\x1a`\n" +

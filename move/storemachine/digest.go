@@ -1,6 +1,8 @@
 package storemachine
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
@@ -40,7 +42,11 @@ func (m *Machine) RequestSample(entry *clusterpb.LogPosition, lastIndex uint64, 
 func (m *Machine) takeSample(state *clusterpb.StoreState) {
 	index := state.GetAppliedIndex()
 	if m.sampleIndex != 0 && m.sampleIndex <= index && index < m.sampleEntry.Index && state.Repair == nil {
-		m.sample = &clusterpb.DigestSample{AppliedIndex: index, Summary: state.Summary, Entry: m.sampleEntry}
+		isUnchanged := m.sample.GetAppliedIndex() == index && isSameSummary(m.sample.GetSummary(), state.Summary)
+		m.sample = &clusterpb.DigestSample{
+			AppliedIndex: index, Summary: state.Summary, Entry: m.sampleEntry,
+			IsConfirmed: isUnchanged && m.sample.GetIsConfirmed(),
+		}
 		m.sampleIndex = 0
 	}
 }
@@ -61,6 +67,10 @@ func (m *Machine) CompareSample(others []*clusterpb.DigestSample, voterCount int
 		return Undecided
 	}
 	verdict := CompareSamples(m.sample, others, voterCount)
+	if verdict == Confirmed && voterCount > 1 && !m.sample.IsConfirmed {
+		m.sample = proto.CloneOf(m.sample) // Callers of GetSample share the earlier one.
+		m.sample.IsConfirmed = true
+	}
 	if verdict == Undecided || verdict == m.verdict || verdict == Confirmed && !m.IsDisputed() {
 		return Undecided
 	}
@@ -110,8 +120,23 @@ func CompareSamples(own *clusterpb.DigestSample, others []*clusterpb.DigestSampl
 	case differentCount > max(voterCount/2, sameCount):
 		return Divergent
 	case differentCount > 0:
-		return Disputed
+		return resolveDispute(own, others)
 	default:
 		return Undecided
 	}
+}
+
+// resolveDispute decides between samples of which none has a majority now, if exactly one side has had one. That says
+// nothing about a sample of another applied index.
+func resolveDispute(own *clusterpb.DigestSample, others []*clusterpb.DigestSample) Verdict {
+	for _, other := range others {
+		if areComparable(own, other) && !isSameSummary(other.GetSummary(), own.Summary) &&
+			(other.GetAppliedIndex() != own.AppliedIndex || other.GetIsConfirmed() == own.IsConfirmed) {
+			return Disputed
+		}
+	}
+	if own.IsConfirmed {
+		return Confirmed
+	}
+	return Divergent
 }
