@@ -2298,8 +2298,11 @@ type Activate struct {
 	Summary *Summary `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
 	// After the activation, the command still raises IncomingMove.retain_changes_until_unix_ms.
 	ExtendsRetention bool `protobuf:"varint,5,opt,name=extends_retention,json=extendsRetention,proto3" json:"extends_retention,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cutover attempt that the source committed; 0 before protocol version 4. A destination that was restored from old
+	// disks can be prepared for only an earlier one.
+	Attempt       uint64 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Activate) Reset() {
@@ -2365,6 +2368,13 @@ func (x *Activate) GetExtendsRetention() bool {
 		return x.ExtendsRetention
 	}
 	return false
+}
+
+func (x *Activate) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 // DiscardIncoming removes an incoming store, or fences a move that has not begun.
@@ -3085,13 +3095,14 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\btransfer\x18\x03 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x12'\n" +
 	"\x0fprepare_attempt\x18\x04 \x01(\x04R\x0eprepareAttempt\x12\x19\n" +
 	"\bstore_id\x18\x05 \x01(\x04R\astoreId\x12/\n" +
-	"\x14min_bytes_per_second\x18\x06 \x01(\x04R\x11minBytesPerSecond\"\xe7\x01\n" +
+	"\x14min_bytes_per_second\x18\x06 \x01(\x04R\x11minBytesPerSecond\"\x81\x02\n" +
 	"\bActivate\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12>\n" +
 	"\x1cretain_changes_until_unix_ms\x18\x03 \x01(\x03R\x18retainChangesUntilUnixMs\x127\n" +
 	"\asummary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12+\n" +
-	"\x11extends_retention\x18\x05 \x01(\bR\x10extendsRetention\"b\n" +
+	"\x11extends_retention\x18\x05 \x01(\bR\x10extendsRetention\x12\x18\n" +
+	"\aattempt\x18\x06 \x01(\x04R\aattempt\"b\n" +
 	"\x0fDiscardIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x18\n" +

@@ -107,7 +107,7 @@ func (c *Catalog) activate(index uint64, command *clusterpb.Activate) (Effect, e
 			incoming.RetainChangesUntilUnixMs = max(incoming.RetainChangesUntilUnixMs, command.RetainChangesUntilUnixMs)
 		}
 		return Effect{}, nil
-	case record.GetIncoming().GetPreparedAttempt() == 0:
+	case record.GetIncoming().GetPreparedAttempt() < max(command.GetAttempt(), 1):
 		return Effect{}, messagepb.NewInvalid("move %d is not prepared at the destination", id)
 	}
 	c.endRetention(record.StoreId)

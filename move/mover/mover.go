@@ -295,6 +295,7 @@ func newDecisionCommand(move *clusterpb.OutgoingMove) *clusterpb.Command {
 	if move.Decision == catalog.Committed {
 		return &clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: &clusterpb.Activate{
 			MoveId: spec.Id, Partition: spec.Partition, RetainChangesUntilUnixMs: getKeepDeadline(move), Summary: move.Summary,
+			Attempt: move.Attempt,
 		}}}
 	}
 	return &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: &clusterpb.DiscardIncoming{MoveId: spec.Id, Partition: spec.Partition}}}

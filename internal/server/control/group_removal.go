@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
@@ -166,12 +168,18 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 			getState(record) != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
 			continue
 		}
-		if _, err := s.getGroup(record.Move.DestinationGroup); err != nil {
+		destination, err := s.getGroup(record.Move.DestinationGroup)
+		if err != nil {
 			continue
 		}
 		response, _ := source.leader.GetOutgoingMove(ctx,
 			&clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true})
 		if outgoing := response.GetMove(); outgoing != nil && !outgoing.Delivered {
+			if spec, nodes := proto.CloneOf(outgoing.Spec), s.getNodes(destination); !hasSameNodes(spec.Destination.Nodes, nodes) {
+				// No tracker follows an aborted move. The repeated command also repeats a failed update.
+				spec.Destination.Nodes, spec.Revision = nodes, spec.Revision+1
+				_ = source.proposeCommand(ctx, newPutMoveCommand(spec))
+			}
 			return bulkmoverpb.NewInvalid(
 				"group %d has not delivered the abort of move %d; repeat the command once group %d is available",
 				id, record.Move.Id, record.Move.DestinationGroup)

@@ -27,6 +27,9 @@ func (s *session) hasSourceLostPartition(tracker *moveTracker, name string) (boo
 	if refusal := bulkmoverpb.GetRefusal(err); refusal.GetReason() == bulkmoverpb.Refusal_REASON_MOVED {
 		// A redirect to no later epoch than the directory's is from before the partition last arrived.
 		return refusal.Route.GetEpoch() <= s.getEntry(name).GetEpoch(), nil
+	} else if refusal.GetReason() == bulkmoverpb.Refusal_REASON_CUTOVER {
+		// A frozen partition still answers reads, so the source's disks are from before the partition's activation.
+		return true, nil
 	}
 	return false, err
 }
@@ -79,13 +82,13 @@ func (s *session) revokeMove(tracker *moveTracker, record *clusterpb.MoveRecord,
 	return s.abortWithoutSource(tracker)
 }
 
-// cancelCommittedMove withdraws the abort that record asks for, because the source has committed the move. If the
+// cancelCommittedMove withdraws the abort that record asks for, because the source has committed attempt. If the
 // destination may be unable to activate the move, after a revocation or the loss of its copy, it revokes it instead.
-func (s *session) cancelCommittedMove(tracker *moveTracker, record *clusterpb.MoveRecord) error {
+func (s *session) cancelCommittedMove(tracker *moveTracker, record *clusterpb.MoveRecord, attempt uint64) error {
 	if !record.IsRevocationStarted {
 		report, err := s.fetchDestinationReport(tracker, record.Move.Partition)
 		if incoming := report.GetPartition().GetIncoming(); err != nil ||
-			incoming.GetId() == tracker.id && incoming.PreparedAttempt != 0 {
+			incoming.GetId() == tracker.id && incoming.PreparedAttempt >= max(attempt, 1) {
 			return s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) { edited.AbortReason = "" })
 		}
 	}
@@ -144,6 +147,12 @@ func (s *session) deliverPendingAbort(
 	rejection := receiver.proposeCommand(s.ctx, command)
 	if rejection != nil && !isRejected(rejection) {
 		return rejection
+	}
+	if _, spec = s.getMoveSpec(tracker.id); spec != nil && rejection == nil && receiver == tracker.source {
+		// The destination's nodes may have changed meanwhile. PutMove only updates the spec of a move that has ended.
+		if err := receiver.proposeCommand(s.ctx, newPutMoveCommand(spec)); err != nil && !isRejected(err) {
+			return err
+		}
 	}
 	return s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) { edited.IsAbortPending = false })
 }

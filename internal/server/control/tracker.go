@@ -126,6 +126,10 @@ func (s *session) getMoveSpec(id uint64) (*clusterpb.MoveRecord, *clusterpb.Move
 	}
 }
 
+func newPutMoveCommand(spec *clusterpb.MoveSpec) *clusterpb.Command {
+	return &clusterpb.Command{Kind: &clusterpb.Command_PutMove{PutMove: spec}}
+}
+
 // reconcileMove polls the source and proposes the command, if any, that record requires of it.
 func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec) error {
 	for _, target := range []*group{tracker.source, tracker.destination} {
@@ -162,13 +166,13 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 		}
 		return s.abortAtSource(tracker, record, spec)
 	case isRunning(record) && record.AbortReason != "" && !outgoing.Delivered:
-		return s.cancelCommittedMove(tracker, record)
+		return s.cancelCommittedMove(tracker, record, outgoing.Attempt)
 	case outgoing.GetSpec().GetRevision() > spec.Revision:
 		return s.adoptSpec(outgoing.Spec)
 	case outgoing.GetSpec().GetRevision() == spec.Revision:
 		return nil
 	}
-	err = tracker.source.proposeCommand(s.ctx, &clusterpb.Command{Kind: &clusterpb.Command_PutMove{PutMove: spec}})
+	err = tracker.source.proposeCommand(s.ctx, newPutMoveCommand(spec))
 	if isRejected(err) && outgoing == nil {
 		// The abort goes through the source, to fence a delayed copy of the proposal.
 		reason := fmt.Sprintf("group %d rejected the move: %s", tracker.source.id, getMessage(err))
