@@ -161,13 +161,7 @@ func (c storeCopy) fetchChunkFrom(
 	chunk := response.Transfer.Chunks[0]
 	if chunk.File != nil {
 		defer c.releaseChunkFile(ctx, from.address, chunk.File)
-		staged := &clusterpb.StageFileRequest{
-			StoreId:  c.GetID(),
-			File:     chunk.File,
-			Holder:   from.address.Encode(),
-			Priority: request.Priority,
-		}
-		if err := c.config.Bulk.StageFile(ctx, staged, new(atomic.Uint64)); err != nil {
+		if err := c.stageFile(ctx, from.address, chunk.File); err != nil {
 			return err
 		}
 	}
@@ -181,6 +175,12 @@ func (c storeCopy) fetchChunkFrom(
 		state = &clusterpb.StoreState{AppliedIndex: from.activatedIndex}
 	}
 	return c.UseStagedFiles(func(getPath move.PathFunc) error { return restore.AddChunk(chunk, state, getPath) })
+}
+
+func (c storeCopy) stageFile(ctx context.Context, holder clusterpb.PeerAddress, file *clusterpb.File) error {
+	return c.config.Bulk.StageFile(ctx, &clusterpb.StageFileRequest{
+		StoreId: c.GetID(), File: file, Holder: holder.Encode(), Priority: clusterpb.Priority_PRIORITY_REPAIR,
+	}, new(atomic.Uint64))
 }
 
 // releaseChunkFile frees a restore's file in staging and at its exporter, which otherwise frees it after a timeout.

@@ -17,13 +17,17 @@ import (
 const evictionDelay = 5 * time.Second
 
 // restoreMetadata replaces the damaged tables that hold no records. Damaged write results need a repair. Without an
-// intact peer the copy stays as it is, so that one replica can still export, until the leader evicts those results.
+// intact peer they are collected from the damaged copies. If that fails too, the leader evicts them.
 func (s *Scrubber) restoreMetadata(ctx context.Context, local storeCopy, store *partition.Store) error {
 	err := local.RunTask(ctx, store, func(func()) error { return store.ResetMetadata() })
 	if !errors.Is(err, partition.ErrRangeDamaged) {
 		return err
 	}
-	if !slices.ContainsFunc(local.listPeerExporters(ctx), func(peer exporter) bool { return peer.isIntact }) {
+	peers := local.listPeerExporters(ctx)
+	if !slices.ContainsFunc(peers, func(peer exporter) bool { return peer.isIntact }) {
+		if err = s.restoreResults(ctx, local, store, peers); err == nil {
+			return nil
+		}
 		return errors.Join(fmt.Errorf("the write results are damaged, and no replica is intact: %w", err),
 			s.evictResults(ctx, local, store))
 	}

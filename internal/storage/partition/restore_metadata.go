@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -20,16 +21,15 @@ import (
 // change index restarts at the applied index, as after a repair. Only the store's mutator may call it.
 func (s *Store) ResetMetadata() error {
 	return s.runMutation(func(state *clusterpb.StoreState) error {
-		path := s.getIngestPath(1)
-		defer func() { _ = s.engine.fs.Remove(path) }() // Pebble has removed it if it was ingested.
-		keyCount, err := s.copyResults(path)
-		switch {
-		case err != nil:
+		view, err := s.NewView()
+		if err != nil {
 			return err
-		case keyCount == 0:
-			return s.replaceMetadata(nil, state)
 		}
-		return s.replaceMetadata([]string{path}, state)
+		segments, err := view.listResultSegments()
+		if view.Close(); err != nil {
+			return err
+		}
+		return s.replaceResults(segments, state)
 	})
 }
 
@@ -51,26 +51,26 @@ func (s *Store) replaceMetadata(inputs []string, state *clusterpb.StoreState) er
 	return s.replaceSpan(pebble.KeyRange{Start: []byte{changePrefix}, End: dataLowerBound}, inputs, state)
 }
 
-// copyResults writes the stored keys of the write results to a new table at path.
-func (s *Store) copyResults(path string) (keyCount int, err error) {
-	view, err := s.NewView()
-	if err != nil {
-		return 0, err
-	}
-	defer view.Close()
-	segments, err := view.listResultSegments()
+// replaceResults is replaceMetadata with a table of segments.
+func (s *Store) replaceResults(segments []storedSegment, state *clusterpb.StoreState) error {
 	if len(segments) == 0 {
-		return 0, err
+		return s.replaceMetadata(nil, state)
 	}
+	path := s.getIngestPath(1)
+	defer func() { _ = s.engine.fs.Remove(path) }() // Pebble has removed it if it was ingested.
 	file, err := s.engine.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.engine.writerOptions)
+	slices.SortFunc(segments, func(a, b storedSegment) int { return bytes.Compare(a.key, b.key) })
 	for _, segment := range segments {
 		err = cmp.Or(err, writer.Set(segment.key, segment.value))
 	}
-	return len(segments), errors.Join(err, writer.Close())
+	if err := errors.Join(err, writer.Close()); err != nil {
+		return err
+	}
+	return s.replaceMetadata([]string{path}, state)
 }
 
 type storedSegment struct{ key, value []byte }

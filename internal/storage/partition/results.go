@@ -88,7 +88,11 @@ func (v *View) readResults(from, through uint64) ([]storemachine.StoredResult, e
 
 // exportResults returns one segment with the results after position from, or nil if there are none.
 func (v *View) exportResults(from uint64, meter *pacingMeter) (segment []byte, err error) {
-	results, err := v.readResults(from, v.state.Summary.Results.GetEnd())
+	read := v.readResults
+	if v.omitsDamage {
+		read = v.readResultsUntilDamage
+	}
+	results, err := read(from, v.state.Summary.Results.GetEnd())
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ type View struct {
 	replacementCount uint64
 	dataKey          []byte
 	value            []byte
-	// omitsDamage makes an export add each block that it fails to read to obsoleteBlocks.
+	// omitsDamage makes an export add each block that it fails to read to obsoleteBlocks, and end its write results there.
 	omitsDamage bool
 }
 
