@@ -63,6 +63,7 @@ func TestRestoreKeepsRecordsBesideDamagedEdgeBlock(t *testing.T) {
 }
 
 func TestRestoreKeepsRecordsIfReadsFailDuringTheExcise(t *testing.T) {
+	t.Parallel()
 	for failingRead := range int64(8) {
 		t.Run(fmt.Sprint("read=", failingRead), func(t *testing.T) {
 			replicas := newReplicas(t, 2)
@@ -113,6 +114,7 @@ func (s *testStore) cloneFrom(source *testStore) *testStore {
 
 // The ranges begin and end at records, between them, and at the bounds of tables and of earlier ranges.
 func TestRandomRestoresChangeNoRecord(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			store, random := newSource(t), newRandom(seed)

@@ -128,6 +128,7 @@ func exerciseStore(store *testStore) error {
 // TestDamagedStoreGivesErrorOrEarlierState damages each file of a closed and of an open store. Damage
 // to the end of the manifest resembles a torn write, so it may give the state of an earlier index.
 func TestDamagedStoreGivesErrorOrEarlierState(t *testing.T) {
+	t.Parallel()
 	original, random := newSource(t), newRandom(1)
 	models := map[uint64]*model{0: newModel()}
 	for round := range 3 {

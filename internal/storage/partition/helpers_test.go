@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,9 +144,25 @@ type testStore struct {
 	model *model
 }
 
+const deferredSubtestName = "compactions=deferred"
+
+// runWithEachDeferral runs test twice, in parallel with other tests. In the second subtest, newTestEngine keeps the
+// default policy, which defers compactions during a transfer.
+func runWithEachDeferral(t *testing.T, test func(t *testing.T)) {
+	t.Parallel()
+	for _, name := range []string{"compactions=immediate", deferredSubtestName} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t)
+		})
+	}
+}
+
 func newTestEngine(t testing.TB, fs vfs.FS) *Engine {
 	engine := NewEngine(EngineConfig{FS: fs, CacheBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler)})
-	engine.deferralPolicy.decayTime = 0 // Small stores must compact during a transfer, as large ones do.
+	if !strings.Contains(t.Name(), "/"+deferredSubtestName) {
+		engine.deferralPolicy.decayTime = 0 // Small stores must compact during a transfer, as large ones do.
+	}
 	t.Cleanup(engine.Close)
 	return engine
 }
@@ -196,6 +213,7 @@ func (s *testStore) writeRandom(random *rand.Rand, writeCount int) {
 }
 
 func (s *testStore) compactAll() {
+	defer s.deferral.renewedAt.Store(s.deferral.renewedAt.Swap(nil)) // A manual compaction is deferred too.
 	requireNoError(s.t, s.Flush())
 	requireNoError(s.t, s.database.Compact(s.t.Context(), []byte{0}, []byte{0xff}, false))
 }

@@ -9,6 +9,7 @@ import (
 )
 
 func TestScrubChecksEveryPartOfADividedIndex(t *testing.T) {
+	t.Parallel()
 	store := newSource(t)
 	store.ingestTables(1, 15_000)
 	path := store.getTablePath(store.findOldestTable(encodeDataKey([]byte(formatKey(0)))))

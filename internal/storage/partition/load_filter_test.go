@@ -53,6 +53,7 @@ func newFilteredStore(t *testing.T) *testStore {
 }
 
 func TestRandomOrderLoadKeepsTheDigestAcrossFilterBuilds(t *testing.T) {
+	t.Parallel()
 	// The lower limit has no room for two filters, and finally none for one.
 	for _, limitBytes := range []int64{4 << 20, minFilterBytes} {
 		store, random := newSource(t), newRandom(1)

@@ -148,6 +148,7 @@ func runForSeeds(t *testing.T, seedCount uint64, test func(t *testing.T, random 
 }
 
 func TestWritesMatchModelInAnyBatching(t *testing.T) {
+	t.Parallel()
 	runForSeeds(t, 10, func(t *testing.T, random *rand.Rand) {
 		store, replica := newSource(t), newSource(t)
 		for range 60 {
@@ -174,6 +175,10 @@ func TestWritesMatchModelInAnyBatching(t *testing.T) {
 // TestTransferMatchesModel delivers overlapping chunks and change batches late, in any order and
 // repeatedly, to a move's destination or to a replica under repair.
 func TestTransferMatchesModel(t *testing.T) {
+	runWithEachDeferral(t, testTransferMatchesModel)
+}
+
+func testTransferMatchesModel(t *testing.T) {
 	verdictCounts := map[string]int{}
 	runForSeeds(t, 24, func(t *testing.T, random *rand.Rand) {
 		source, receiver := newSource(t), openTestStore(t, vfs.NewCrashableMem())
@@ -247,6 +252,10 @@ func TestTransferMatchesModel(t *testing.T) {
 
 // TestIncrementalRepairMatchesModel uses batches so small that values outgrow their size limit.
 func TestIncrementalRepairMatchesModel(t *testing.T) {
+	runWithEachDeferral(t, testIncrementalRepairMatchesModel)
+}
+
+func testIncrementalRepairMatchesModel(t *testing.T) {
 	runForSeeds(t, 10, func(t *testing.T, random *rand.Rand) {
 		leader, follower := newSource(t), newSource(t)
 		for range 4 {

@@ -33,6 +33,7 @@ func (s *testStore) listFiles(namePart string) (paths []string) {
 }
 
 func TestStoreOpensWithDamagedTableOfRecords(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"missing", "empty", "truncated"} {
 		t.Run(name, func(t *testing.T) {
 			replicas := newReplicas(t, 2)
@@ -82,6 +83,7 @@ func TestOpenRepeatsFailedReadOfManifest(t *testing.T) {
 }
 
 func TestOpenWithDamagedManifestDeletesNoTable(t *testing.T) {
+	t.Parallel()
 	for _, namePart := range []string{"MANIFEST-", "marker.manifest."} {
 		for damageName, damage := range damages {
 			t.Run(namePart+damageName, func(t *testing.T) {
@@ -141,6 +143,7 @@ func TestRepairThatMeetsDamageKeepsTheStore(t *testing.T) {
 }
 
 func TestDamagedManifestIsReplacedByItsCopy(t *testing.T) {
+	t.Parallel()
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {
 			store := newReplicas(t, 1)[0]

@@ -293,6 +293,10 @@ func (s *testStore) requireIntactRecords() {
 }
 
 func TestPowerLossDuringMove(t *testing.T) {
+	runWithEachDeferral(t, testPowerLossDuringMove)
+}
+
+func testPowerLossDuringMove(t *testing.T) {
 	run := newPowerLossRun(t)
 	run.runMove()
 	phases := []string{
@@ -317,6 +321,10 @@ func (r *powerLossRun) applyRepair(part exported) {
 }
 
 func TestPowerLossDuringRepair(t *testing.T) {
+	runWithEachDeferral(t, testPowerLossDuringRepair)
+}
+
+func testPowerLossDuringRepair(t *testing.T) {
 	for _, phase := range []string{"incremental", "full"} {
 		t.Run(phase, func(t *testing.T) {
 			run, random := newPowerLossRun(t), newRandom(3)
@@ -360,6 +368,10 @@ func TestPowerLossDuringRepair(t *testing.T) {
 }
 
 func TestPowerLossDuringCleanUp(t *testing.T) {
+	runWithEachDeferral(t, testPowerLossDuringCleanUp)
+}
+
+func testPowerLossDuringCleanUp(t *testing.T) {
 	run := newPowerLossRun(t)
 	run.runMove()
 	run.node.stageTransfer(run.peer.exportChunk(newRange("", ""), 1<<20))

@@ -8,6 +8,7 @@ import (
 
 // The strides make a scan resolve all, some or none of a batch's keys.
 func TestBatchesOfAnyDensityKeepTheDigest(t *testing.T) {
+	t.Parallel()
 	const keyCount = 40_000
 	store, random := newSource(t), newRandom(1)
 	var initial []*bulkmoverpb.Mutation

@@ -97,6 +97,7 @@ func (s *testStore) requireIntact(expected *model) {
 }
 
 func TestRestoreFromOlderCopyKeepsLaterWrites(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			replicas, random := newReplicas(t, 2), newRandom(seed)
@@ -166,6 +167,7 @@ func TestStoreStoppedByDamageIsRepairedFromNewerCopy(t *testing.T) {
 
 // Each chunk comes from a later index, and the writes in between include conditions on keys in and outside the range.
 func TestStoreStoppedByDamageReplaysItsLogToTheNewestChunk(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			replicas, random := newReplicas(t, 2), newRandom(seed)

@@ -143,6 +143,10 @@ func (s *testStore) receiveChanges(source *testStore) *clusterpb.ChangeBatch {
 }
 
 func TestWritesApplyOnceThroughMovesRepairsAndRestarts(t *testing.T) {
+	runWithEachDeferral(t, testWritesApplyOnceThroughMovesRepairsAndRestarts)
+}
+
+func testWritesApplyOnceThroughMovesRepairsAndRestarts(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			owner := newSource(t)

@@ -243,6 +243,7 @@ func TestRepairAdoptsPeerStateAndRaisesFloor(t *testing.T) {
 }
 
 func TestRecordsLargerThanChunkAreMoved(t *testing.T) {
+	t.Parallel()
 	source, random := newSource(t), newRandom(1)
 	for _, key := range []string{
 		"\x00", "a", "a\x00", "a\xff", "\xff", string(generateBytes(random, bulkmoverpb.MaxKeyBytes)),

@@ -106,6 +106,10 @@ func TestChunkDecidesTheLimitOnBounds(t *testing.T) {
 
 // Chunks and batches arrive late, repeatedly and in any order, as from stale movers. Each value is its write's index.
 func TestOmittedWritesAreNeverLost(t *testing.T) {
+	runWithEachDeferral(t, testOmittedWritesAreNeverLost)
+}
+
+func testOmittedWritesAreNeverLost(t *testing.T) {
 	const keyCount = 40
 	verdictCounts := map[bool]int{}
 	runForSeeds(t, 24, func(t *testing.T, random *rand.Rand) {

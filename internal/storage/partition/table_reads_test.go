@@ -16,6 +16,7 @@ import (
 )
 
 func TestEveryUnreadableTableDamagesOnlyItsRange(t *testing.T) {
+	t.Parallel()
 	source, key := newScrubbedSource(t), []byte(formatKey(damagedKeyIndex))
 	reads := map[string]func(*testStore) error{
 		"scrub": func(s *testStore) error { return s.runScrubPass(unpaced) },

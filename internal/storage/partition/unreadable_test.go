@@ -105,6 +105,7 @@ func (s *testStore) exportReadableRanges() (readable keyrange.Set) {
 }
 
 func TestExportsBesideRandomDamageAreExact(t *testing.T) {
+	t.Parallel()
 	obsoleteCount := 0
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -133,6 +134,7 @@ func TestExportsBesideRandomDamageAreExact(t *testing.T) {
 }
 
 func TestReadsWithRandomErrorsFailOrAreExact(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := newRandom(seed)
@@ -302,6 +304,7 @@ func (s *testStore) fetchOverlay(exporter *testStore) *Restore {
 
 // One replica has lost its upper table and the other its bottom table, whose keys interleave. Either can be ahead.
 func TestOneOverlayReplacesLostUpperTable(t *testing.T) {
+	t.Parallel()
 	for aheadPosition := range 2 {
 		t.Run(fmt.Sprint("ahead=", aheadPosition), func(t *testing.T) {
 			var replicas []*testStore
