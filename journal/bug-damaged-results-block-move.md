@@ -13,9 +13,16 @@ stale, so none applies twice. Each replica rewrites its metadata without the dam
 
 **Cost.** A write that is repeated across the eviction has an unknown outcome.
 
-**Still open.** A write that needs those results, and precedes the eviction in the log, stops its partition
-(`TestKnownIssueWriteThatNeedsDamagedResultsStopsItsStore`). Declaring it stale afterwards is unsafe: a replica whose read error was
-transient may already have applied it.
+**Results that some copy still has.** That fix also evicted results whose blocks were each intact in some replica, and a kept copy, which takes no
+log entries, stayed damaged. A replica now first collects its results piece by piece: from itself, its peers, the source of its move, or the group
+that its partition has moved to. The checksums in its state verify them (`TestResultsAreRestoredFromReplicasWithDifferentDamage`,
+`scenario.TestKeptCopyRestoresItsWriteResultsFromTheOwner`, which was expected to fail before). It costs at most about 8 MiB for each attempt.
 
-A kept copy takes no log entries, so its results cannot be evicted. A model-run test saw such a copy stay damaged once.
-`scenario.TestKnownIssueKeptCopyCannotEvictDamagedWriteResults` shows it. Without the test's restart, a replica repaired its copy from a peer, presumably from that peer's cache.
+**Still open.** A write that needs a result which no copy has, and precedes the eviction in the log, stops its partition
+(`TestKnownIssueWriteThatNeedsDamagedResultsStopsItsStore`). No answer is safe. In one history the write is a repetition, whose first result is in
+the lost block. In another it is new, and was applied from the cache and acknowledged before every replica restarted. The surviving blocks are the same,
+apart from a checksum. Applying the write applies it twice in the first; calling it stale loses it in the second. So an agreement of all replicas to skip it,
+which I had designed, was dropped.
+
+A kept copy stays damaged if its owner has evicted the results too (`scenario.TestKnownIssueKeptCopyCannotEvictDamagedWriteResults`). Its records
+stay readable. Emptying its table locally would make the replicas of a reverse move differ; that needs a new log command, which is not built.

@@ -22,3 +22,15 @@
 
 **Still open.** While the disk has room, a destination under overwrites uses more than `required_disk_bytes`: 995 MB against 338 MB in
 one run. I did not add the write rate to that figure, because a load that has just ended would then get its move refused.
+
+Earlier sweeps did not fix it either (`TestKnownIssueOverwritesExceedRequiredDiskBytes`). One run each, on a busy machine, of a 300 MB partition that
+waits 60 s for its cutover under 14 to 16 MB/s of overwrites. The move required 338 MB.
+
+| A destination sweeps | Peak use | Written by the node |
+| --- | --- | --- |
+| As before: at three eighths obsolete, 256 MiB and a deep level 0 | 1,018 MB | 2.7 GB |
+| At three eighths, without those minimums or larger memtables | 847 MB | 3.4 GB |
+| The same at a twelfth, and unpaced | 867 MB | 4.6 GB |
+
+Neither was kept: they spend the bandwidth that protects foreground traffic, and still take 2.5 times the figure. Applied change batches also stay
+staged for 20 s, so that a slower replica can fetch them. At this rate that is about 300 MB, where the figure allows 30 MB.

@@ -200,6 +200,10 @@ func (s peerService) Export(
 		local.repairExportedAt.Store(&now)
 	}
 	openView := func() (View, error) {
+		// Only a range restore sets ReportsDamage. It updates an older chunk from its own change index.
+		if request.ReportsDamage && local.isRepairing.Load() {
+			return local.openOutdatedView()
+		}
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		return local.openView(ctx, request.MinIndex)

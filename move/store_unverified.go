@@ -16,7 +16,7 @@ import (
 
 // DamageOmitter is a View that can export what damage has left.
 type DamageOmitter interface {
-	// OmitDamage makes ExportChunk take unreadable blocks as empty.
+	// OmitDamage makes ExportChunk take unreadable blocks as empty, and ignore that the store is under repair.
 	OmitDamage()
 }
 
@@ -37,10 +37,8 @@ func (c *StoreReplica) exportUnverified(
 	return c.replica.config.Bulk.Export(ctx, request, func() (View, error) { return openView(ctx) }, pacer)
 }
 
-func (c *StoreReplica) openOmittingView(ctx context.Context) (View, error) {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-	defer cancel()
-	view, err := c.openView(ctx, 0)
+func (c *StoreReplica) openOmittingView(context.Context) (View, error) {
+	view, err := c.openUncheckedView()
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +48,31 @@ func (c *StoreReplica) openOmittingView(ctx context.Context) (View, error) {
 		return nil, fmt.Errorf("the views of store %d cannot omit damage", c.id)
 	}
 	omitter.OmitDamage()
+	return view, nil
+}
+
+// openUncheckedView returns a view of the store, which need not be usable.
+func (c *StoreReplica) openUncheckedView() (View, error) {
+	if store := c.getOpenStore(); store != nil {
+		return store.OpenView()
+	}
+	return nil, c.newUnavailableError()
+}
+
+// openOutdatedView returns a view of a store whose repair has changed nothing yet, so that it is still exact at its
+// applied index. The peers that the repair waits for may need its records first.
+func (c *StoreReplica) openOutdatedView() (View, error) {
+	if local := c.describeLocal(); local.State == nil || local.IsDigestRefuted {
+		return nil, c.newUnavailableError()
+	}
+	view, err := c.openUncheckedView()
+	if err != nil {
+		return nil, err
+	}
+	if state := view.GetState(); state.Repair != nil || state.IsDisputed || state.AppliedIndex == 0 {
+		view.Close()
+		return nil, c.newUnavailableError()
+	}
 	return view, nil
 }
 

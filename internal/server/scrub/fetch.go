@@ -31,10 +31,12 @@ type exporter struct {
 
 // fetchMissingRanges adds chunks until restore lacks nothing. A chunk ends before its exporter's first damaged block,
 // and another copy continues there. If none can, the restore's range ends before that key.
-func (s *Scrubber) fetchMissingRanges(ctx context.Context, local storeCopy, restore *partition.Restore) error {
+func (s *Scrubber) fetchMissingRanges(
+	ctx context.Context, local storeCopy, restore *partition.Restore, older *olderCopies,
+) error {
 	exporters := append(local.listPeerExporters(ctx), exporter{address: s.config.Address, storeID: local.GetID()})
 	for chunkCount := 1; len(restore.ListMissingRanges()) > 0; chunkCount++ {
-		err := s.fetchNextChunk(ctx, local, restore, exporters)
+		err := s.fetchNextChunk(ctx, local, restore, exporters, older)
 		if _, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable {
 			if hasRange, err := restore.TruncateToFetchedRange(); hasRange || err != nil {
 				return err
@@ -50,13 +52,21 @@ func (s *Scrubber) fetchMissingRanges(ctx context.Context, local storeCopy, rest
 	return nil
 }
 
-// fetchNextChunk adds the first missing chunk from one of exporters, or else from the source of the last move.
+// olderCopies is one restore's use of the peers that await a repair, and of the source of the last move. Their chunks
+// fail to apply if the change index does not reach back to them, or if a key written since is damaged.
+type olderCopies struct{ isAllowed, isUsed bool }
+
+// fetchNextChunk adds the first missing chunk from one of exporters, or else from an older copy.
 func (s *Scrubber) fetchNextChunk(
-	ctx context.Context, local storeCopy, restore *partition.Restore, exporters []exporter,
+	ctx context.Context, local storeCopy, restore *partition.Restore, exporters []exporter, older *olderCopies,
 ) error {
 	missing := restore.ListMissingRanges()[0]
 	err := local.fetchChunk(ctx, restore, missing, exporters)
-	if err == nil {
+	if err == nil || !older.isAllowed {
+		return err
+	}
+	if local.fetchChunk(ctx, restore, missing, local.listRepairingExporters(ctx)) == nil {
+		older.isUsed = true
 		return nil
 	}
 	sources := local.listSourceExporters(ctx, s.findPartition(local.GetID()))
@@ -64,6 +74,7 @@ func (s *Scrubber) fetchNextChunk(
 		return fmt.Errorf("no replica has the records from key %q on: %w; the source of the last move: %w",
 			missing.Start, err, sourceErr)
 	}
+	older.isUsed = true
 	local.getLogger().Warn("no replica has a key range intact; it was fetched from the source of the last move")
 	return nil
 }
@@ -80,6 +91,18 @@ func (c storeCopy) listPeerExporters(ctx context.Context) (peers []exporter) {
 			peers = slices.Insert(peers, 0, peer)
 		} else {
 			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// listRepairingExporters returns the other members whose copy is not usable. It exports until its repair changes it.
+func (c storeCopy) listRepairingExporters(ctx context.Context) (peers []exporter) {
+	for _, address := range c.config.Copies.GetPeers().ListAddresses() {
+		report, _ := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, address,
+			&clusterpb.WatchStoreRequest{StoreId: c.GetID()}, peerCallTimeout)
+		if report.GetIsLagging() && report.State == nil {
+			peers = append(peers, exporter{address: address, storeID: c.GetID()})
 		}
 	}
 	return peers

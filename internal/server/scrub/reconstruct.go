@@ -11,7 +11,7 @@ import (
 
 // reconstructDamage replaces the ranges that no copy can export, if unverified records of the copies match the digest.
 func (s *Scrubber) reconstructDamage(ctx context.Context, local storeCopy, store *partition.Store) error {
-	restores, err := store.ReconstructDamage(ctx, local.listCandidateSources(ctx), s.newReadPacer(local))
+	restores, err := store.ReconstructDamage(ctx, local.listCandidateSources(ctx, s.findPartition(local.GetID())), s.newReadPacer(local))
 	for _, restore := range restores {
 		applyErr := local.RunTask(ctx, store, func(func()) error { return restore.Apply() })
 		if restore.Close(); applyErr == nil {
@@ -23,20 +23,28 @@ func (s *Scrubber) reconstructDamage(ctx context.Context, local storeCopy, store
 	return err
 }
 
-// listCandidateSources returns the current and the superseded store of each member that answers, this one included.
-func (c storeCopy) listCandidateSources(ctx context.Context) (sources []partition.CandidateSource) {
+// listCandidateSources returns the current and the superseded store of each member that answers, this one included,
+// and the copies that the source of the move in record has kept.
+func (c storeCopy) listCandidateSources(
+	ctx context.Context, record *clusterpb.PartitionRecord,
+) (sources []partition.CandidateSource) {
+	addSource := func(address clusterpb.PeerAddress, storeID uint64, isSuperseded bool) {
+		from := exporter{address: address, storeID: storeID, isUnverified: true, isSuperseded: isSuperseded}
+		sources = append(sources, func(restore *partition.Restore) error {
+			return c.fetchChunkFrom(ctx, restore, restore.ListMissingRanges()[0], from)
+		})
+	}
 	for _, address := range append(c.config.Copies.GetPeers().ListAddresses(), c.config.Address) {
 		_, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, address,
 			&clusterpb.WatchStoreRequest{StoreId: c.GetID()}, peerCallTimeout)
 		if err != nil {
 			continue
 		}
-		for _, isSuperseded := range []bool{true, false} {
-			from := exporter{address: address, storeID: c.GetID(), isUnverified: true, isSuperseded: isSuperseded}
-			sources = append(sources, func(restore *partition.Restore) error {
-				return c.fetchChunkFrom(ctx, restore, restore.ListMissingRanges()[0], from)
-			})
-		}
+		addSource(address, c.GetID(), true)
+		addSource(address, c.GetID(), false)
+	}
+	for _, source := range c.listSourceExporters(ctx, record) {
+		addSource(source.address, source.storeID, false)
 	}
 	return sources
 }

@@ -104,7 +104,11 @@ func (s *Scrubber) restoreRange(
 ) error {
 	var firstErr error
 	for start := keyRange.Start; bytes.Compare(start, keyRange.End) < 0; {
-		err := s.restorePiece(ctx, local, store, &clusterpb.KeyRange{Start: start, End: keyRange.End})
+		piece, older := &clusterpb.KeyRange{Start: start, End: keyRange.End}, &olderCopies{isAllowed: true}
+		err := s.restorePiece(ctx, local, store, piece, older)
+		if err != nil && older.isUsed {
+			err = s.restorePiece(ctx, local, store, piece, &olderCopies{})
+		}
 		if err == nil {
 			s.restoredRangeCount.Add(1)
 			local.getLogger().Info("a damaged key range was replaced")
@@ -122,11 +126,11 @@ func (s *Scrubber) restoreRange(
 
 // restorePiece replaces the start of keyRange.
 func (s *Scrubber) restorePiece(
-	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
+	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange, older *olderCopies,
 ) error {
 	restore := store.NewRestore(keyRange)
 	defer restore.Close()
-	if err := s.fetchMissingRanges(ctx, local, restore); err != nil {
+	if err := s.fetchMissingRanges(ctx, local, restore, older); err != nil {
 		return err
 	}
 	// This returns early if the damage keeps the copy from applying a write. A replay then brings it to that index.

@@ -13,6 +13,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // A copy can hold the records of a key range without knowing that they are current: it is behind the log, has lost its
@@ -220,4 +221,7 @@ func (r *reconstruction) selectCandidates(candidates [][]candidate, sum, expecte
 }
 
 // OmitDamage implements move.DamageOmitter.
-func (v *View) OmitDamage() { v.omitsDamage = true }
+func (v *View) OmitDamage() {
+	v.omitsDamage, v.state = true, storemachine.CopyState(v.state)
+	v.state.Repair = nil
+}
