@@ -52,7 +52,14 @@ func Open(dataDirectory, clusterID string, nodeID uint64) (*Marker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Marker{file: file}, nil
+	// This write allocates the marker's page, so that no later one fails on a full tmpfs.
+	marker := &Marker{file: file}
+	if position, err := marker.ReadPosition(); err == nil {
+		if err := marker.WritePosition(position); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return marker, nil
 }
 
 // Remove deletes the markers for dataDirectory, as a restart of the host does.

@@ -1,8 +1,10 @@
 package syncmarker
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -62,5 +64,20 @@ func TestDirectoryThatOtherUsersCanChangeIsRefused(t *testing.T) {
 		if _, err := Open("/data", "graph", 1); err == nil {
 			t.Errorf("%s: Open succeeded; expected an error", name)
 		}
+	}
+}
+
+func TestOpenFailsIfTheMarkerCannotBeWritten(t *testing.T) {
+	useRuntimeDirectory(t)
+	marker, err := Open("/data", "cluster", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := marker.file.Name()
+	if err := errors.Join(marker.Close(), os.Remove(path), os.Symlink("/dev/full", path)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open("/data", "cluster", 1); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("Open returned %v; expected ENOSPC", err)
 	}
 }
