@@ -59,7 +59,7 @@ func ValidateMutations(mutations []*Mutation) error {
 			return err
 		}
 		if mutation.Delete && len(mutation.Value) > 0 {
-			return NewInvalid("the mutation that deletes key %q also has a value", mutation.Key)
+			return NewInvalid("the mutation that deletes key %.64q also has a value", mutation.Key)
 		}
 		totalBytes += len(mutation.Key) + len(mutation.Value)
 	}
