@@ -10,6 +10,7 @@ Model-run tests and reviews of moves and of the operator's tools found these. Ea
 | A creation in a lost group blocked its name and the group's removal. | The intent could end only in that group. | It is refused during an outage. One that precedes the outage's detection needs the group's return or rebuild. | `TestUnavailableGroupIsRemovedOnlyByForce` |
 
 Letting `group remove --force` end unconfirmed creations and drops was tried and undone. A model-run test showed that the group could return, and serve the partition beside a later one of its name.
-So this is still open: such a group must return or be rebuilt before it can be removed (`control.TestKnownIssueLostGroupWithAnUnconfirmedCreationOrDropCannotBeRemoved`).
+The removal now reserves those names instead (control/reserved_names.go). The control leader keeps sending the removed group a drop of each, and frees them once
+the group or its rebuild has applied it (`TestRemovalOfALostGroupReservesItsUnconfirmedNames`).
 
 **Cost.** Each poll walks the group's catalog once.

@@ -17,5 +17,6 @@ Model-run tests of the page, in a browser, and of the admin API found these. Non
 
 **Cost.** One more field in a move's progress, and one in a directory entry.
 
-**Still open.** If the control leader reaches no node of a group, `status` shows those nodes as down, although they serve clients
-(`scenario.TestKnownIssueGroupCutOffFromControlIsReportedAsDown`). Telling the two apart needs a probe from a second node.
+**A group that is only cut off.** If the control leader reached no node of a group, `status` showed them as down, although they served clients. A change of the wording
+alone was tried first. During an outage, the probe now also asks the other control nodes and one data group to fetch the group's status (control/status_relay.go), and reports
+the broken link. That costs `status` up to 0.5 s while a group is down, and the first 5 s of a cut still show `down`. Test: `TestGroupCutOffFromControlIsNotReportedAsDown`.

@@ -33,3 +33,5 @@ operation ID in their logs, and a majority of them counts as the group's report.
 
 **Cost.** After a power loss of the control group, or an upgrade from a release without sync markers, one data group that stays down blocks creations, drops and new moves
 until the operator names it. A group that was added after the backup is unknown to the records, so nothing waits for it.
+That stays open (`TestKnownIssueRecordsOlderThanAGroupDoNotWaitForIt`): while such a group is down, no running node need know of it. Letting a running one announce
+itself as proof was rejected, because a forgotten group of an earlier cluster with the same ID would then disable a healthy directory permanently.

@@ -89,7 +89,7 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 	}
 	if partitions[index].IsRevoked {
 		fmt.Fprintf(in.stderr,
-			"Partition %q is the copy of a cancelled move. Each key may lack the source's latest writes.\n", name)
+			"Partition %q is the copy of a cancelled move or of a second owner. Each key may lack the owner's latest writes.\n", name)
 	}
 	if id := partitions[index].KeptMoveID; id != 0 {
 		fmt.Fprintf(in.stderr, "Partition %q is the copy that move %d left here. It lacks the writes since that cutover.\n",

@@ -132,6 +132,9 @@ func (a *orderedAction) createPartition(
 		default:
 			return bulkmoverpb.NewInvalid("partition %q already exists in group %d", entry.Name, entry.Group)
 		}
+		if err := a.checkNameNotReserved(request.Name); err != nil {
+			return err
+		}
 		if a.outages.includes(request.Group) {
 			// The intent would occupy the name until the group returns.
 			return bulkmoverpb.NewUnavailable("%s", a.outages.describeGroup(request.Group))
@@ -327,6 +330,9 @@ func (s *session) proposeDrop(entry *clusterpb.DirectoryEntry, owner *group) err
 // once the session has ended.
 func (s *session) proposeUntilAnswered(entry *clusterpb.DirectoryEntry, owner *group, command *clusterpb.Command) error {
 	for {
+		if _, err := s.getGroup(owner.id); err != nil {
+			return newUnrepeatable("group %d was removed", owner.id)
+		}
 		err := s.authorizeOperation(owner, entry.OperationId)
 		if err == nil {
 			err = owner.proposeCommand(s.ctx, command)

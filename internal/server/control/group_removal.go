@@ -51,9 +51,12 @@ func (a *orderedAction) removeGroup(
 		if a.removedGroupIDs[id] {
 			return nil
 		}
-		if err := a.checkOwnsNothing(id); err != nil {
+		if err := a.checkOwnsNothing(id, request.Force); err != nil {
 			return err
 		}
+		removed := changes.editGroup(a.groups[id].record)
+		removed.Removed = true
+		a.reserveUnconfirmedNames(changes, removed)
 		for _, record := range a.listMovesOfGroup(id) {
 			if !slices.Contains(abandonedIDs, record.Move.Id) {
 				return a.newGroupInUseError(id, record)
@@ -61,11 +64,7 @@ func (a *orderedAction) removeGroup(
 			edited := changes.editMove(record)
 			edited.Move.Progress.SourceRetained, edited.IsAbortPending = false, false
 		}
-		if err := a.checkHoldsNothing(id, poll, request.Force); err != nil {
-			return err
-		}
-		changes.editGroup(a.groups[id].record).Removed = true
-		return nil
+		return a.checkHoldsNothing(id, poll, request.Force)
 	})
 }
 
@@ -111,7 +110,7 @@ func (s *session) checkHoldsNothing(id uint64, poll groupPoll, force bool) error
 // the retained copy could otherwise be the only one. A source that returns redirects, and deletes its copy itself.
 func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs []uint64, err error) {
 	s.mutex.RLock()
-	records, isUnavailable, err := s.listMovesOfGroup(id), s.outages.includes(id), s.checkOwnsNothing(id)
+	records, isUnavailable, err := s.listMovesOfGroup(id), s.outages.includes(id), s.checkOwnsNothing(id, true)
 	s.mutex.RUnlock()
 	if err != nil || !isUnavailable {
 		return nil, nil
@@ -188,15 +187,16 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 	return nil
 }
 
-// checkOwnsNothing also counts an unconfirmed creation or drop, since the group could return and serve that partition.
+// checkOwnsNothing also counts an unconfirmed creation or drop, unless force is set and the group is unavailable.
 // It requires mutex.
-func (s *session) checkOwnsNothing(id uint64) error {
+func (s *session) checkOwnsNothing(id uint64, force bool) error {
 	if err := s.checkDataGroup(id); err != nil {
 		return err
 	}
 	for name, entry := range s.entries {
 		switch {
 		case entry.Group != id:
+		case force && s.outages.includes(id) && entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
 		case s.outages.includes(id):
 			return bulkmoverpb.NewInvalid(
 				"%s. It still owns partition %q; start its nodes, or rebuild it as docs/lost-quorum.md describes",

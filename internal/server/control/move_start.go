@@ -180,6 +180,10 @@ func checkExpectedEntry(entry *clusterpb.DirectoryEntry, request *bulkmoverpb.St
 		return bulkmoverpb.NewInvalid("partition %q is in group %d, not in the expected group %d",
 			entry.Name, entry.Group, expected)
 	}
+	if expected := request.ExpectedEpoch; expected != 0 && expected != entry.Epoch {
+		return bulkmoverpb.NewInvalid("partition %q has moved away and back: its epoch is %d, not the expected %d",
+			entry.Name, entry.Epoch, expected)
+	}
 	return nil
 }
 

@@ -16,3 +16,13 @@ func TestDryRunProjectsTheDestinationsCPUUse(t *testing.T) {
 		return move.ProjectedDestinationCores == 3*fakePartitionCores && move.DestinationCoreCount == fakeCoreCount
 	})
 }
+
+func TestMoveOfAPartitionThatMovedAwayAndBackIsRefused(t *testing.T) {
+	c := startRestorableCluster(t)
+	c.completeMove(c.startMove("p", 2, nil))
+	c.completeMove(c.startMove("p", 1, nil))
+	request := &startRequest{Partition: "p", DestinationGroup: 2, ExpectedSourceGroup: 1, ExpectedEpoch: 1}
+	requireRefusal(c, (*Service).StartMove, request, reasonInvalid, "moved away and back")
+	request.ExpectedEpoch = 3
+	mustCall(c, (*Service).StartMove, request)
+}

@@ -21,15 +21,19 @@ type nodeProbe struct {
 	endTime time.Time
 	// answers is immutable, and lacks the nodes that did not answer.
 	answers map[uint64]*bulkmoverpb.NodeStatus
+	// relayed is the immutable result of fetchRelayedStatus, which runs only during an outage.
+	relayed *bulkmoverpb.GroupStatus
 }
 
-// probeNodes returns the answers by node ID, from a probe that ended at or after minEndTime.
-func (s *session) probeNodes(target *group, minEndTime time.Time) map[uint64]*bulkmoverpb.NodeStatus {
+// probeNodes returns the answers by node ID and the relayed status, from a probe that ended at or after minEndTime.
+func (s *session) probeNodes(
+	target *group, minEndTime time.Time,
+) (map[uint64]*bulkmoverpb.NodeStatus, *bulkmoverpb.GroupStatus) {
 	probe := &target.probe
 	probe.mutex.Lock()
 	defer probe.mutex.Unlock()
 	if !probe.endTime.Before(minEndTime) {
-		return probe.answers
+		return probe.answers, probe.relayed
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
 	defer cancel()
@@ -45,6 +49,9 @@ func (s *session) probeNodes(target *group, minEndTime time.Time) map[uint64]*bu
 			}
 		})
 	}
+	if probe.relayed = nil; s.getOutages().includes(target.id) {
+		probe.relayed = s.fetchRelayedStatus(ctx, target)
+	}
 	calls.Wait()
 	probe.endTime, probe.answers = time.Now(), map[uint64]*bulkmoverpb.NodeStatus{}
 	for index, answer := range answers {
@@ -52,5 +59,9 @@ func (s *session) probeNodes(target *group, minEndTime time.Time) map[uint64]*bu
 			probe.answers[nodes[index].Id] = answer
 		}
 	}
-	return probe.answers
+	// A leader that answers the probe has failed its poll for another reason than the network.
+	if probe.answers[probe.relayed.GetLeaderNodeId()] != nil {
+		probe.relayed = nil
+	}
+	return probe.answers, probe.relayed
 }

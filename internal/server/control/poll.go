@@ -68,6 +68,7 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 	if record.Removed {
 		delete(s.groups, record.Id)
 		s.removedGroupIDs[record.Id] = true
+		s.applyReservedNames(record)
 		return
 	}
 	if record.UnknownOperationId != 0 {

@@ -209,8 +209,10 @@ func TestUnavailableGroupIsRemovedOnlyByForce(t *testing.T) {
 		_, err := c.getLeader().DropPartition(newShortContext(t), &bulkmoverpb.PartitionRequest{Name: "p"})
 		return bulkmoverpb.GetRefusal(err) == nil
 	})
+	requireRefusal(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 1}, reasonInvalid, "still owns")
+	mustCall(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 1, Force: true})
 	// The group could return and serve the partition beside a later one of its name.
-	requireRefusal(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 1, Force: true}, reasonInvalid, "still owns")
+	requireRefusal(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 2}, reasonInvalid, "removed group 1")
 	c.stopGroup(2)
 	requireRefusal(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: 2}, reasonInvalid, "cannot confirm")
 }

@@ -37,8 +37,10 @@ type session struct {
 	groups map[uint64]*group
 	// removedGroupIDs is disjoint from groups.
 	removedGroupIDs map[uint64]bool
-	entries         map[string]*clusterpb.DirectoryEntry
-	moves           map[uint64]*clusterpb.MoveRecord
+	// reservedNames has the reserved_names of each removed group that has any.
+	reservedNames map[uint64][]string
+	entries       map[string]*clusterpb.DirectoryEntry
+	moves         map[uint64]*clusterpb.MoveRecord
 	// openMoveIDs lists the queued and running moves, in ascending order. endedMoveIDs lists the others
 	// in the order in which they ended.
 	openMoveIDs  []uint64
@@ -74,6 +76,7 @@ func newSession(ctx context.Context, config Config, term uint64) *session {
 		term:                  term,
 		groups:                map[uint64]*group{},
 		removedGroupIDs:       map[uint64]bool{},
+		reservedNames:         map[uint64][]string{},
 		entries:               map[string]*clusterpb.DirectoryEntry{},
 		moves:                 map[uint64]*clusterpb.MoveRecord{},
 		openMoveIDByPartition: map[string]uint64{},

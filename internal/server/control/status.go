@@ -41,14 +41,16 @@ func (s *session) buildGroupStatus(target *group, poll groupPoll) *bulkmoverpb.G
 		status = &bulkmoverpb.GroupStatus{
 			Id: target.id, PartitionCount: s.countPartitions(target.id), LogicalBytes: poll.status.GetLogicalBytes(),
 		}
-		answers := s.probeNodes(target, time.Now().Add(-getMaxStatusAge(groupCount)))
+		answers, relayed := s.probeNodes(target, time.Now().Add(-getMaxStatusAge(groupCount)))
 		for _, address := range record.Nodes {
 			status.Nodes = append(status.Nodes, describeLeaderlessNode(address, answers[address.Id], poll.status))
 		}
+		status = cmp.Or(proto.CloneOf(relayed), status)
 	}
 	status.Draining = record.Draining
 	if record.UnknownOperationId != 0 {
-		status.Conflicts = []string{"No partition can be created, dropped or moved, because " + describeOldRecords(record) + "."}
+		status.Conflicts = append(status.Conflicts,
+			"No partition can be created, dropped or moved, because "+describeOldRecords(record)+".")
 	}
 	return status
 }

@@ -78,7 +78,8 @@ func Run(ctx context.Context, config Config) error {
 		})
 		switch {
 		case errors.Is(err, replica.ErrRemoved):
-			config.Logger.Info("this node was removed from its group; its data directory can be deleted")
+			config.Logger.Info("this node was removed from its group; its data directory can be deleted, " +
+				"unless the group was restored from older disks: 'bulkmover node export' then saves the writes that those lack")
 			return nil
 		case !errors.Is(err, replica.ErrReopen):
 			return err

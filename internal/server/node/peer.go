@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -40,6 +41,10 @@ func (s peerServer) RemoveMember(
 func (s peerServer) GetGroupStatus(
 	ctx context.Context, request *clusterpb.GetGroupStatusRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
+	if relayed := request.RelayedGroup; relayed != nil {
+		leader := clustergrpc.NewPeerClient(s.pool.NewGroupCaller(relayed.ListAddresses()))
+		return leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{})
+	}
 	if addresses := request.Control.NewRoute().Addresses; len(addresses) > 0 {
 		s.router.controlAddresses.Store(&addresses)
 		s.router.isPolled.Store(true)

@@ -174,7 +174,8 @@ func (c *Cluster) addMove(moved *partition, source, destination *group) {
 	destination.storeCount++
 	c.space.Reserve(destination.id, moved.getRequiredBytes())
 	c.moves = append(c.moves, Move{
-		Partition: moved.Name, CreationID: moved.CreationId, SourceGroup: source.id, DestinationGroup: destination.id,
+		Partition: moved.Name, CreationID: moved.CreationId, Epoch: moved.Epoch,
+		SourceGroup: source.id, DestinationGroup: destination.id,
 		Load: moved.load, LogicalBytes: moved.LogicalBytes,
 	})
 }

@@ -34,7 +34,9 @@ type Plan struct {
 type Move struct {
 	Partition string `json:"partition"`
 	// CreationID tells the measured partition from a later one of the same name.
-	CreationID       uint64  `json:"creation_id"`
+	CreationID uint64 `json:"creation_id"`
+	// Epoch shows whether the partition has moved since. It is 0 in the plans of earlier releases.
+	Epoch            uint64  `json:"epoch"`
 	SourceGroup      uint64  `json:"source_group"`
 	DestinationGroup uint64  `json:"destination_group"`
 	Load             float64 `json:"load"`
@@ -122,7 +124,7 @@ func (p *Plan) Start(
 		requests[index] = &bulkmoverpb.StartMoveRequest{
 			Partition: planned.Partition, DestinationGroup: planned.DestinationGroup, Options: options,
 			RequestId:          p.ID + "/" + planned.Partition,
-			ExpectedCreationId: planned.CreationID, ExpectedSourceGroup: planned.SourceGroup,
+			ExpectedCreationId: planned.CreationID, ExpectedSourceGroup: planned.SourceGroup, ExpectedEpoch: planned.Epoch,
 		}
 		check := proto.CloneOf(requests[index])
 		check.DryRun = true

@@ -83,7 +83,7 @@ func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAns
 		if !known.hasEnded || known.isLive && !known.status.Fenced && known.status.RestoreCount < p.restoreCount {
 			answers.pendingNodeID = member.NodeId
 		}
-		if len(known.status.GetInitialMembers()) > 0 {
+		if len(known.status.GetInitialMembers()) > 0 && !p.isFromForgottenGroup(known.status) {
 			answers.initialMembers = known.status.InitialMembers
 		}
 		if known.isLive && known.status.ReplicaId == member.ReplicaId && !known.status.Fenced {
@@ -139,6 +139,9 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 func (r *Replica) prepareLog(
 	ctx context.Context, members []*clusterpb.Member, answers peerAnswers,
 ) (waitReason string, err error) {
+	if r.getAppliedIndex() == 0 && r.peers.forgetLostGroup() {
+		return "every voter has lost its log", r.saveMetadata()
+	}
 	isChecked, initialMembers := r.control.isChecked.Load(), r.peers.getMetadata().InitialMembers
 	if len(initialMembers) == 0 {
 		initialMembers = answers.initialMembers

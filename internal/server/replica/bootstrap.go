@@ -24,7 +24,7 @@ func (r *Replica) formGroup(ctx context.Context, seeds []*clusterpb.Member) (wai
 	for _, seed := range seeds {
 		replicaID := r.peers.getReplicaID()
 		if known := r.peers.getPeer(seed.NodeId); seed.NodeId != r.config.NodeID {
-			if !known.isLive || seed.NodeId < r.config.NodeID {
+			if !known.isLive || seed.NodeId < r.config.NodeID || len(known.status.NewestMembers) > 0 {
 				return fmt.Sprintf("a new group forms once all of its nodes are up; waiting for node %d",
 					seed.NodeId), nil
 			}

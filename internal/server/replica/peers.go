@@ -66,6 +66,7 @@ type peerSet struct {
 	logger        *slog.Logger
 	// restoreCount is that of metadata. It is constant: a replica adopts a higher one by being opened again.
 	restoreCount uint64
+	seeds        []*clusterpb.Member
 
 	mutex sync.RWMutex
 	// highestRestoreCount is the highest that a peer or the control group has reported.
@@ -77,6 +78,8 @@ type peerSet struct {
 	// membersPosition is the latest committed entry known to have those members; nil for the seeds. It is immutable.
 	// Positions are ordered by term first, so the history after a restore supersedes the abandoned one.
 	membersPosition *clusterpb.LogPosition
+	// hasForgottenGroup is set by forgetLostGroup.
+	hasForgottenGroup bool
 	// addresses also keeps the nodes that have left members, because the local log can be behind.
 	addresses map[uint64]clusterpb.PeerAddress
 	peers     map[uint64]*peer
@@ -91,13 +94,12 @@ func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
 		restoreCount: metadata.RestoreCount,
 		metadata:     metadata, addresses: map[uint64]clusterpb.PeerAddress{}, peers: map[uint64]*peer{},
 	}
-	var seeds []*clusterpb.Member
 	for _, seed := range config.Seeds {
-		seeds = append(seeds, &clusterpb.Member{NodeId: seed.Id, Address: seed.Address})
+		p.seeds = append(p.seeds, &clusterpb.Member{NodeId: seed.Id, Address: seed.Address})
 	}
 	stored := metadata.Members
 	storedPosition := &clusterpb.LogPosition{Index: metadata.MembersIndex, Term: metadata.MembersTerm}
-	p.observeMembers(seeds, nil)
+	p.observeMembers(p.seeds, nil)
 	if storedPosition.Index > 0 {
 		p.observeMembers(stored, storedPosition)
 	}
@@ -285,7 +287,9 @@ func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 	if other.RestoreCount != p.restoreCount {
 		return nil
 	}
-	p.observeMembers(other.NewestMembers, other.NewestMembersPosition)
+	if !p.isFromForgottenGroup(other) {
+		p.observeMembers(other.NewestMembers, other.NewestMembersPosition)
+	}
 	p.budget.ObservePeer(other.NodeId, other.LeaderNodeId == other.NodeId, other.Pacing)
 	for replicaID, acknowledged := range other.AcknowledgedStates {
 		p.recordAcknowledgedState(replicaID, acknowledged)

@@ -1,17 +1,17 @@
 package control
 
 import (
-	"strings"
+	"fmt"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
-// See journal/bug-copies-outlive-rebuilt-group.md.
-func TestKnownIssueLostGroupWithAnUnconfirmedCreationOrDropCannotBeRemoved(t *testing.T) {
-	c := startRestorableCluster(t)
+func TestRemovalOfALostGroupReservesItsUnconfirmedNames(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, Config{})
+	c.createPartition("p", 1)
 	current := c.waitForSession().session.Load()
 	hasState := func(name string, state clusterpb.DirectoryEntry_State) bool {
 		current.mutex.RLock()
@@ -32,10 +32,17 @@ func TestKnownIssueLostGroupWithAnUnconfirmedCreationOrDropCannotBeRemoved(t *te
 	})
 	for _, groupID := range []uint64{1, 2} {
 		c.stopGroup(groupID)
-		_, err := callLeader(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: groupID, Force: true})
-		if err != nil && !strings.Contains(err.Error(), "still owns") {
-			t.Fatalf("the removal of group %d failed for another reason: %v", groupID, err)
-		}
-		knownissue.ExpectFailure(t, err)
+		mustCall(c, (*Service).RemoveGroup, &bulkmoverpb.RemoveGroupRequest{Id: groupID, Force: true})
+	}
+	c.log.changeLeader()
+	for name, groupID := range map[string]uint64{"p": 1, "q": 2} {
+		creation := &bulkmoverpb.CreatePartitionRequest{Name: name, Group: 3}
+		requireRefusal(c, (*Service).CreatePartition, creation, reasonInvalid, fmt.Sprint("removed group ", groupID))
+		c.resumeGroup(groupID)
+		waitUntil(t, "the name is free", func() bool {
+			_, err := callLeader(c, (*Service).CreatePartition, creation)
+			return !isRejected(err)
+		})
+		requireEqual(t, "the partitions of the removed group", fmt.Sprint(c.groups[groupID].listOwnedPartitions()), "[]")
 	}
 }

@@ -1,0 +1,54 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+)
+
+// listRelays returns the control nodes, and the nodes of one data group that answers.
+func (s *session) listRelays() []clusterpb.PeerAddress {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	relays := listCallAddresses(s.groups[controlGroupID].record)
+	for id, other := range s.groups {
+		if id != controlGroupID && other.getLatestPoll().isAnswered {
+			return slices.Concat(relays, listCallAddresses(other.record))
+		}
+	}
+	return relays
+}
+
+// fetchRelayedStatus returns the status of target if another node reaches its leader, and otherwise nil. It serves
+// only reports: the control leader still cannot send the group a command.
+func (s *session) fetchRelayedStatus(ctx context.Context, target *group) (relayed *bulkmoverpb.GroupStatus) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request := &clusterpb.GetGroupStatusRequest{RelayedGroup: &clusterpb.GroupAddress{Id: target.id, Nodes: s.getNodes(target)}}
+	var calls sync.WaitGroup
+	var firstAnswer sync.Once
+	for _, address := range s.listRelays() {
+		calls.Go(func() {
+			connection, err := s.Pool.Get(address, transport.ClassControl)
+			if err != nil {
+				return
+			}
+			if status, err := clustergrpc.NewPeerClient(connection).GetGroupStatus(ctx, request); err == nil && status.Id == target.id {
+				firstAnswer.Do(func() { relayed = status })
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	if relayed != nil {
+		relayed.Conflicts = []string{fmt.Sprintf("Group %d has a leader that other nodes reach, but the control leader does not. "+
+			"Commands for it wait; check the network between them.", target.id)}
+	}
+	return relayed
+}
