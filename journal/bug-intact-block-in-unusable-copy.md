@@ -16,6 +16,10 @@ from every member's current and superseded store, with damaged blocks taken as e
 is a sum, so one scan of its other records shows which combination of candidates matches. Only that combination is applied, as ordinary restores.
 A superseded store is opened read-only, without its state.
 
+My first version took each range from one copy. With up to 60% of the blocks damaged in two of three running replicas, 5 of 9 runs stayed
+unreadable, because adjacent blocks were intact in different copies. The union of a range's candidates is now one more candidate, and 8 of 8 runs,
+those five included, recovered within 16 s (`TestAdjacentBlocksAreReconstructedFromDifferentCopies`).
+
 | Option | Why not |
 | --- | --- |
 | Apply a candidate, and let the rescan judge it | A wrong candidate would be served, and would condemn the store. |
@@ -28,6 +32,6 @@ With separate processes, the record became readable in one run of each of the th
 
 **Cost.** A second scan of the store at 40 MiB/s at most, only while no copy can export a key. Two new fields in the peer protocol.
 
-**Limits.** One digest covers the whole store, so the proof is all or nothing. It fails if a block of the store is intact nowhere, if one
-contiguous damaged range needs candidates from two copies, or above 512 MiB of candidates. Nothing is deleted then. A store that has lost both its
+**Limits.** One digest covers the whole store, so the proof is all or nothing. It fails if a block of the store is intact nowhere, above 512 MiB
+of candidates, or if a union is needed and has over 64 MiB or an outdated record. Nothing is deleted then. A store that has lost both its
 manifest and the manifest's copy supplies nothing: only the manifest orders ingested tables, and says which parts of a table a restore has cut off.

@@ -34,14 +34,18 @@ func (c storeCopy) listCandidateSources(
 			return c.fetchChunkFrom(ctx, restore, restore.ListMissingRanges()[0], from)
 		})
 	}
+	var members []clusterpb.PeerAddress
 	for _, address := range append(c.config.Copies.GetPeers().ListAddresses(), c.config.Address) {
 		_, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, address,
 			&clusterpb.WatchStoreRequest{StoreId: c.GetID()}, peerCallTimeout)
 		if err != nil {
 			continue
 		}
-		addSource(address, c.GetID(), true)
+		members = append(members, address)
 		addSource(address, c.GetID(), false)
+	}
+	for _, address := range members {
+		addSource(address, c.GetID(), true)
 	}
 	for _, source := range c.listSourceExporters(ctx, record) {
 		addSource(source.address, source.storeID, false)

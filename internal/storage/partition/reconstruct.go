@@ -55,7 +55,7 @@ type reconstruction struct {
 }
 
 // ReconstructDamage returns a verified restore for each key range that damaged blocks make unreadable. It reads every
-// record of the store. The caller must close the restores.
+// record of the store. The sources whose values are most likely current come first. The caller must close the restores.
 func (s *Store) ReconstructDamage(
 	ctx context.Context, sources []CandidateSource, pacer pacing.Pacer,
 ) (restores []*Restore, _ error) {
@@ -114,7 +114,8 @@ func (r *reconstruction) collectCandidates(
 	}
 	var distinct []candidate
 	var errs []error
-	for _, addChunk := range sources {
+	addUnion := func(restore *Restore) error { return addUnionChunk(restore, distinct) }
+	for _, addChunk := range append(slices.Clip(sources), addUnion) {
 		restore := r.view.store.NewRestore(keyRange)
 		summary, err := r.buildCandidate(restore, addChunk, readableKeys)
 		if errs = append(errs, err); err != nil ||

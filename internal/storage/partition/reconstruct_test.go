@@ -191,3 +191,22 @@ func TestStoreOpensWithoutItsMarkerFiles(t *testing.T) {
 		opened.model, store = store.model, opened
 	}
 }
+
+func TestAdjacentBlocksAreReconstructedFromDifferentCopies(t *testing.T) {
+	t.Parallel()
+	const nextBlockKeyIndex = damagedKeyIndex + tableBlockBytes/scrubbedValueBytes
+	replicas := newReplicas(t, 3)
+	for _, replica := range replicas[:2] {
+		replica.flipValueBit(replica.getRecordPath(nextBlockKeyIndex), replica.model.records[formatKey(nextBlockKeyIndex)])
+	}
+	store := replicas[0].openWithDamagedRecord(t)
+	restores, err := store.ReconstructDamage(t.Context(), []CandidateSource{
+		store.newCandidateSource(replicas[1].reopenStore().OpenView),
+		store.newCandidateSource(replicas[2].openWithDamagedRecord(t).OpenView),
+	}, unpaced)
+	if len(restores) != 1 {
+		t.Fatalf("the reconstruction returned %d restores and error %v; expected one range", len(restores), err)
+	}
+	store.applyRestores(restores)
+	store.requireIntact(store.model)
+}
