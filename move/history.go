@@ -2,6 +2,7 @@ package move
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -58,6 +59,21 @@ func (c *StoreReplica) checkHistory(store Store) {
 			"applied_index", state.AppliedIndex, "term", state.History.GetTerm())
 		c.isDamaged.Store(true)
 	}
+}
+
+// compareUnknownHistory begins a repair of a store that has no term, as from an earlier release, and has lost the log
+// that it followed. That repair ends only at a peer's digest.
+func (c *StoreReplica) compareUnknownHistory(store Store) error {
+	if !c.hasNewLog.Load() {
+		return nil
+	}
+	if state := store.GetState(); state.AppliedIndex > 0 && state.History.GetTerm() == 0 {
+		if err := errors.Join(beginRepair(store, state.AppliedIndex), store.Flush()); err != nil {
+			return err
+		}
+	}
+	c.hasNewLog.Store(false)
+	return nil
 }
 
 // announceTerm gives every copy the catalog's last term. The caller holds catalogMutex.

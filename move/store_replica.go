@@ -47,6 +47,8 @@ type StoreReplica struct {
 	isDamaged atomic.Bool
 	// isHistoryChecked is true once checkHistory has decided. Only run's goroutine and its repair use it.
 	isHistoryChecked bool
+	// hasNewLog is true from a peer's snapshot that does not continue the catalog until compareUnknownHistory.
+	hasNewLog atomic.Bool
 	// termStart is the first entry of the catalog's last term, or nil. A copy that Restore has replaced keeps that
 	// of its own history.
 	termStart atomic.Pointer[clusterpb.LogPosition]
@@ -317,6 +319,9 @@ func (c *StoreReplica) step() error {
 	if !c.isHistoryChecked {
 		c.checkHistory(store)
 		return nil
+	}
+	if err := c.compareUnknownHistory(store); err != nil {
+		return err
 	}
 	var next storemachine.Step
 	c.withMachine(func(machine *storemachine.Machine) { next = machine.GetNextStep(store.GetState()) })
