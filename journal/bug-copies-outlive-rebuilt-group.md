@@ -7,6 +7,7 @@ Model-run tests and reviews of moves and of the operator's tools found these. Ea
 | A rebuilt source "retained" its copy for good, and could not be removed. | An answer without the move was taken for lag. | A linearizable read shows that the redirect is gone too. | `TestRebuiltSourceRetainsNothing` |
 | An aborted move's copy stayed after the partition's drop. | Only the source, since rebuilt, delivered the abort. | Polls list incoming copies, and the control group discards those of partitions that were dropped or moved since. | `TestDropDeletesCopyWhoseAbortWasLost` |
 | A source kept its copy of a dropped partition. | Its mover kept the lost destination's report, which had a higher index than any of the rebuilt group. | A completed move uses only the reports of live replicas, which also covers a restore. | `TestCompletedMoveFollowsRebuiltDestination` |
+| A source kept its copy after the partition had moved on and its first destination was restored. | Only that destination told it of the later move. | The control group releases the copy once the destination has no record of the move and the present owner serves. | `TestSourceCopyIsReleasedAfterARestoredDestinationHasForgottenTheLaterMove` |
 | A creation in a lost group blocked its name and the group's removal. | The intent could end only in that group. | It is refused during an outage. One that precedes the outage's detection needs the group's return or rebuild. | `TestUnavailableGroupIsRemovedOnlyByForce` |
 
 Letting `group remove --force` end unconfirmed creations and drops was tried and undone. A model-run test showed that the group could return, and serve the partition beside a later one of its name.

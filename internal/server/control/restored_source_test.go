@@ -68,3 +68,21 @@ func TestDelayedAbortThatTheSourceHasLostLosesNoPartition(t *testing.T) {
 	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
 	c.requireSourceIsOnlyOwner(move)
 }
+
+func TestSourceCopyIsReleasedAfterARestoredDestinationHasForgottenTheLaterMove(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, Config{})
+	c.createPartition("p", 1)
+	first := c.completeMove(c.startMove("p", 2, nil))
+	c.completeMove(c.startMove("p", 3, nil))
+	c.groups[3].setLeader(0)
+	c.rebuildGroup(2)
+	current := c.waitForSession().session.Load()
+	current.mutex.RLock()
+	tracker := current.trackers[first.Id]
+	current.mutex.RUnlock()
+	_ = current.releaseForgottenMove(newShortContext(t), tracker, first)
+	requireEqual(t, "whether the copy is released while the owner is down", c.groups[1].getMove(first.Id).Finished, false)
+	c.resumeGroup(3)
+	waitUntil(t, "the copy is released", func() bool { return c.groups[1].getMove(first.Id).Finished })
+}

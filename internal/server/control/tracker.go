@@ -355,7 +355,7 @@ func (s *session) updateRetention(
 	ctx context.Context, tracker *moveTracker, record *clusterpb.MoveRecord, outgoing *clusterpb.OutgoingMove,
 ) error {
 	if outgoing != nil && !outgoing.Finished {
-		return nil
+		return s.releaseForgottenMove(ctx, tracker, record.Move)
 	}
 	// The source forgets the partition's latest move only in a rebuild or a restore, and then its redirect too.
 	if entry := s.getEntry(record.Move.Partition); outgoing == nil && entry.GetCompletedMoveId() == tracker.id {
@@ -371,4 +371,23 @@ func (s *session) updateRetention(
 		}
 		return nil
 	})
+}
+
+// releaseForgottenMove releases the source copy of the completed move if its partition has since been dropped or is
+// served elsewhere. The destination normally tells the source that, but a restore or a rebuild can erase its record.
+func (s *session) releaseForgottenMove(ctx context.Context, tracker *moveTracker, move *bulkmoverpb.Move) error {
+	if !s.isCopyObsolete(move.DestinationGroup, move.Partition, move.Id) || !tracker.destination.getLatestPoll().isAnswered {
+		return nil
+	}
+	report, err := s.fetchDestinationReport(tracker, move.Partition)
+	if held := report.GetPartition(); err != nil || held.GetHighestId() > move.Id || held.GetIncoming().GetId() == move.Id {
+		return err
+	}
+	if !s.isDroppedSince(move) {
+		// The source's copy can otherwise be the only one.
+		if _, err := s.describePartition(ctx, move.Partition); err != nil {
+			return err
+		}
+	}
+	return s.releaseSource(ctx, move)
 }
