@@ -15,9 +15,9 @@ const (
 	maxLagShare = 0.75
 	// After this long without a backlog, the next one starts a new period.
 	backlogLifetime = outrunTimeout / 2
-	// The lag counts log entries, so small writes can raise it while the backlog's bytes fall. Writes below this share
-	// of the sending rate do not outrun a move.
-	minOutrunWriteShare = 0.25
+	// Each written byte is sent at most once, so a backlog shrinks while the writes are slower than the sending, whatever
+	// its lag in log entries does. This share leaves a margin for the errors of both rates.
+	minOutrunWriteShare = 0.95
 )
 
 // catchUpProgress describes the present period.
@@ -26,6 +26,15 @@ type catchUpProgress struct {
 	startedAt, observedAt, backlogAt time.Time
 	// Lags are in entries of the source's log. lagSeconds is their integral, and previousLag is 0 in the first period.
 	peakLag, lagSeconds, previousLag float64
+	// writtenBytes is the integral of the partition's write rate over the writeSeconds that this mover has observed.
+	writtenBytes, writeSeconds float64
+}
+
+// recordWriteRate precedes recordLag. It returns the mean bytes per second in the period.
+func (p *catchUpProgress) recordWriteRate(now time.Time, bytesPerSecond float64) float64 {
+	seconds := max(now.Sub(p.observedAt), time.Nanosecond).Seconds()
+	p.writtenBytes, p.writeSeconds = p.writtenBytes+bytesPerSecond*seconds, p.writeSeconds+seconds
+	return p.writtenBytes / p.writeSeconds
 }
 
 // recordLag returns true at the end of a period without gain. The first period compares its last lag with its peak,
@@ -62,6 +71,7 @@ func (m *Mover) abortIfOutrun(hasBacklog bool, lag uint64) {
 		m.restoreCatchUp()
 	}
 	defer m.publishCatchUp()
+	writtenBytesPerSecond := progress.recordWriteRate(m.calls.Now, float64(source.GetWrittenBytesPerSecond()))
 	switch {
 	case source == nil:
 	case m.move.Spec.Options.GetHoldCutover() || m.isRateLimitBelowWriteRate():
@@ -69,13 +79,13 @@ func (m *Mover) abortIfOutrun(hasBacklog bool, lag uint64) {
 	case progress.recordLag(m.calls.Now, hasBacklog, float64(lag), source.State.Summary.GetLogicalBytes()):
 		elapsed := m.calls.Now.Sub(progress.startedAt)
 		sentBytesPerSecond := float64(progress.sentBytes) / elapsed.Seconds()
-		if float64(source.WrittenBytesPerSecond) < minOutrunWriteShare*sentBytesPerSecond {
+		if writtenBytesPerSecond < minOutrunWriteShare*sentBytesPerSecond {
 			return
 		}
 		m.abortMove("the move cannot catch up: for %s it has sent changes at %s, and the partition is written at %s; "+
 			"start it when there are fewer writes, or with a manual cutover, which waits", elapsed.Round(time.Second),
 			textformat.FormatByteRate(sentBytesPerSecond),
-			textformat.FormatByteRate(float64(source.WrittenBytesPerSecond)))
+			textformat.FormatByteRate(writtenBytesPerSecond))
 	}
 }
 
