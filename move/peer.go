@@ -84,7 +84,7 @@ func (s peerService) GetOutgoingMove(
 	if response.Move != nil {
 		response.Progress = s.DescribeMove(response.Move)
 		if request.ProbesDestination {
-			response.ReachableNodeCount = s.countReachableNodes(ctx, response.Move.Spec)
+			response.ReachesMajority = s.probeDestination(ctx, response.Move.Spec)
 		}
 	}
 	return response, nil

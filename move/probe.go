@@ -3,28 +3,31 @@ package move
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/mover"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const probeTimeout = time.Second
 
-// countReachableNodes returns how many nodes of the move's destination answer this replica within probeTimeout.
-func (r *Replica) countReachableNodes(ctx context.Context, spec *clusterpb.MoveSpec) uint32 {
-	var nodeCount atomic.Uint32
+// probeDestination reports whether a majority of the move's destination answers this replica within probeTimeout.
+func (r *Replica) probeDestination(ctx context.Context, spec *clusterpb.MoveSpec) bool {
+	var mutex sync.Mutex
+	reports := map[uint64]*clusterpb.StoreReport{}
 	var probes sync.WaitGroup
 	for _, address := range spec.Destination.ListAddresses() {
 		probes.Go(func() {
 			request := &clusterpb.WatchStoreRequest{Partition: spec.Partition}
-			_, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, r.CallPeer, address, request, probeTimeout)
+			report, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, r.CallPeer, address, request, probeTimeout)
 			if err == nil {
-				nodeCount.Add(1)
+				mutex.Lock()
+				defer mutex.Unlock()
+				reports[address.GetNodeID()] = report
 			}
 		})
 	}
 	probes.Wait()
-	return nodeCount.Load()
+	return mover.HasMajorityReported(reports)
 }

@@ -1074,7 +1074,7 @@ type GetOutgoingMoveRequest struct {
 	MoveId uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	// When set, a replica that does not lead refuses with REASON_NOT_LEADER.
 	RequireLeader bool `protobuf:"varint,2,opt,name=require_leader,json=requireLeader,proto3" json:"require_leader,omitempty"`
-	// Requests reachable_node_count.
+	// Requests reaches_majority.
 	ProbesDestination bool `protobuf:"varint,3,opt,name=probes_destination,json=probesDestination,proto3" json:"probes_destination,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1139,10 +1139,10 @@ type GetOutgoingMoveResponse struct {
 	Progress *messagepb.MoveProgress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The index of the catalog that move is from.
 	AppliedIndex uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// How many nodes of the move's destination have answered a call from this replica.
-	ReachableNodeCount uint32 `protobuf:"varint,4,opt,name=reachable_node_count,json=reachableNodeCount,proto3" json:"reachable_node_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Whether a majority of the voters of the move's destination has answered a call from this replica.
+	ReachesMajority bool `protobuf:"varint,4,opt,name=reaches_majority,json=reachesMajority,proto3" json:"reaches_majority,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetOutgoingMoveResponse) Reset() {
@@ -1196,11 +1196,11 @@ func (x *GetOutgoingMoveResponse) GetAppliedIndex() uint64 {
 	return 0
 }
 
-func (x *GetOutgoingMoveResponse) GetReachableNodeCount() uint32 {
+func (x *GetOutgoingMoveResponse) GetReachesMajority() bool {
 	if x != nil {
-		return x.ReachableNodeCount
+		return x.ReachesMajority
 	}
-	return 0
+	return false
 }
 
 type VerifyStoreRequest struct {
@@ -2823,12 +2823,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x16GetOutgoingMoveRequest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12%\n" +
 	"\x0erequire_leader\x18\x02 \x01(\bR\rrequireLeader\x12-\n" +
-	"\x12probes_destination\x18\x03 \x01(\bR\x11probesDestination\"\xe0\x01\n" +
+	"\x12probes_destination\x18\x03 \x01(\bR\x11probesDestination\"\xd9\x01\n" +
 	"\x17GetOutgoingMoveResponse\x126\n" +
 	"\x04move\x18\x01 \x01(\v2\".bulkmover.cluster.v1.OutgoingMoveR\x04move\x126\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1a.bulkmover.v1.MoveProgressR\bprogress\x12#\n" +
-	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x120\n" +
-	"\x14reachable_node_count\x18\x04 \x01(\rR\x12reachableNodeCount\"E\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12)\n" +
+	"\x10reaches_majority\x18\x04 \x01(\bR\x0freachesMajority\"E\n" +
 	"\x12VerifyStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x01\n" +

@@ -26,17 +26,25 @@ func (m *Mover) isCutOffFromDestination() bool {
 	if m.move.Delivered || isIdle {
 		return false
 	}
-	var liveCount uint32
-	for _, address := range m.move.Spec.Destination.ListAddresses() {
-		if m.destination.watcher.Find(address.GetNodeID()).IsLive {
-			liveCount++
+	reports := map[uint64]*clusterpb.StoreReport{}
+	for _, replica := range m.destination.watcher.Replicas {
+		if replica.IsLive {
+			reports[replica.NodeID] = replica.Report
 		}
 	}
-	return !m.isDestinationMajority(liveCount)
+	return !HasMajorityReported(reports)
 }
 
-func (m *Mover) isDestinationMajority(nodeCount uint32) bool {
-	return 2*int(nodeCount) > len(m.move.Spec.Destination.ListAddresses())
+// HasMajorityReported takes one group's reports by node ID. It counts the voters that the newest of them lists, so a
+// node that is only announced is not needed for a majority.
+func HasMajorityReported(reports map[uint64]*clusterpb.StoreReport) bool {
+	var newest *clusterpb.StoreReport
+	for _, report := range reports {
+		if len(report.Members) > 0 && report.CatalogIndex >= newest.GetCatalogIndex() {
+			newest = report
+		}
+	}
+	return catalog.HasMajority(newest.GetMembers(), func(member *clusterpb.Member) bool { return reports[member.NodeId] != nil })
 }
 
 func (m *Mover) stepSourceHandover() {
@@ -61,7 +69,7 @@ func (m *Mover) probeThroughFollower(follower clusterpb.PeerAddress) {
 	transfer.StartCall(m.calls, follower, probe, blockingLeaderTimeout,
 		func(response *clusterpb.GetOutgoingMoveResponse, _ error) {
 			hadSucceeded := h.reachesMajority[follower]
-			h.reachesMajority[follower] = m.isDestinationMajority(response.GetReachableNodeCount())
+			h.reachesMajority[follower] = response.GetReachesMajority()
 			if hadSucceeded && h.reachesMajority[follower] && !h.nextProbeAt.IsZero() &&
 				!m.calls.IsOutstanding(h.transferCallID) {
 				request := &messagepb.TransferLeaderRequest{NodeId: follower.GetNodeID()}

@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/mover"
 )
 
 const (
@@ -45,11 +46,13 @@ func (n *node) handleRequest(c *call, respond responder) {
 				return
 			}
 			response := &clusterpb.GetOutgoingMoveResponse{Move: n.catalog.GetMove(request.MoveId)}
+			reports := map[uint64]*clusterpb.StoreReport{}
 			for _, address := range response.Move.GetSpec().GetDestination().ListAddresses() {
-				if request.ProbesDestination && n.canReach(n.nodesByAddress[address.Encode().HostPort]) {
-					response.ReachableNodeCount++
+				if target := n.nodesByAddress[address.Encode().HostPort]; request.ProbesDestination && n.canReach(target) {
+					reports[target.id] = &clusterpb.StoreReport{CatalogIndex: target.appliedIndex, Members: target.members}
 				}
 			}
+			response.ReachesMajority = mover.HasMajorityReported(reports)
 			respond(response, nil)
 		}
 		if request.RequireLeader {
