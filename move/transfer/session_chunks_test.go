@@ -110,8 +110,8 @@ func TestSlowExporterLosesItsChunks(t *testing.T) {
 			t.Errorf("%s: the chunk was abandoned before three times the other's duration", name)
 		}
 		f.stepAfter(2*time.Second, WindowChunks)
-		if f.calls.IsOutstanding(slowCall.ID) || f.countRunningExports(2) > 1 || f.countRunningExports(3) == 0 {
-			t.Errorf("%s: the exports are %v; expected a new one at most on node 2, which is over three times as slow",
+		if f.calls.IsOutstanding(slowCall.ID) || f.countRunningExports(2) > 0 || f.countRunningExports(3) == 0 {
+			t.Errorf("%s: the exports are %v; expected none on node 2, which is over three times as slow",
 				name,
 				f.exports)
 		}

@@ -114,6 +114,7 @@ func (g *group) applyToReference(index uint64, command *clusterpb.Command, store
 
 // checkTransferInvariant requires that each covered key has its value at the checkpoint or a later one, unless a
 // batch can have omitted it: it was written again after the checkpoint, and before the newest snapshot received.
+// Such a key must keep the value that it had before the transfer.
 func (s *store) checkTransferInvariant(
 	applied *clusterpb.Transfer, exporter *referenceStore, checkpoint *clusterpb.Checkpoint,
 ) {
@@ -134,7 +135,8 @@ func (s *store) checkTransferInvariant(
 			if s.isIngested[key] {
 				isValid = history.hasValueSince(checkpoint.ChangesThrough, s.values[key]) ||
 					history.countThrough(checkpoint.MaxExportIndex) > history.countThrough(checkpoint.ChangesThrough) &&
-						history.hasValueSince(0, s.values[key])
+						history.hasValueSince(0, s.values[key]) &&
+						(s.valuesBeforeTransfer == nil || s.valuesBeforeTransfer[key] == s.values[key])
 			}
 			if !isValid {
 				s.failf("transfer invariant: key %d of %s is %d (ingested: %t) at checkpoint {%v}; its history is %v",

@@ -40,6 +40,8 @@ type store struct {
 	// isIngested marks the keys that a chunk has covered, independently of the coverage.
 	isIngested     []bool
 	retainsChanges bool
+	// valuesBeforeTransfer is values before the latest transfer, or nil above maxFullCheckKeys.
+	valuesBeforeTransfer []uint64
 	// writtenBytes counts writes and change batches.
 	writtenBytes uint64
 
@@ -211,6 +213,9 @@ func (s *store) writeRecords(records []record) {
 
 // applyTransfer leaves the store durable if it has ingested a chunk.
 func (s *store) applyTransfer(transfer *clusterpb.Transfer) {
+	if len(s.values) <= maxFullCheckKeys {
+		s.valuesBeforeTransfer = slices.Clone(s.values)
+	}
 	accepted, state := storemachine.PlanTransfer(s.state, transfer)
 	s.state = state
 	s.counts["chunk rejected"] += len(transfer.GetChunks()) - len(accepted.Chunks)
