@@ -27,8 +27,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Directory maps partitions to groups. The control group's leader serves it; any other node refuses
-// with REASON_NOT_LEADER and the control group's route.
+// Directory maps partitions to groups. The control group's leader serves it; any other node forwards
+// a call or, with the metadata bulkmover-direct, refuses it with REASON_NOT_LEADER and the control group's route.
 type DirectoryClient interface {
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*Route, error)
 	// GetControlRoute returns the control group's own route.
@@ -67,8 +67,8 @@ func (c *directoryClient) GetControlRoute(ctx context.Context, in *Empty, opts .
 // All implementations must embed UnimplementedDirectoryServer
 // for forward compatibility.
 //
-// Directory maps partitions to groups. The control group's leader serves it; any other node refuses
-// with REASON_NOT_LEADER and the control group's route.
+// Directory maps partitions to groups. The control group's leader serves it; any other node forwards
+// a call or, with the metadata bulkmover-direct, refuses it with REASON_NOT_LEADER and the control group's route.
 type DirectoryServer interface {
 	Lookup(context.Context, *LookupRequest) (*Route, error)
 	// GetControlRoute returns the control group's own route.

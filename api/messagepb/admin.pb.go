@@ -693,6 +693,7 @@ type NodeStatus struct {
 	// Whether the group's leader has heard from the node recently or, without a leader, whether the node answers.
 	Live bool `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
 	// Whether the node is live, near the end of the log and holds every partition, incoming ones included.
+	// The health "current" of the command line and the metrics means this or ready.
 	Current      bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The number of partitions under repair or waiting for a file.
@@ -2068,8 +2069,8 @@ type StartMoveRequest struct {
 	DryRun bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// A repeated request with the same non-empty request_id returns the move that the first started.
 	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// When set, the move returns the partition of that completed move to its source, which must still
-	// hold its copy; partition and destination_group are ignored.
+	// When set, the move returns the partition of that completed move to its source, within that move's
+	// keep_source_ms; partition and destination_group are ignored.
 	ReversesMoveId uint64 `protobuf:"varint,6,opt,name=reverses_move_id,json=reversesMoveId,proto3" json:"reverses_move_id,omitempty"`
 	// When set, the request is refused unless the partition has this creation_id, and is in this group.
 	ExpectedCreationId  uint64 `protobuf:"varint,7,opt,name=expected_creation_id,json=expectedCreationId,proto3" json:"expected_creation_id,omitempty"`
