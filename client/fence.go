@@ -11,8 +11,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-// fenceHoldFactor times the duration of a refused attempt is enough to advance the fence and to repeat that attempt.
-const fenceHoldFactor = 3
+// fenceHoldFactor times the duration of a refused attempt is enough to repeat that attempt.
+const fenceHoldFactor = 2
 
 // FencedWriter writes batches that cannot apply late. A batch is given up when its call returns ErrOutcomeUnknown or
 // its process ends. It has applied, or never will, once a later call of NewFencedWriter, or of any FencedWriter's Batch,

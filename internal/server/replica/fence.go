@@ -2,62 +2,102 @@ package replica
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// maxFenceWait is the longest that an AdvanceFence waits for the holds of earlier ones. It is refused otherwise.
-const maxFenceWait = time.Second
+// maxFenceCallCount bounds the AdvanceFence calls that have or await a hold, over all partitions.
+const maxFenceCallCount = 256
 
-// fenceSchedule spaces the AdvanceFence calls of competing writers, so that each has time to apply a batch. Only their
-// progress depends on it, so a new leader starts with an empty one.
+// fenceSchedule grants the holds of competing writers in order of arrival, so that each has time to apply a batch. Only
+// their progress depends on it, so a new leader starts with an empty one.
 type fenceSchedule struct {
 	mutex sync.Mutex
-	// heldUntil has, by partition name, the end of the last hold that was granted.
-	heldUntil map[string]time.Time
+	// queues has an element for each partition with a call. callCount is the sum of theirs.
+	queues    map[string]*fenceQueue
+	callCount int
 }
 
-// reserveHold schedules a hold after those granted so far, and returns the time until it starts. A hold of 0 starts at
-// once.
-func (s *fenceSchedule) reserveHold(name string, hold time.Duration) (delay time.Duration, err error) {
-	if hold == 0 {
-		return 0, nil
+type fenceQueue struct {
+	hold      *semaphore.Weighted
+	callCount int
+}
+
+// acquireHold waits until every earlier caller for partition name has left or called its release.
+func (s *fenceSchedule) acquireHold(ctx context.Context, name string) (release func(), err error) {
+	queue := s.joinQueue(name)
+	if queue == nil {
+		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+			"%d writers compete for the fences of the group's partitions, which is the limit", maxFenceCallCount)
 	}
+	if queue.hold.Acquire(ctx, 1) != nil {
+		s.leaveQueue(name)
+		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+			"other writers hold the fence of partition %q", name)
+	}
+	return func() {
+		queue.hold.Release(1)
+		s.leaveQueue(name)
+	}, nil
+}
+
+// joinQueue returns nil at maxFenceCallCount.
+func (s *fenceSchedule) joinQueue(name string) *fenceQueue {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.heldUntil == nil {
-		s.heldUntil = map[string]time.Time{}
+	if s.callCount >= maxFenceCallCount {
+		return nil
 	}
-	now := time.Now()
-	maps.DeleteFunc(s.heldUntil, func(_ string, end time.Time) bool { return end.Before(now) })
-	if delay = max(s.heldUntil[name].Sub(now), 0); delay > maxFenceWait {
-		return 0, newFenceHeldRefusal(name, delay)
+	if s.queues == nil {
+		s.queues = map[string]*fenceQueue{}
 	}
-	s.heldUntil[name] = now.Add(delay + hold)
-	return delay, nil
+	if s.queues[name] == nil {
+		s.queues[name] = &fenceQueue{hold: semaphore.NewWeighted(1)}
+	}
+	s.callCount++
+	s.queues[name].callCount++
+	return s.queues[name]
 }
 
-func newFenceHeldRefusal(name string, delay time.Duration) error {
-	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-		"other writers hold the fence of partition %q for %v", name, delay.Round(time.Millisecond))
+func (s *fenceSchedule) leaveQueue(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.callCount--
+	if s.queues[name].callCount--; s.queues[name].callCount == 0 {
+		delete(s.queues, name)
+	}
 }
 
 // AdvanceFence gives partition name a new fence, which no other call returns. hold is AdvanceFenceRequest.hold_ms.
-func (r *Replica) AdvanceFence(ctx context.Context, name string, hold time.Duration) (fence []byte, err error) {
+func (r *Replica) AdvanceFence(ctx context.Context, name string, hold time.Duration) ([]byte, error) {
 	if !r.GetLeadership().IsLeader {
 		return nil, r.NewNotLeaderError()
 	}
-	// Unlike other catalog commands, this one comes from clients, so the limits of a write apply.
-	if err := r.checkSpaceForWrites(); err != nil {
+	if hold == 0 {
+		return r.proposeFence(ctx, name)
+	}
+	release, err := r.fences.acquireHold(ctx, name)
+	if err != nil {
 		return nil, err
 	}
-	if err := r.waitForFenceHolds(ctx, name, hold); err != nil {
+	fence, err := r.proposeFence(ctx, name)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	time.AfterFunc(hold, release)
+	return fence, nil
+}
+
+func (r *Replica) proposeFence(ctx context.Context, name string) (fence []byte, err error) {
+	// Unlike other catalog commands, this one comes from clients, so the limits of a write apply.
+	if err := r.checkSpaceForWrites(); err != nil {
 		return nil, err
 	}
 	release, err := r.reserveWrite(ctx, name, entryHeaderBytes+len(name))
@@ -72,17 +112,4 @@ func (r *Replica) AdvanceFence(ctx context.Context, name string, hold time.Durat
 	}
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { fence, err = current.GetFence(name, result.Index) })
 	return fence, err
-}
-
-func (r *Replica) waitForFenceHolds(ctx context.Context, name string, hold time.Duration) error {
-	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		if _, err := current.ResolveWrite(name); err != nil {
-			hold = 0 // The command will be refused, as during a cutover, and its retries must not accumulate holds.
-		}
-	})
-	delay, err := r.fences.reserveHold(name, hold)
-	if delay > 0 && notify.Sleep(ctx, delay) != nil {
-		return newFenceHeldRefusal(name, delay)
-	}
-	return err
 }

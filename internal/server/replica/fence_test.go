@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,26 +10,42 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-func TestFenceHoldsOfOnePartitionDoNotOverlap(t *testing.T) {
+func TestFenceHoldsAreGrantedInOrderOfArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var schedule fenceSchedule
-		requireDelay := func(name string, hold, expected time.Duration) {
-			t.Helper()
-			if delay, err := schedule.reserveHold(name, hold); delay != expected || err != nil {
-				t.Fatalf("a hold of %v for %q has delay %v and error %v; expected delay %v", hold, name, delay, err, expected)
+		var callers sync.WaitGroup
+		startedAt := time.Now()
+		startCaller := func(name string, expectedDelay time.Duration) {
+			callers.Go(func() {
+				release, err := schedule.acquireHold(t.Context(), name)
+				if delay := time.Since(startedAt); delay != expectedDelay || err != nil {
+					t.Errorf("a hold for %q has delay %v and error %v; expected delay %v", name, delay, err, expectedDelay)
+				}
+				if time.Sleep(time.Second); err == nil {
+					release()
+				}
+			})
+			synctest.Wait()
+		}
+		requireRefusal := func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			if _, err := schedule.acquireHold(ctx, "a"); !bulkmoverpb.GetRefusal(err).IsRetryable() {
+				t.Errorf("the error is %v; expected a retryable refusal", err)
 			}
 		}
-		requireDelay("a", maxFenceWait, 0)
-		requireDelay("a", maxFenceWait, maxFenceWait)
-		if _, err := schedule.reserveHold("a", 1); !bulkmoverpb.GetRefusal(err).IsRetryable() {
-			t.Fatalf("a hold past maxFenceWait has error %v; expected a retryable refusal", err)
+		startCaller("a", 0)
+		startCaller("b", 0)
+		requireRefusal()
+		for index := range maxFenceCallCount - 2 {
+			startCaller("a", time.Duration(index+1)*time.Second)
 		}
-		requireDelay("a", 0, 0)
-		requireDelay("b", 1, 0)
-		time.Sleep(maxFenceWait)
-		requireDelay("a", 1, maxFenceWait)
-		if len(schedule.heldUntil) != 1 {
-			t.Errorf("the schedule is %v; expected no expired hold", schedule.heldUntil)
+		if requireRefusal(); time.Since(startedAt) != time.Millisecond {
+			t.Error("a call past maxFenceCallCount has waited")
+		}
+		callers.Wait()
+		if len(schedule.queues) != 0 || schedule.callCount != 0 {
+			t.Errorf("%d queues and %d calls remain; expected none", len(schedule.queues), schedule.callCount)
 		}
 	})
 }
