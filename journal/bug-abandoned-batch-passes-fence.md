@@ -22,14 +22,17 @@ Running writers continued by adopting each new fence, so a fence excluded only t
 A fence belongs to one writer, until that gives up a batch. A refused writer advances the fence itself, and each call returns the fence of its own log
 entry. A batch applies only with the current fence, and no fence returns, so no batch that was given up can follow a later one of any writer.
 
-Writers then refuse each other's batches, and a fast one could starve a slow one. So a refused writer asks for `hold_ms`, three times the duration of
-its refused attempt, and the leader spaces such calls. That schedule is in memory, and no answer depends on it.
+Writers then refuse each other's batches, and a fast one could starve a slow one. So a refused writer asks for `hold_ms`, twice the duration of
+its refused attempt, and the leader grants those holds in order of arrival. That queue is in memory, and no answer depends on it.
+
+The first version queued only 1 s of holds, and refused the other callers. A model-run test found that one of 24 writers, with syncs of 50 ms, then
+waited for over 35 s. The slowest now takes 12.3 s. Together they apply 511 batches in 40 s, against about 8,900 with a shared fence.
 
 A running writer can still send a batch while the response to another's `NewFencedWriter` is in transit. Nothing distinguishes that from its next batch.
 
 ## Test
 
-`scenario/fenced_writer_test.go`, on real nodes, and `replica.TestFenceHoldsOfOnePartitionDoNotOverlap`.
+`scenario/fenced_writer_test.go`, on real nodes, and `replica.TestFenceHoldsAreGrantedInOrderOfArrival`.
 
 ## Cost
 

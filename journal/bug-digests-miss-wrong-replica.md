@@ -35,7 +35,10 @@ rescan could end. A wrong answer now needs a faulty restore and no verified peer
 Two limits have no fix. A wrong leader answers until the next comparison. Its state can be one that another valid log would have produced, so no
 local check can tell; every read and write would have to wait for the digest of a second store. A shorter interval narrows that window, and cannot close it. And of two
 copies that differ while the third is down, each can be consistent with itself and with the log that remains, so nothing shows which is right. Neither
-serves.
+serves. The same two disks result whether the first or the second applied a truncated entry wrongly, so any rule that serves one is wrong in one of those histories.
+
+One case has a proof. If a majority has confirmed one of the two digests at the same store index, that copy serves, and the other is repaired from it
+(`TestDigestThatAMajorityConfirmedDecidesADisputeDuringAnOutage`, `TestConfirmationDecidesADisputeOnlyUntilTheStoreChanges`). The next write or restart ends a confirmation.
 
 **Tests.** `TestReplicaThatMissedTheLastWriteIsFoundByItsDigest`, `TestRestoreThatLosesRecordsIsFoundByTheRescan`,
 `TestRescanFindsWrongRecordsDurably`, `TestDisputeSurvivesARestartWhileThePartitionIsOwned`, `TestPeerCanRequestARescan`,

@@ -840,7 +840,7 @@ type AdvanceFenceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// For writers that compete for the fence; at most 30,000. Unless it is 0, the call waits until the holds of earlier
-	// calls have ended, or is refused with REASON_OVERLOADED, and later such calls wait this long for it.
+	// calls have ended, and later such calls wait this long after it.
 	HoldMs        uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -55,7 +55,8 @@ func advanceLogGeneration(metadata *clusterpb.ReplicaMetadata) {
 }
 
 // compareWithSyncMarker classifies a log that has just been opened. It must precede every change to the log.
-func (r *Replica) compareWithSyncMarker(generation uint64) error {
+func (r *Replica) compareWithSyncMarker(metadata *clusterpb.ReplicaMetadata) error {
+	generation := metadata.LogGeneration
 	marked, err := r.config.SyncMarker.ReadPosition()
 	switch {
 	case err != nil || marked.Generation == 0 || generation > marked.Generation:
@@ -63,7 +64,9 @@ func (r *Replica) compareWithSyncMarker(generation uint64) error {
 	case generation < marked.Generation || r.log.GetSyncedOffset() < marked.Offset:
 		r.proof.rollbackError = fmt.Errorf("%w: its log lacks records that this node has synced since its host started",
 			errLostState)
-		return nil
+		// The log can grow past the marker's offset before its fence is stored, so its first write lowers its generation.
+		metadata.LogGeneration = min(generation, marked.Generation-1)
+		return writeMetadata(r.log, metadata)
 	}
 	return r.startSyncMarker(generation)
 }

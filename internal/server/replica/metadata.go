@@ -41,7 +41,7 @@ func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
 		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d",
 			metadata.FormatVersion, metadataFormatVersion)
 	} else if err == nil && r.logDamage == nil {
-		err = r.compareWithSyncMarker(metadata.LogGeneration)
+		err = r.compareWithSyncMarker(metadata)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.log.Close())
