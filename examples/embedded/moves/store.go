@@ -1,7 +1,9 @@
 package moves
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -36,7 +38,7 @@ type mutation struct {
 	*store
 	transaction *badger.Txn
 	next        *clusterpb.StoreState
-	// snapshot holds the records before the mutation, and writtenHashes the hashes of those that it has written.
+	// snapshot holds the records before the mutation, and writtenHashes the present hash of each key that it writes.
 	snapshot      *badger.Txn
 	writtenHashes map[string]digest.Record
 }
@@ -76,17 +78,20 @@ func (s *store) runMutation(next *clusterpb.StoreState, mutate func(mutation) er
 // writeRecords applies records, and updates the digest and the change index.
 func (m mutation) writeRecords(records []kv.Record) error {
 	prefix := newPrefix(m.id, recordTag)
+	var unreadKeys [][]byte
 	for _, record := range records {
-		previousHash, isWritten := m.writtenHashes[string(record.Key)]
-		if !isWritten {
-			previous, err := kv.ReadRecord(m.snapshot, prefix, record.Key)
-			if err != nil {
-				return markDamage(err)
-			}
-			previousHash = hashRecord(previous)
+		if _, isWritten := m.writtenHashes[string(record.Key)]; !isWritten {
+			unreadKeys = append(unreadKeys, record.Key)
 		}
+	}
+	slices.SortFunc(unreadKeys, bytes.Compare)
+	storeHash := func(previous kv.Record) { m.writtenHashes[string(previous.Key)] = hashRecord(previous) }
+	if err := kv.VisitRecords(m.snapshot, prefix, slices.CompactFunc(unreadKeys, bytes.Equal), storeHash); err != nil {
+		return markDamage(err)
+	}
+	for _, record := range records {
 		hash := hashRecord(record)
-		previousHash.SubtractFrom(m.next.Summary)
+		m.writtenHashes[string(record.Key)].SubtractFrom(m.next.Summary)
 		hash.AddTo(m.next.Summary)
 		m.writtenHashes[string(record.Key)] = hash
 		if err := kv.WriteRecord(m.transaction, prefix, record); err != nil {
