@@ -21,8 +21,10 @@ Waiting for all members at every start would need no marker, but a group with on
 numbers and change times were rejected, because a block snapshot keeps them. The marker is named after the node's address and not its directory:
 otherwise a return to an earlier directory would find that directory's outdated marker.
 
-A peer of the earlier release reports only its term, so the protection is complete once all members are upgraded. Taking that term and the peer's last
-index as a position was rejected: during an election, that is a position which no log has.
+A peer of the earlier release reports only its term and last index. The first fix ignored that index, because during an election the two form a
+position which no log has. A model-run test then lost a write in 5 of 5 rolling upgrades: it followed the printed steps, and two copies of a lagging
+directory elected one of them. That position now limits the node's votes. It is neither stored nor passed on, so a restart ends one that no log
+reaches (`kv.TestPeerOfTheEarlierReleaseRaisesTheVoteFloor`).
 
 ## Test
 

@@ -35,8 +35,8 @@ every table whose range has the key: 49 instead of 15 µs with three tables, in 
 The check depends on unexported fields of Badger.
 
 A model-run test of the store then measured about 2.5 ms for each new key between two values of 1 MB. 4,096 such keys took 10 s instead of
-0.15 s, and 15 of 16 batches timed out. The check stays, because the old behavior gave wrong answers. A verified copy of each Bloom filter
-would remove most of this cost.
+0.15 s, and 15 of 16 batches timed out. A write now reads its keys in order, and one seek answers for all that precede the item which it
+finds. The same case took 0.47 and 0.58 s (`TestNewKeysBetweenTwoRecordsShareTheirBlockReads`). Keys in different gaps still cost a seek each.
 
 The same test found that a damaged index can make each read panic, from which `net/http` recovers, so the node kept leading. A panic in a
 read now ends the node, and `TestDamageToAnOpenTableGivesNoWrongResult` accepts no other panic.

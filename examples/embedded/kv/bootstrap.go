@@ -59,7 +59,7 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 			return err
 		}
 	}
-	if err = marker.markComplete(); err == nil && stored.Term == 0 {
+	if err = marker.setCompletePosition(transport.estimatedFloor); err == nil && stored.Term == 0 {
 		err = bootstrap()
 	} else if err == nil {
 		err = n.restrictVotes(transport, stored.Last)
@@ -107,10 +107,11 @@ func (n *Node) adoptPeerStates(transport *guardedTransport) (err error) {
 // restrictVotes makes the node vote as if its log, which ends at last, held everything that the marker covers.
 func (n *Node) restrictVotes(transport *guardedTransport, last logPosition) error {
 	floor := n.Log.marker.getState()
-	if transport.voteFloor = floor.Last; last.isBefore(floor.Last) {
+	if transport.voteFloor = getLaterPosition(floor.Last, transport.estimatedFloor); last.isBefore(transport.voteFloor) {
 		message := fmt.Sprintf("this node's log ends at %+v and may be an old copy, so it supports only a leader whose "+
-			"log reaches %+v. Start all members. If none has such a log, and you accept the loss of the later writes, stop "+
-			"them all, delete each one's marker (here %s), and start them", last, floor.Last, n.Config.Self.GetMarkerPath())
+			"log reaches %+v. Start all members. If no leader is elected, restart them all with this release. If that fails "+
+			"too, and you accept the loss of the later writes, stop them all, delete each one's marker (here %s), and start "+
+			"them", last, transport.voteFloor, n.Config.Self.GetMarkerPath())
 		if len(n.Config.Members) == 1 { // It would elect itself without a call.
 			return errors.New(message)
 		}

@@ -19,6 +19,13 @@ func (p logPosition) isBefore(other logPosition) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
+func getLaterPosition(first, second logPosition) logPosition {
+	if first.isBefore(second) {
+		return second
+	}
+	return first
+}
+
 // syncedState is the highest term and log position that a node can have acknowledged.
 type syncedState struct {
 	Term uint64
@@ -38,8 +45,8 @@ type syncMarker struct {
 	mutex   sync.Mutex
 	content markerContent
 	file    *os.File
-	// isComplete is set once content covers all earlier runs of the node. Only then is it written to file.
-	isComplete bool
+	// Once content reaches completePosition, it covers all earlier runs of the node. Only then is it written to file.
+	completePosition *logPosition
 }
 
 // openFile returns the state that an earlier run has left, or nil if there is none.
@@ -55,7 +62,7 @@ func (m *syncMarker) openFile(config Config) (*syncedState, error) {
 	var stored markerContent
 	err = binary.Read(m.file, binary.BigEndian, &stored)
 	if errors.Is(err, io.EOF) || err == nil && stored.DirectoryChecksum != m.content.DirectoryChecksum {
-		return nil, nil
+		return nil, m.file.Truncate(0)
 	}
 	return &stored.State, err
 }
@@ -70,21 +77,19 @@ func (m *syncMarker) raiseState(reached syncedState) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := &m.content.State
-	if state.Term = max(state.Term, reached.Term); state.Last.isBefore(reached.Last) {
-		state.Last = reached.Last
-	}
+	state.Term, state.Last = max(state.Term, reached.Term), getLaterPosition(state.Last, reached.Last)
 	return m.writeFile()
 }
 
-func (m *syncMarker) markComplete() error {
+func (m *syncMarker) setCompletePosition(position logPosition) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.isComplete = true
+	m.completePosition = &position
 	return m.writeFile()
 }
 
 func (m *syncMarker) writeFile() error {
-	if !m.isComplete {
+	if m.completePosition == nil || m.content.State.Last.isBefore(*m.completePosition) {
 		return nil
 	}
 	return binary.Write(io.NewOffsetWriter(m.file, 0), binary.BigEndian, m.content)

@@ -16,6 +16,9 @@ type guardedTransport struct {
 	*raft.NetworkTransport
 	marker *syncMarker
 	calls  chan raft.RPC
+	// estimatedFloor is at or after the end of the log of each peer of an earlier release. It may be a position that
+	// no log has, so it is neither stored nor passed on.
+	estimatedFloor logPosition
 	// voteFloor is constant once Raft starts.
 	voteFloor     logPosition
 	isRaftRunning atomic.Bool
@@ -46,12 +49,16 @@ func (t *guardedTransport) isBelowVoteFloor(command any) bool {
 
 // requestState returns a peer's syncedState. Raft's transport has no call for that, so the request is an append of term
 // 0, and the response has the state in its header's ID. Raft itself, as in an earlier release, rejects that request
-// without any effect, and supplies only its term.
+// without any effect. It supplies its term and last index, which raise estimatedFloor.
 func (t *guardedTransport) requestState(peer raft.Server) (state syncedState, err error) {
 	request := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}}
 	var response raft.AppendEntriesResponse
-	if err := t.AppendEntries(peer.ID, peer.Address, request, &response); err != nil || !response.Success {
-		return syncedState{Term: response.Term}, err
+	if err := t.AppendEntries(peer.ID, peer.Address, request, &response); err != nil {
+		return state, err
+	}
+	if !response.Success {
+		t.estimatedFloor = getLaterPosition(t.estimatedFloor, logPosition{response.Term, response.LastLog})
+		return syncedState{Term: response.Term}, nil
 	}
 	_, err = binary.Decode(response.ID, binary.BigEndian, &state)
 	return state, err
