@@ -16,7 +16,7 @@ import (
 const movePollInterval = 100 * time.Millisecond
 
 // Admin returns the administration API, routed to the control group's leader. Calls are repeated
-// after an unknown outcome, except AcceptRestore. To make that safe, an empty request_id gets a random
+// after an unknown outcome, except AcceptRestore of group 0. To make that safe, an empty request_id gets a random
 // value, and a sequence_number of 0 a new one, so that a delayed attempt cannot undo a later call.
 func (c *Client) Admin() bulkmoverpb.AdminClient {
 	return bulkmoverpb.NewAdminClient(c)
@@ -57,8 +57,8 @@ func runInSequence(ctx context.Context, template call, request sequencedRequest)
 		numbered.Set(numbered.Descriptor().Fields().ByName("sequence_number"),
 			protoreflect.ValueOfUint64(issued.SequenceNumber))
 		routed.request = numbered.Interface()
-		if issued.SequenceNumber != 0 && routed.method != bulkmoverpb.Admin_AcceptRestore_FullMethodName {
-			// The control group recognizes a repeated creation or drop by its number.
+		if issued.SequenceNumber != 0 {
+			// The control group recognizes a repeated creation or drop by its number, and continues a restore.
 			routed.kind = kindIdempotentWrite
 		}
 		err := routed.run(ctx)

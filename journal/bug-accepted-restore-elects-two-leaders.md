@@ -18,5 +18,7 @@ also ignores a leader that lacks a completed restore.
 **Tests.** `TestBackupsOfReplacedNodesTakeNoPartInARestore`; `TestGroupIsRestoredToItsEarlierMembersOnceTheReplacementsAreLost`
 checks that the earlier members can still be restored.
 
-**Cost.** A fenced node replays its log once. The control group's own restore has no such list, since nothing outside it records
-its members.
+**Cost.** A fenced node replays its log once.
+
+**The control group** had the same fault. Its list is the membership that the accepting node knows, and a replaced node redirects the command
+(`TestBackupsOfReplacedControlNodesTakeNoPartInARestore`). Backups that reach no later member cannot know that they were replaced.

@@ -100,7 +100,8 @@ func (s *session) waitForRestore(ctx context.Context, target *group) error {
 	}
 	for {
 		poll := target.waitForPoll(ctx, time.Now())
-		if poll.isAnswered && len(poll.status.Inventory.GetSuspendedPartitions()) <= s.countBlockedSuspensions(target.id) {
+		if poll.isAnswered && !s.getOutages().includes(target.id) &&
+			len(poll.status.Inventory.GetSuspendedPartitions()) <= s.countBlockedSuspensions(target.id) {
 			return nil
 		}
 		if notify.Sleep(ctx, retryInterval) != nil {
@@ -114,10 +115,14 @@ func (s *session) newRestorePendingError(groupID uint64) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	const format = "the restore of group %d is accepted; it completes once %s"
-	if awaitedIDs := s.listAwaitedGroups(groupID); len(awaitedIDs) > 0 && s.ctx.Err() == nil {
-		return newDeferredByOutage(format, groupID, describeAwaitedReports(awaitedIDs))
+	condition := "a majority of the group is up"
+	if awaitedIDs := s.listAwaitedGroups(groupID); len(awaitedIDs) > 0 {
+		condition = describeAwaitedReports(awaitedIDs)
 	}
-	return newOutcomeUnknown(format, groupID, "a majority of the group is up")
+	if s.ctx.Err() != nil {
+		return newOutcomeUnknown(format, groupID, condition) // The client asks the next leader.
+	}
+	return newDeferredByOutage(format, groupID, condition)
 }
 
 // beginRestore durably replaces a group's record by an empty one with the next restore count.

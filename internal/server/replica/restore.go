@@ -136,6 +136,9 @@ func (r *Replica) isRestoring(current *catalog.Catalog) bool {
 // so any of them accepts, and the others learn of it from its status.
 func (r *Replica) AcceptRestore() error {
 	members := r.peers.getMembers()
+	if catalog.FindMember(members, r.config.NodeID) == nil {
+		return r.NewNotLeaderError()
+	}
 	statuses := []*clusterpb.ReplicaStatus{r.GetStatus()}
 	for _, member := range members {
 		if known := r.peers.getPeer(member.NodeId); known.isLive {
@@ -159,6 +162,8 @@ func (r *Replica) AcceptRestore() error {
 	// Nothing outside the group's disks records its earlier counts, so the clock supplies an unused one.
 	restoreCount := max(r.peers.restoreCount+1, uint64(max(0, time.Now().Unix())))
 	// The adoption closes the node's connections, so it waits for the response to be sent.
-	time.AfterFunc(exchangeInterval, func() { r.peers.observeRestoreCount(restoreCount, true) })
+	time.AfterFunc(exchangeInterval, func() {
+		r.peers.observeRestoreCount(restoreCount, true, clusterpb.NewGroupAddress(r.config.Group, members).NewRoute().NodeIds...)
+	})
 	return nil
 }

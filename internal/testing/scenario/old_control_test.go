@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
@@ -143,4 +144,43 @@ func TestKnownIssueRollbackOfEveryDiskAcrossARebootIsServed(t *testing.T) {
 	}
 	value := c.waitForDirectRead(sourceGroup, records.partition)
 	knownissue.ExpectFailure(t, checkCondition(value == "new", `a read returned %q after "new" was acknowledged`, value))
+}
+
+func TestAcceptanceOfARestoreIsRepeatedAtTheNextControlLeader(t *testing.T) {
+	c := startCluster(t)
+	restoreSource, nodeID := c.backUpGroup(sourceGroup), listInitialMembers(sourceGroup)[0]
+	c.newRecordSet("later", sourceGroup)
+	c.checkReplicas("later", sourceGroup)
+	restoreSource()
+	// One node cannot complete the restore.
+	c.applyToNodes(c.StartNode, nodeID)
+	c.waitUntilFenced("disk", nodeID)
+	countAttempts := func() (count int) {
+		for _, id := range listInitialMembers(controlGroup) {
+			count += strings.Count(c.readNodeLog(id), "action=AcceptRestore")
+		}
+		return count
+	}
+	// A call that times out before the transfer shows nothing, and is followed by another.
+	c.waitUntil(func() error {
+		ctx, cancel := context.WithCancel(c.newContext())
+		defer cancel()
+		initialCount := countAttempts()
+		go func() {
+			defer cancel()
+			_, _ = c.admin.AcceptRestore(ctx, &bulkmoverpb.AcceptRestoreRequest{Group: sourceGroup})
+		}()
+		waitForAttempts := func(count int) error {
+			for countAttempts() < initialCount+count && ctx.Err() == nil {
+				time.Sleep(pollInterval)
+			}
+			return checkCondition(countAttempts() >= initialCount+count, "the call ended before attempt %d", count)
+		}
+		c.requireNoError(waitForAttempts(1))
+		c.waitUntil(func() error {
+			return checkCondition(c.getReplicaStatus(nodeID).RestoreCount > 0 || ctx.Err() != nil, "no restore is accepted")
+		})
+		_, _ = c.admin.TransferLeader(ctx, &bulkmoverpb.TransferLeaderRequest{Group: controlGroup})
+		return waitForAttempts(2)
+	})
 }

@@ -75,7 +75,7 @@ func (s *recoverySequence) restoreBackup(backup sourceBackup) (abandonedIDs []ui
 	}
 	s.applyToNodes(s.StartNode, restoredIDs...)
 	s.waitUntilFenced("disk", restoredIDs[0])
-	s.runCommand("group accept-restore %d --yes", sourceGroup)
+	s.acceptSourceRestore()
 	return abandonedIDs
 }
 

@@ -7,6 +7,15 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
+// acceptSourceRestore repeats the request until the group serves, which can take longer than one call waits.
+func (c *testCluster) acceptSourceRestore() {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		_, err := c.admin.AcceptRestore(c.newContext(), &bulkmoverpb.AcceptRestoreRequest{Group: sourceGroup})
+		return err
+	})
+}
+
 // replaceTwoBackedUpNodes backs up the source group, replaces two of its nodes, writes a record, and stops every host.
 func (c *testCluster) replaceTwoBackedUpNodes(records *recordSet) (newIDs []uint64, restoreDisks []func()) {
 	oldIDs := listInitialMembers(sourceGroup)
@@ -33,17 +42,13 @@ func TestBackupsOfReplacedNodesTakeNoPartInARestore(t *testing.T) {
 	restoreDisks[1]()
 	c.applyToNodes(c.StartNode, oldIDs[0], oldIDs[1], newIDs[0], newIDs[1])
 	c.waitUntilFenced("accept-restore", newIDs...)
-	c.runCommand("group accept-restore %d --yes", sourceGroup)
+	c.acceptSourceRestore()
 	records.putRecord("later", "value")
 
 	c.applyToNodes(c.StartNode, oldIDs[2])
 	c.checkReplicas(records.partition, sourceGroup)
 	records.checkRecords(sourceGroup)
-	for _, id := range oldIDs[:2] {
-		if strings.Contains(c.readNodeLog(id), "restore_count") {
-			t.Errorf("the replaced node %d adopted the restore", id)
-		}
-	}
+	c.requireNoAdoptedRestore(oldIDs[:2])
 }
 
 func TestGroupIsRestoredToItsEarlierMembersOnceTheReplacementsAreLost(t *testing.T) {
@@ -55,10 +60,46 @@ func TestGroupIsRestoredToItsEarlierMembersOnceTheReplacementsAreLost(t *testing
 	}
 	c.applyToNodes(c.StartNode, oldIDs...)
 	c.waitUntilFenced("disk", oldIDs[2])
-	_, err := c.admin.AcceptRestore(c.newContext(), &bulkmoverpb.AcceptRestoreRequest{Group: sourceGroup})
-	c.requireNoError(err)
+	c.acceptSourceRestore()
 	records.values["key"] = "backup"
 	records.putRecord("later", "value")
 	c.checkReplicas(records.partition, sourceGroup)
 	records.checkRecords(sourceGroup)
+}
+
+func TestBackupsOfReplacedControlNodesTakeNoPartInARestore(t *testing.T) {
+	c := startCluster(t)
+	oldIDs, keptID := listInitialMembers(controlGroup)[:2], listInitialMembers(controlGroup)[2]
+	var restoreDisks []func()
+	for _, id := range oldIDs {
+		restoreDisks = append(restoreDisks, c.backUpDisk(id))
+		c.waitUntilCurrent(controlGroup)
+	}
+	newIDs := []uint64{c.replaceNode(controlGroup, oldIDs[0]), c.replaceNode(controlGroup, oldIDs[1])}
+	records := c.newRecordSet("later", sourceGroup)
+	c.applyToNodes(c.KillNode, keptID, newIDs[0], newIDs[1])
+	c.applyToNodes(c.rebootHost, keptID, newIDs[0], oldIDs[0], oldIDs[1])
+	restoreDisks[0]()
+	restoreDisks[1]()
+	for _, ids := range [][]uint64{{keptID, newIDs[0]}, oldIDs} {
+		c.applyToNodes(c.StartNode, ids...)
+		for _, id := range ids {
+			c.waitUntil(func() error {
+				return checkCondition(c.getReplicaStatus(id).Node.FenceReason != "", "node %d is not fenced", id)
+			})
+		}
+	}
+	c.runCommand("group accept-restore %d --yes", controlGroup)
+	c.applyToNodes(c.StartNode, newIDs[1])
+	c.waitUntilCurrent(controlGroup)
+	records.checkRecords(sourceGroup)
+	c.requireNoAdoptedRestore(oldIDs)
+}
+
+func (c *testCluster) requireNoAdoptedRestore(ids []uint64) {
+	for _, id := range ids {
+		if strings.Contains(c.readNodeLog(id), "restore_count") {
+			c.t.Errorf("the replaced node %d adopted the restore", id)
+		}
+	}
 }
