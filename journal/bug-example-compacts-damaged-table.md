@@ -30,6 +30,9 @@ The exit comes after the commit, so the next start matters: `movingkv` [compares
 - Verifying the inputs after each part of a compaction reads them up to five more times, and misses a failed output.
 - With its own schedule the example could only call `Flatten`, which rewrites every level.
 
+A model-run test of this fix found a false alarm. A kill at the end of a flush leaves the same entries in two tables, and a compaction counts them once.
+If the counts differ, the check now reads the input tables again, and compares with the number of distinct entries. Reads wait for that.
+
 ## Test
 
 `compaction_test.go` in examples/embedded/kv has one test for each route.

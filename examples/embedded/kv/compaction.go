@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/dgraph-io/badger/v4"
+	"github.com/dgraph-io/badger/v4/table"
+	"github.com/dgraph-io/badger/v4/y"
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/trace"
 	"go.opentelemetry.io/otel/trace/noop"
@@ -58,8 +60,10 @@ type compaction struct {
 	noop.Span
 	// verified is closed once the compaction is known to have lost no entry.
 	verified chan struct{}
-	// tablesBefore is set before the commit.
+	// tablesBefore and inputs are set before the commit.
 	tablesBefore atomic.Pointer[tableSet]
+	inputs       []*table.Table
+	inputsOnce   sync.Once
 
 	countsMutex sync.Mutex
 	// readCount counts the entries that were read, and outputCounts those of each table that was built.
@@ -98,7 +102,7 @@ func (s *tableSet) countChanges() (removedCount uint64, addedCounts []uint64) {
 func (c *compaction) End(...trace.SpanEndOption) {
 	defer exitAfterPanic()
 	if removedCount, addedCounts := c.tablesBefore.Load().countChanges(); removedCount > 0 {
-		if c.readCount != removedCount {
+		if c.readCount != removedCount && (len(c.inputs) == 0 || c.readCount != countDistinctEntries(c.inputs)) {
 			exitWithDamage(fmt.Sprintf("a compaction has read %d of %d entries", c.readCount, removedCount))
 		}
 		for _, outputCount := range c.outputCounts {
@@ -111,6 +115,11 @@ func (c *compaction) End(...trace.SpanEndOption) {
 	}
 	runningCompaction.Store(nil)
 	close(c.verified)
+	for _, input := range c.inputs {
+		if err := input.DecrRef(); err != nil {
+			log.Printf("delete table %d: %v", input.ID(), err)
+		}
+	}
 	compactionMutex.Unlock()
 }
 
@@ -147,13 +156,49 @@ func (l *compactionLogger) Debugf(format string, arguments ...any) {
 		case <-time.After(databaseOpenTimeout):
 			exitWithDamage("it has started a compaction, but does not open")
 		}
-		getRunningCompaction().tablesBefore.Store(listTables(l.database))
+		running := getRunningCompaction()
+		running.inputsOnce.Do(func() { running.inputs = retainInputTables(l.database) })
+		running.tablesBefore.Store(listTables(l.database))
 		// With a damaged index, the part can have read one block twice and another not at all.
-		inputIDs := reflect.ValueOf(l.database).Elem().FieldByName("lc").Elem().FieldByName("cstatus").FieldByName("tables")
-		for _, id := range inputIDs.MapKeys() {
-			checkTableIndex(l.database, id.Uint())
+		for _, input := range running.inputs {
+			checkTableIndex(input)
 		}
 	}
+}
+
+// retainInputTables returns the tables that are being compacted. Each stays readable until its DecrRef.
+func retainInputTables(database *badger.DB) (inputs []*table.Table) {
+	controller := reflect.ValueOf(database).Elem().FieldByName("lc").Elem()
+	inputIDs, levels := controller.FieldByName("cstatus").FieldByName("tables"), controller.FieldByName("levels")
+	for index := range levels.Len() {
+		level := levels.Index(index).Elem()
+		mutex := (*sync.RWMutex)(level.FieldByName("RWMutex").Addr().UnsafePointer())
+		mutex.RLock()
+		for _, candidate := range *(*[]*table.Table)(level.FieldByName("tables").Addr().UnsafePointer()) {
+			if inputIDs.MapIndex(reflect.ValueOf(candidate.ID())).IsValid() {
+				candidate.IncrRef()
+				inputs = append(inputs, candidate)
+			}
+		}
+		mutex.RUnlock()
+	}
+	return inputs
+}
+
+// countDistinctEntries reads tables as a compaction does, which takes entries of the same key and version for one.
+// Two tables share entries after a kill at the end of a flush, or after an earlier release's collection of its value log.
+func countDistinctEntries(tables []*table.Table) (entryCount uint64) {
+	var iterators []y.Iterator
+	for _, source := range tables {
+		iterators = append(iterators, source.NewIterator(table.NOCACHE))
+	}
+	merged := table.NewMergeIterator(iterators, false)
+	defer merged.Close()
+	for merged.Rewind(); merged.Valid(); merged.Next() {
+		entryCount++
+	}
+	visitTableIterators(reflect.ValueOf(merged), func(leaf reflect.Value) { checkTableIterator(leaf, 0) })
+	return entryCount
 }
 
 func getRunningCompaction() *compaction {

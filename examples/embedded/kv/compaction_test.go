@@ -64,7 +64,7 @@ func TestCompactionOfADamagedBlockEndsTheProcess(t *testing.T) {
 		fixture := openTableFixture(t)
 		fixture.overwritePage(t)
 		compactLevelZero(t, fixture.database)
-	}, "a compaction has read", restorationSteps)
+	}, "a block of table 1 cannot be read", restorationSteps)
 }
 
 func TestCompactionWithADamagedIndexEndsTheProcess(t *testing.T) {
@@ -139,5 +139,18 @@ func TestCompactionsOfIntactTablesPassTheCheck(t *testing.T) {
 		if record, err := ReadRecord(transaction, nil, []byte(key)); err != nil || !bytes.Equal(record.Value, expected) {
 			t.Fatalf("key %s has %d bytes and the error %v, expected %d bytes", key, len(record.Value), err, len(expected))
 		}
+	}
+}
+
+// A kill at the end of a flush leaves the same entries in two tables.
+func TestCompactionOfDuplicateEntriesPassesTheCheck(t *testing.T) {
+	fixture, backup := openTableFixture(t), &bytes.Buffer{}
+	requireNoError(t, fixture.database.View(func(transaction *badger.Txn) error { return writeBackup(transaction, backup) }))
+	for range 2 { // The second compaction has its duplicates in two levels.
+		requireNoError(t, fixture.database.Load(bytes.NewReader(backup.Bytes()), 1))
+		compactLevelZero(t, fixture.database)
+	}
+	if wrongCount, failureCount := fixture.countWrongResults(); wrongCount+failureCount > 0 {
+		t.Errorf("the compacted table gave %d wrong results and %d failures", wrongCount, failureCount)
 	}
 }

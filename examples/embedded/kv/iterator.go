@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"log"
-	"os"
 	"reflect"
 
 	"github.com/dgraph-io/badger/v4"
@@ -14,7 +12,6 @@ import (
 	"github.com/dgraph-io/badger/v4/pb"
 	"github.com/dgraph-io/badger/v4/table"
 	"github.com/dgraph-io/badger/v4/y"
-	"github.com/dgraph-io/ristretto/v2/z"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -98,15 +95,10 @@ func hasIndexEntries(index *fb.TableIndex, firstBlock, lastBlock int, lastKey []
 	return bytes.Equal(entry.KeyBytes(), lastKey)
 }
 
-// checkTableIndex exits unless the index of the table with this ID matches its checksum.
-func checkTableIndex(database *badger.DB, id uint64) {
-	file, err := z.OpenMmapFile(table.NewFilename(id, database.Opts().Dir), os.O_RDONLY, 0)
-	if err != nil {
-		log.Fatalf("verify table %d: %v. If the file is damaged or missing: %s", id, err, restorationSteps)
-	}
-	defer file.Close(-1)
+// checkTableIndex exits unless the index of source matches its checksum.
+func checkTableIndex(source *table.Table) {
 	// A table ends with its index and that index's checksum, each followed by its length.
-	remainder := file.Data
+	remainder := source.Data
 	cutLastField := func() (field []byte) {
 		end := len(remainder) - 4
 		start := end - int(binary.BigEndian.Uint32(remainder[end:]))
@@ -115,6 +107,6 @@ func checkTableIndex(database *badger.DB, id uint64) {
 	}
 	checksum := &pb.Checksum{}
 	if proto.Unmarshal(cutLastField(), checksum) != nil || y.VerifyChecksum(cutLastField(), checksum) != nil {
-		exitWithDamage(fmt.Sprintf("the index of table %d has no valid checksum", id))
+		exitWithDamage(fmt.Sprintf("the index of table %d has no valid checksum", source.ID()))
 	}
 }
