@@ -9,6 +9,8 @@ Found by a model-run test of the store.
 **Fix.** Until the export ends, every write stops inside a record. Writes are at most 4 KiB, which a pipe takes atomically. An
 export that is killed before its first record leaves an empty file, like that of an empty partition.
 
-**Test.** `TestExportIsValidOnlyAfterItsLastWrite`.
+A full disk could still cut a write at the end of a line, so a file is then shortened by that end.
+
+**Test.** `TestExportIsValidOnlyAfterItsLastWrite` and `TestExportThatFillsItsDiskEndsWithAnInvalidLine`.
 
 **Cost.** One system call for each 4 KiB instead of 256 KiB. The effect on the rate was not measured.

@@ -22,17 +22,33 @@ func (o *exportOutput) Write(lines []byte) (int, error) {
 	buffer := append(o.withheld, lines...) //nolint:gocritic // The rest of buffer is assigned to withheld below.
 	remaining := buffer
 	for {
-		part := remaining[:min(len(remaining), maxAtomicWriteBytes)]
-		part = bytes.TrimSuffix(bytes.TrimSuffix(part, []byte("\n")), []byte("}"))
+		part := trimRecordEnd(remaining[:min(len(remaining), maxAtomicWriteBytes)])
 		if len(part) == 0 {
 			o.withheld = buffer[:copy(buffer, remaining)]
 			return len(lines), nil
 		}
-		if _, err := o.output.Write(part); err != nil {
+		if byteCount, err := o.output.Write(part); err != nil {
 			o.withheld = nil
+			o.removeLastBytes(byteCount - len(trimRecordEnd(part[:byteCount])))
 			return 0, err
 		}
 		remaining = remaining[len(part):]
+	}
+}
+
+func trimRecordEnd(lines []byte) []byte {
+	return bytes.TrimSuffix(bytes.TrimSuffix(lines, []byte("\n")), []byte("}"))
+}
+
+// removeLastBytes shortens a regular file, whose write a full disk can cut anywhere. It ignores any other output.
+func (o *exportOutput) removeLastBytes(byteCount int) {
+	if file, canTruncate := o.output.(interface {
+		io.Seeker
+		Truncate(sizeBytes int64) error
+	}); canTruncate && byteCount > 0 {
+		if offset, err := file.Seek(-int64(byteCount), io.SeekCurrent); err == nil {
+			_ = file.Truncate(offset) // The export has already failed.
+		}
 	}
 }
 

@@ -3,6 +3,11 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -38,6 +43,42 @@ func TestExportIsValidOnlyAfterItsLastWrite(t *testing.T) {
 		}
 		if err := output.finishExport(nil); err != nil || !bytes.Equal(written.content, bytes.Repeat(block, 2)) {
 			t.Fatalf("with a value of %d bytes, the export differs from its records (error: %v)", valueBytes, err)
+		}
+	}
+}
+
+// limitedFile is a file on a disk with room for limitBytes.
+type limitedFile struct {
+	*os.File
+	limitBytes int64
+}
+
+func (f limitedFile) Write(data []byte) (int, error) {
+	offset, _ := f.Seek(0, io.SeekCurrent)
+	byteCount, err := f.File.Write(data[:min(int64(len(data)), f.limitBytes-offset)])
+	if byteCount < len(data) {
+		err = syscall.ENOSPC
+	}
+	return byteCount, err
+}
+
+func TestExportThatFillsItsDiskEndsWithAnInvalidLine(t *testing.T) {
+	line := appendRecordLine(nil, []byte("key"), []byte("value"))
+	for limitBytes := 1; limitBytes < 2*len(line)-1; limitBytes++ {
+		file, err := os.Create(filepath.Join(t.TempDir(), "export"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		output := &exportOutput{output: limitedFile{file, int64(limitBytes)}}
+		_, err = output.Write(bytes.Repeat(line, 3))
+		exportErr := output.finishExport(err)
+		content, err := os.ReadFile(file.Name())
+		if err := errors.Join(err, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+		written := &prefixCheckingWriter{}
+		if _, _ = written.Write(content); exportErr == nil || written.validPrefixCount != 0 {
+			t.Errorf("with room for %d bytes, the export returned %v and wrote %q", limitBytes, exportErr, content)
 		}
 	}
 }
