@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -24,6 +25,13 @@ func damageKeptResults(t *testing.T, isEvicted bool) (_ *testCluster, checkCopy 
 	id := &bulkmoverpb.WriteID{Position: position.WritePosition, Nonce: records.newRandomValue(bulkmoverpb.NonceBytes)}
 	_, err = service.Put(c.newContext(), &bulkmoverpb.PutRequest{Partition: records.partition, Key: []byte("key"), WriteId: id})
 	c.requireNoError(err)
+	// Later results, of over two blocks, keep that one out of the block that holds the store's state.
+	var writers errgroup.Group
+	writers.SetLimit(250)
+	for range 2000 {
+		writers.Go(func() error { return c.client.Put(c.newContext(), records.partition, []byte("key"), nil) })
+	}
+	c.requireNoError(writers.Wait())
 	storeID := c.startMove(records.partition, destinationGroup, nil) // The results arrive in a table without records.
 	c.waitForCompletion(storeID)
 	c.waitForSourceRelease(storeID)
