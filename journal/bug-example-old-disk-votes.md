@@ -26,6 +26,10 @@ position which no log has. A model-run test then lost a write in 5 of 5 rolling 
 directory elected one of them. That position now limits the node's votes. It is neither stored nor passed on, so a restart ends one that no log
 reaches (`kv.TestPeerOfTheEarlierReleaseRaisesTheVoteFloor`).
 
+The same test found that a node with a damaged snapshot reported its log's end and then exited. Its rebooted peers required that entry of every
+candidate, and no printed step helped. A node now verifies its snapshot and log before it answers (`kv.TestNodeThatRaftCannotStartReportsNoState`).
+Its peers still wait for an operator, because they cannot tell its last entry from one that they have lost. The reproduction now follows their steps.
+
 ## Test
 
 `old_disk_test.go` in examples/embedded, on real processes. Each of its four tests read the earlier value before the fix.

@@ -75,27 +75,41 @@ func (n *Node) readStoredState(snapshots raft.SnapshotStore) (state syncedState,
 	if state.Term, err = n.Log.GetUint64(currentTermKey); err != nil && !errors.Is(err, raftboltdb.ErrKeyNotFound) {
 		return state, err
 	}
-	var entry raft.Log
-	lastIndex, err := n.Log.LastIndex()
-	if err == nil && lastIndex > 0 {
-		err = n.Log.GetLog(lastIndex, &entry)
-	}
-	state.Last = logPosition{entry.Term, entry.Index}
-	newestFirst, listError := snapshots.List()
-	if len(newestFirst) > 0 && newestFirst[0].Index > lastIndex {
-		state.Last = logPosition{newestFirst[0].Term, newestFirst[0].Index}
-	}
-	if err := errors.Join(err, listError); err != nil {
-		return state, fmt.Errorf("read the end of the log: %w. %s", err, replacementSteps)
+	if state.Last, err = n.verifyLog(snapshots); err != nil {
+		return state, fmt.Errorf("read the snapshot and the log: %w. %s", err, replacementSteps)
 	}
 	return state, nil
+}
+
+// verifyLog reads the snapshot and every later entry, and returns their end. A node that Raft cannot start must report
+// no state, because its peers would wait for a leader with its log.
+func (n *Node) verifyLog(snapshots raft.SnapshotStore) (last logPosition, err error) {
+	newestFirst, err := snapshots.List()
+	if err != nil {
+		return last, err
+	}
+	if len(newestFirst) > 0 {
+		snapshot, content, err := snapshots.Open(newestFirst[0].ID) // It verifies the checksum.
+		if err != nil {
+			return last, err
+		}
+		defer content.Close()
+		last = logPosition{snapshot.Term, snapshot.Index}
+	}
+	lastIndex, err := n.Log.LastIndex()
+	for err == nil && last.Index < lastIndex {
+		var entry raft.Log
+		err = n.Log.GetLog(last.Index+1, &entry)
+		last = logPosition{entry.Term, entry.Index}
+	}
+	return last, err
 }
 
 // adoptPeerStates raises the marker to the state of every other member. Whatever this node has acknowledged, the
 // member that asked for it had stored it first.
 func (n *Node) adoptPeerStates(transport *guardedTransport) (err error) {
 	const reason = "after a reboot or an upgrade, this node cannot prove that its log is current until all members " +
-		"answer. If a member's disk is lost, and no disk is an old copy, stop this node, give that member a copy of " +
+		"answer. If a member's disk is lost or damaged, and no disk is an old copy, stop this node, give that member a copy of " +
 		"its directory, and start both"
 	n.pollPeers(transport, reason, func(state syncedState) (isAccepted, isFinal bool) {
 		err = n.Log.marker.raiseState(state)
@@ -110,8 +124,8 @@ func (n *Node) restrictVotes(transport *guardedTransport, last logPosition) erro
 	if transport.voteFloor = getLaterPosition(floor.Last, transport.estimatedFloor); last.isBefore(transport.voteFloor) {
 		message := fmt.Sprintf("this node's log ends at %+v and may be an old copy, so it supports only a leader whose "+
 			"log reaches %+v. Start all members. If no leader is elected, restart them all with this release. If that fails "+
-			"too, and you accept the loss of the later writes, stop them all, delete each one's marker (here %s), and start "+
-			"them", last, transport.voteFloor, n.Config.Self.GetMarkerPath())
+			"too, and you accept the loss of the later writes, stop them all, give each that cannot start a copy of this node's "+
+			"directory, delete each one's marker (here %s), and start them", last, transport.voteFloor, n.Config.Self.GetMarkerPath())
 		if len(n.Config.Members) == 1 { // It would elect itself without a call.
 			return errors.New(message)
 		}

@@ -102,7 +102,7 @@ func (s *tableSet) countChanges() (removedCount uint64, addedCounts []uint64) {
 func (c *compaction) End(...trace.SpanEndOption) {
 	defer exitAfterPanic()
 	if removedCount, addedCounts := c.tablesBefore.Load().countChanges(); removedCount > 0 {
-		if c.readCount != removedCount && (len(c.inputs) == 0 || c.readCount != countDistinctEntries(c.inputs)) {
+		if c.readCount != removedCount && c.readCount != countDistinctEntries(c.inputs) {
 			exitWithDamage(fmt.Sprintf("a compaction has read %d of %d entries", c.readCount, removedCount))
 		}
 		for _, outputCount := range c.outputCounts {
@@ -167,6 +167,7 @@ func (l *compactionLogger) Debugf(format string, arguments ...any) {
 }
 
 // retainInputTables returns the tables that are being compacted. Each stays readable until its DecrRef.
+// If DropPrefix rewrites tables within a level, Badger does not list them, and this returns every table.
 func retainInputTables(database *badger.DB) (inputs []*table.Table) {
 	controller := reflect.ValueOf(database).Elem().FieldByName("lc").Elem()
 	inputIDs, levels := controller.FieldByName("cstatus").FieldByName("tables"), controller.FieldByName("levels")
@@ -175,7 +176,7 @@ func retainInputTables(database *badger.DB) (inputs []*table.Table) {
 		mutex := (*sync.RWMutex)(level.FieldByName("RWMutex").Addr().UnsafePointer())
 		mutex.RLock()
 		for _, candidate := range *(*[]*table.Table)(level.FieldByName("tables").Addr().UnsafePointer()) {
-			if inputIDs.MapIndex(reflect.ValueOf(candidate.ID())).IsValid() {
+			if inputIDs.Len() == 0 || inputIDs.MapIndex(reflect.ValueOf(candidate.ID())).IsValid() {
 				candidate.IncrRef()
 				inputs = append(inputs, candidate)
 			}
