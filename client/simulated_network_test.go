@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,9 @@ func init() { processStartedAt = time.Date(1999, time.January, 1, 0, 0, 0, 0, ti
 
 // runSimulated runs test with a virtual clock.
 func runSimulated(t *testing.T, test func(*testing.T)) {
+	// Go 1.26 runs an expired timer on the goroutine that uses it, with one race context for the whole bubble. Two
+	// threads that do so at once crash the race detector.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // The clock stops with the test, so sleeping goroutines end first.
 		test(t)

@@ -12,6 +12,9 @@ slow, so the client rightly resent a write with its ID, or returned a retryable 
 while all goroutines wait. The pool of timers belongs to a stream instead of the process, because a timer cannot pass between two virtual clocks. The benchmarks and
 the scenario tests still use TCP and the real clock.
 
+With 32 threads, the race detector then crashed in about 1 run of 30. The runtime's `timer.unlockAndRun` gives all timers of a bubble one race context, also when
+several goroutines run expired ones at once. It cannot be preempted, so these tests set `GOMAXPROCS` to 1.
+
 **Test.** The client's own tests, in the same six processes.
 
 **Cost.** None. The package's tests take 2 s instead of 31 s.

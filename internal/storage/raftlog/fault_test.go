@@ -256,8 +256,12 @@ func TestBlockedIODoesNotBlockOtherCalls(t *testing.T) {
 
 func TestGroupCommitIsOneWriteAndOneSync(t *testing.T) {
 	var operations []errorfs.OpKind
+	var hasTestEnded atomic.Bool // Close wakes the zero filler, which runs beside it.
+	defer hasTestEnded.Store(true)
 	l := openTestLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		operations = append(operations, operation.Kind)
+		if !hasTestEnded.Load() {
+			operations = append(operations, operation.Kind)
+		}
 		return nil
 	})))
 	operations = nil
