@@ -33,3 +33,6 @@ now proposes a write that adds the leader's surplus to every replica's digest. A
 `TestPartitionWithReappearedKeysIsRepairedAndMovedOnceAccepted` shows it. Two automatic fixes were rejected: sending the surplus along with the
 chunks, and adding it to the digest at the upgrade. With either, two replicas with reappeared keys could replace a leader that answers correctly.
 The reappeared keys themselves cannot be found from the digest, so the operator must delete them again.
+
+A model-run test found that a leader without a surplus proposed nothing, so the next leader served the reappeared keys. It now proposes too
+(`TestAcceptanceByALeaderWithoutSurplusReplacesAStoreWithOne`).

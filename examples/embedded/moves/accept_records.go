@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"net/http"
@@ -20,7 +21,7 @@ import (
 
 func isAcceptance(records []kv.Record) bool { return len(records) == 2 && len(records[0].Key) == 0 }
 
-// acceptRecords proposes acceptances until the leader's store has no surplus. A concurrent write voids one.
+// acceptRecords proposes acceptances until one has no surplus. A concurrent write voids any other.
 func (h *host) acceptRecords(request *http.Request) ([]byte, error) {
 	for ctx := request.Context(); ; {
 		write := kv.Write{Partition: request.PathValue("partition")}
@@ -31,16 +32,15 @@ func (h *host) acceptRecords(request *http.Request) ([]byte, error) {
 				return err
 			})
 		}
-		if err == nil && write.Records != nil {
+		if err == nil {
 			_, err = h.proposeEntry(ctx, write.Encode())
 		}
-		if err != nil || write.Records == nil {
+		if err != nil || bytes.Equal(write.Records[0].Value, write.Records[1].Value) {
 			return nil, convertRefusal(err)
 		}
 	}
 }
 
-// buildAcceptance returns nil if the store has no surplus.
 func (s *store) buildAcceptance() ([]kv.Record, error) {
 	snapshot, err := s.openView()
 	if err != nil {
@@ -48,7 +48,7 @@ func (s *store) buildAcceptance() ([]kv.Record, error) {
 	}
 	defer snapshot.Close()
 	surplus, _, err := readSurplus(snapshot.transaction, s.id)
-	if err != nil || surplus.KeyCount == 0 {
+	if err != nil {
 		return nil, err
 	}
 	accepted := proto.CloneOf(snapshot.state.Summary)
@@ -63,7 +63,7 @@ func (m mutation) applyAcceptance(records []kv.Record) error {
 	replaced, accepted := &clusterpb.Summary{}, &clusterpb.Summary{}
 	surplus, _, err := readSurplus(m.snapshot, m.id)
 	err = errors.Join(err, proto.Unmarshal(records[0].Value, replaced), proto.Unmarshal(records[1].Value, accepted))
-	if err != nil || !m.next.Summary.HasSameRecords(replaced) {
+	if err != nil || !m.next.Summary.HasSameRecords(replaced) && !accepted.HasSameRecords(replaced) {
 		return err
 	}
 	leaderSurplus := subtractSummary(accepted, replaced)
