@@ -192,6 +192,11 @@ func TestDropDeletesCopyWhoseAbortWasLost(t *testing.T) {
 	move := c.startMove("p", 2, nil)
 	c.beginMove(move)
 	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
+	// On an overloaded machine, the source can count as unavailable at the cancellation.
+	waitUntil(t, "the source has applied the abort", func() bool {
+		record, _ := c.waitForSession().session.Load().getMoveSpec(move.Id)
+		return record == nil
+	})
 	c.rebuildGroup(1)
 	removal := &bulkmoverpb.RemoveGroupRequest{Id: 2}
 	requireRefusal(c, (*Service).RemoveGroup, removal, reasonInvalid, "still holds 1 copies")
