@@ -17,8 +17,8 @@ const crashMonitorVariable = "EMBEDDED_KV_IS_CRASH_MONITOR"
 func StartCrashMonitor() error {
 	if os.Getenv(crashMonitorVariable) != "" {
 		if reportBytes, _ := io.Copy(io.Discard, os.Stdin); reportBytes > 0 {
-			log.Printf("the node has crashed, possibly because of a damaged file.\nIf the first stack names badger: %s."+
-				"\nIf it names bbolt: %s.", restorationSteps, replacementSteps)
+			log.Printf("the node has crashed. If its disk is full, free space and start it again. Otherwise a file may be "+
+				"damaged.\nIf the first stack names badger: %s.\nIf it names bbolt: %s.", restorationSteps, replacementSteps)
 		}
 		os.Exit(0)
 	}

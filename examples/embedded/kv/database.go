@@ -47,7 +47,7 @@ func addRecoverySteps(steps string, open func() error) (err error) {
 			err = fmt.Errorf("%v", cause)
 		}
 		if err != nil {
-			err = fmt.Errorf("%w. If the cause is a damaged or missing file: %s", err, steps)
+			err = fmt.Errorf("%w. If the disk is full, free space. If the cause is a damaged or missing file: %s", err, steps)
 		}
 	}()
 	return open()
