@@ -36,3 +36,5 @@ The reappeared keys themselves cannot be found from the digest, so the operator 
 
 A model-run test found that a leader without a surplus proposed nothing, so the next leader served the reappeared keys. It now proposes too
 (`TestAcceptanceByALeaderWithoutSurplusReplacesAStoreWithOne`).
+If both followers differ from the leader, they serve nothing, and each repair waits for two intact peers. Deleting one's database did not help, because
+its log rebuilds the same store. A copy of the leader's directory does, and both reproductions now take that step.
