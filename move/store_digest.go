@@ -37,16 +37,16 @@ func (r *Replica) runDigestSampling(ctx context.Context) {
 // so a divergent leader is treated like a divergent follower.
 func (r *Replica) runDigestComparison(ctx context.Context) {
 	for notify.Sleep(ctx, DigestComparisonInterval) == nil {
-		samples := callPeers[*clusterpb.DigestSamples](ctx, r, &clusterpb.GetDigestSamplesRequest{}, DigestComparisonInterval)
+		samples := callPeers[*clusterpb.DigestSamples](ctx, r, r.GetPeers().ListAddresses(),
+			&clusterpb.GetDigestSamplesRequest{}, DigestComparisonInterval)
 		r.compareSamples(samples, catalog.CountVoters(r.GetMembers()))
 	}
 }
 
-// callPeers sends request to every other member at once. The response of one that does not answer is nil.
+// callPeers sends request to all of peers at once. The response of one that does not answer is nil.
 func callPeers[Response proto.Message](
-	ctx context.Context, r *Replica, request proto.Message, timeout time.Duration,
+	ctx context.Context, r *Replica, peers []clusterpb.PeerAddress, request proto.Message, timeout time.Duration,
 ) []Response {
-	peers := r.GetPeers().ListAddresses()
 	responses := make([]Response, len(peers))
 	var calls sync.WaitGroup
 	for position, address := range peers {

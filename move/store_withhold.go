@@ -2,7 +2,6 @@ package move
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -54,12 +53,13 @@ func (r *Replica) runSubstituteChecks(ctx context.Context) {
 }
 
 func (c *StoreReplica) checkSubstitutes(ctx context.Context, minCatalogIndex, minIndex uint64) {
-	request := &clusterpb.WatchStoreRequest{StoreId: c.id}
-	hasSubstitute := slices.ContainsFunc(callPeers[*clusterpb.StoreReport](ctx, c.replica, request, substituteCallTimeout),
-		func(report *clusterpb.StoreReport) bool {
-			return isVerifiedCopy(report) && !report.IsLagging && report.LeaderNodeId != 0 &&
-				report.CatalogIndex >= minCatalogIndex && report.State.AppliedIndex >= minIndex
-		})
+	request, peers, hasSubstitute := &clusterpb.WatchStoreRequest{StoreId: c.id}, c.replica.GetPeers().ListAddresses(), false
+	for position, report := range callPeers[*clusterpb.StoreReport](ctx, c.replica, peers, request, substituteCallTimeout) {
+		// A learner neither leads nor gets a redirected request.
+		isVoter := catalog.FindMember(report.GetMembers(), peers[position].GetNodeID()).GetVoter()
+		hasSubstitute = hasSubstitute || isVoter && isVerifiedCopy(report) && !report.IsLagging && report.LeaderNodeId != 0 &&
+			report.CatalogIndex >= minCatalogIndex && report.State.AppliedIndex >= minIndex
+	}
 	if ctx.Err() == nil && !c.lacksSubstitute.Swap(!hasSubstitute) && !hasSubstitute {
 		c.logger.Warn("no peer has a verified and current copy; this one serves before its rescan has ended")
 	}

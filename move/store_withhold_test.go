@@ -44,7 +44,9 @@ func TestCopyThatAwaitsARescanServesOnlyWithoutASubstitute(t *testing.T) {
 	const index = 2
 	replica := openWithHistory(t, newHistory(1, 1), false)
 	local := replica.GetCopy(testStoreID)
-	verified := &clusterpb.StoreReport{LeaderNodeId: 1, CatalogIndex: index}
+	verified := &clusterpb.StoreReport{
+		LeaderNodeId: 1, CatalogIndex: index, Members: []*clusterpb.Member{{NodeId: 2, Voter: true}},
+	}
 	local.FillReport(nil, verified)
 	updateState(t, local, func(state *clusterpb.StoreState) { state.PendingRescanCount++ })
 	checkPeer := func(report *clusterpb.StoreReport) {
@@ -58,6 +60,7 @@ func TestCopyThatAwaitsARescanServesOnlyWithoutASubstitute(t *testing.T) {
 		"a rescan":        func(report *clusterpb.StoreReport) { report.State.PendingRescanCount++ },
 		"damage":          func(report *clusterpb.StoreReport) { report.HasDamagedTable = true },
 		"a failing store": func(report *clusterpb.StoreReport) { report.IsLagging = true },
+		"no vote":         func(report *clusterpb.StoreReport) { report.Members[0].Voter = false },
 		"no leader":       func(report *clusterpb.StoreReport) { report.LeaderNodeId = 0 },
 		"a stalled log":   func(report *clusterpb.StoreReport) { report.CatalogIndex-- },
 		"a stalled store": func(report *clusterpb.StoreReport) { report.State.AppliedIndex-- },
