@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,11 +62,14 @@ func TestSnapshotOfAnotherHistoryIsDivergence(t *testing.T) {
 func TestCrashDuringBootstrapKeepsTheIncarnation(t *testing.T) {
 	template, disk := newTestReplica(t, newVoters(1))
 	var crashedDisks []*vfs.MemFS
+	var mutex sync.Mutex // The log's zero filler can run beside Close.
 	isRecording, config := false, template.config
 	config.Directory = "/new"
 	config.Seeds = clusterpb.NewGroupAddress(0, newVoters(1)).Nodes
 	config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if strings.HasPrefix(operation.Path, "/new/log") && isRecording {
+			mutex.Lock()
+			defer mutex.Unlock()
 			crashedDisks = append(crashedDisks, disk.CrashClone(vfs.CrashCloneCfg{}))
 		}
 		return nil
