@@ -34,7 +34,7 @@ type FencedWriter struct {
 
 // NewFencedWriter advances the fence of partition and returns a writer for it.
 func (c *Client) NewFencedWriter(ctx context.Context, partition string) (*FencedWriter, error) {
-	// The first Batch obtains another fence, because a shared writer can adopt this one before this call returns.
+	// The first Batch obtains another fence, because a writer of an earlier release can adopt this one.
 	_, err := bulkmoverpb.NewKVClient(c).AdvanceFence(ctx, &bulkmoverpb.AdvanceFenceRequest{Partition: partition})
 	if err != nil {
 		return nil, err
@@ -43,8 +43,8 @@ func (c *Client) NewFencedWriter(ctx context.Context, partition string) (*Fenced
 }
 
 // NewSharedFencedWriter is NewFencedWriter for loaders that write different keys of one partition in parallel. Such a
-// writer uses the other writers' fence instead of waiting for them. So only a later call that creates a writer, and no
-// Batch, stops a batch that it has given up.
+// writer uses the fence of other shared writers instead of waiting for them. So a batch that it has given up can still
+// apply after a shared writer's later Batch.
 func (c *Client) NewSharedFencedWriter(ctx context.Context, partition string) (*FencedWriter, error) {
 	writer, err := c.NewFencedWriter(ctx, partition)
 	if err == nil {
@@ -81,7 +81,7 @@ func (w *FencedWriter) obtainFence(ctx context.Context, startedAt time.Time) (*[
 	if fence := w.fence.Load(); fence != nil {
 		return fence, nil
 	}
-	request := &bulkmoverpb.AdvanceFenceRequest{Partition: w.partition, HoldMs: w.holdMs.Load()}
+	request := &bulkmoverpb.AdvanceFenceRequest{Partition: w.partition, HoldMs: w.holdMs.Load(), IsShared: w.isShared}
 	response := &bulkmoverpb.AdvanceFenceResponse{}
 	advance := w.client.newCall(bulkmoverpb.KV_AdvanceFence_FullMethodName, kindIdempotentWrite, w.partition,
 		request, response)
@@ -121,14 +121,10 @@ func (c *call) attachFence(ctx context.Context) error {
 	return nil
 }
 
-// recordStaleFence handles the refusal of the attempt because the partition has currentFence.
-func (a *fencedAttempt) recordStaleFence(currentFence []byte) {
+// recordStaleFence handles the refusal of the attempt because the partition has another fence.
+func (a *fencedAttempt) recordStaleFence() {
 	w := a.writer
 	a.staleCount++
-	if w.isShared {
-		w.fence.CompareAndSwap(a.fence, &currentFence)
-		return
-	}
 	holdMs := uint32(min(fenceHoldFactor*time.Since(a.startedAt)+time.Millisecond, bulkmoverpb.MaxFenceHold).Milliseconds())
 	for previous := w.holdMs.Load(); previous < holdMs && !w.holdMs.CompareAndSwap(previous, holdMs); {
 		previous = w.holdMs.Load()

@@ -139,8 +139,8 @@ func (c *call) recordWritePosition() {
 // or another fence. That refusal is then never final. It reports whether to repeat the attempt at once.
 func (c *call) adoptCorrection(result *outcome) bool {
 	refusal := result.refusal
-	if fence := refusal.GetCurrentFence(); len(fence) > 0 && c.fenced != nil {
-		c.fenced.recordStaleFence(fence)
+	if len(refusal.GetCurrentFence()) > 0 && c.fenced != nil {
+		c.fenced.recordStaleFence()
 		result.err = bulkmoverpb.NewUnavailable("%s", result.getMessage())
 		result.refusal = bulkmoverpb.GetRefusal(result.err)
 		return c.fenced.staleCount == 1 || c.fenced.writer.isShared || !c.hasRetryTimeoutExpired()

@@ -28,6 +28,9 @@ its refused attempt, and the leader grants those holds in order of arrival. That
 The first version queued only 1 s of holds, and refused the other callers. A model-run test found that one of 24 writers, with syncs of 50 ms, then
 waited for over 35 s. The slowest now takes 12.3 s. Together they apply 511 batches in 40 s, against about 8,900 with a shared fence.
 
+Shared writers at first adopted any fence, which kept an ordinary writer's abandoned batch alive, as another model-run test found. They now ask the
+leader, which returns the current fence only if it gave that to a shared writer, and otherwise advances it.
+
 A running writer can still send a batch while the response to another's `NewFencedWriter` is in transit. Nothing distinguishes that from its next batch.
 
 ## Test
@@ -36,6 +39,6 @@ A running writer can still send a batch while the response to another's `NewFenc
 
 ## Cost
 
-One `AdvanceFence` after each move or abandoned batch, and a new request field. Concurrent writers alternate, and resend the batches in flight at each
+One `AdvanceFence` after each move or abandoned batch, and two new request fields. Concurrent writers alternate, and resend the batches in flight at each
 change. One whose upload takes over 30 s waits until the others pause. `import` promises less, and keeps the parallel behavior through
 `NewSharedFencedWriter`.

@@ -841,7 +841,10 @@ type AdvanceFenceRequest struct {
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// For writers that compete for the fence; at most 30,000. Unless it is 0, the call waits until the holds of earlier
 	// calls have ended, and later such calls wait this long after it.
-	HoldMs        uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	HoldMs uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// For writers that share a fence. With hold_ms, the call may then advance nothing, and return the current fence, if
+	// another call with is_shared has obtained that.
+	IsShared      bool `protobuf:"varint,3,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,9 +893,16 @@ func (x *AdvanceFenceRequest) GetHoldMs() uint32 {
 	return 0
 }
 
+func (x *AdvanceFenceRequest) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
 type AdvanceFenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An opaque value for BatchRequest.fence. No other call returns the same.
+	// An opaque value for BatchRequest.fence. Without is_shared, no other call returns the same.
 	Fence         []byte `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1722,10 +1732,11 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\fR\x05fence\x120\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"L\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"i\n" +
 	"\x13AdvanceFenceRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x17\n" +
-	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\",\n" +
+	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1b\n" +
+	"\tis_shared\x18\x03 \x01(\bR\bisShared\",\n" +
 	"\x14AdvanceFenceResponse\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\fR\x05fence\"P\n" +
 	"\rWriteResponse\x12\x18\n" +

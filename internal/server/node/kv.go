@@ -181,7 +181,7 @@ func (s kvServer) GetWritePosition(
 func (s kvServer) AdvanceFence(
 	ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest,
 ) (*bulkmoverpb.AdvanceFenceResponse, error) {
-	fence, err := s.replica.AdvanceFence(ctx, request.Partition, time.Duration(request.HoldMs)*time.Millisecond)
+	fence, err := s.replica.AdvanceFence(ctx, request)
 	return &bulkmoverpb.AdvanceFenceResponse{Fence: fence}, err
 }
 

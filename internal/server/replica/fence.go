@@ -22,6 +22,8 @@ type fenceSchedule struct {
 	// queues has an element for each partition with a call. callCount is the sum of theirs.
 	queues    map[string]*fenceQueue
 	callCount int
+	// sharedIndexes maps the log index of a fence that was obtained with is_shared to its partition's name.
+	sharedIndexes sync.Map
 }
 
 type fenceQueue struct {
@@ -74,28 +76,53 @@ func (s *fenceSchedule) leaveQueue(name string) {
 	}
 }
 
-// AdvanceFence gives partition name a new fence, which no other call returns. hold is AdvanceFenceRequest.hold_ms.
-func (r *Replica) AdvanceFence(ctx context.Context, name string, hold time.Duration) ([]byte, error) {
+// AdvanceFence implements the call of the KV service.
+func (r *Replica) AdvanceFence(ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest) ([]byte, error) {
 	if !r.GetLeadership().IsLeader {
 		return nil, r.NewNotLeaderError()
 	}
-	if hold == 0 {
-		return r.proposeFence(ctx, name)
+	if request.HoldMs == 0 {
+		return r.proposeFence(ctx, request)
 	}
-	release, err := r.fences.acquireHold(ctx, name)
+	if fence := r.findSharedFence(request); fence != nil {
+		return fence, nil
+	}
+	release, err := r.fences.acquireHold(ctx, request.Partition)
 	if err != nil {
 		return nil, err
 	}
-	fence, err := r.proposeFence(ctx, name)
+	fence, err := r.proposeFence(ctx, request)
 	if err != nil {
 		release()
 		return nil, err
 	}
-	time.AfterFunc(hold, release)
+	time.AfterFunc(time.Duration(request.HoldMs)*time.Millisecond, release)
 	return fence, nil
 }
 
-func (r *Replica) proposeFence(ctx context.Context, name string) (fence []byte, err error) {
+// findSharedFence returns the partition's current fence if request may share it, and otherwise nil.
+func (r *Replica) findSharedFence(request *bulkmoverpb.AdvanceFenceRequest) (fence []byte) {
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		index := current.GetPartition(request.Partition).GetFenceIndex()
+		if _, isShared := r.fences.sharedIndexes.Load(index); isShared && request.IsShared {
+			fence, _ = current.GetFence(request.Partition, index) // A proposal reports the refusal.
+		}
+	})
+	return fence
+}
+
+// recordSharedFence adds the fence of partition name at index to sharedIndexes, and removes those that are not current.
+func (s *fenceSchedule) recordSharedFence(current *catalog.Catalog, name string, index uint64) {
+	s.sharedIndexes.Store(index, name)
+	for index, name := range s.sharedIndexes.Range {
+		if current.GetPartition(name.(string)).GetFenceIndex() != index {
+			s.sharedIndexes.Delete(index)
+		}
+	}
+}
+
+func (r *Replica) proposeFence(ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest) (fence []byte, err error) {
+	name := request.Partition
 	// Unlike other catalog commands, this one comes from clients, so the limits of a write apply.
 	if err := r.checkSpaceForWrites(); err != nil {
 		return nil, err
@@ -110,6 +137,10 @@ func (r *Replica) proposeFence(ctx context.Context, name string) (fence []byte, 
 	if err != nil {
 		return nil, err
 	}
-	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { fence, err = current.GetFence(name, result.Index) })
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		if fence, err = current.GetFence(name, result.Index); request.IsShared {
+			r.fences.recordSharedFence(current, name, result.Index)
+		}
+	})
 	return fence, err
 }

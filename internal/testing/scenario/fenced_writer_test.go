@@ -154,3 +154,24 @@ func TestSlowFencedWriterProgressesBesideAFastOne(t *testing.T) {
 	hasSlowBatchEnded.Store(true)
 	c.requireNoError(errors.Join(err, fastBatches.Wait()))
 }
+
+func TestSharedWritersUseOnlyEachOthersFence(t *testing.T) {
+	c := startCluster(t)
+	c.createPartition(fencedPartition, sourceGroup)
+	shared, err := c.client.NewSharedFencedWriter(c.newContext(), fencedPartition)
+	c.requireNoError(err)
+	c.requireNoError(shared.Batch(c.newContext(), newFencedMutations("first")))
+	delayed := c.newProxiedWriter().abandonBatch(0)
+	c.requireNoError(shared.Batch(c.newContext(), newFencedMutations("second")))
+	c.requireNoError(c.checkBatchIsFenced(delayed))
+
+	// A new leader does not know that a fence is shared.
+	var previous []byte
+	c.waitUntil(func() error {
+		response, err := bulkmoverpb.NewKVClient(c.client).AdvanceFence(c.newContext(),
+			&bulkmoverpb.AdvanceFenceRequest{Partition: fencedPartition, HoldMs: 1, IsShared: true})
+		isReused := err == nil && string(response.Fence) == string(previous)
+		previous = response.GetFence()
+		return checkCondition(isReused, "the call returned another fence, or the error %v", err)
+	})
+}
