@@ -19,7 +19,7 @@ Matching one payload by its header's checksum would have been simpler, but a los
 **Tests.** `raftlog/repair_test.go`, `TestUnreadableLogReopensTheReplica`, `TestDamagedLogsAreRepairedOrCutByTheOperator`.
 
 **The manifest and the last records.** The first fix left both out. The manifest had the only copy of the snapshot and of the checksums' seed, so it is now stored twice, and each
-start makes the two equal. A gap without a later entry had no known end, so every batch without entries now states the log's last position, and a clean stop writes that in a block of its own.
+start makes the two equal, or keeps only the one that it uses if the disk is full. A gap without a later entry had no known end, so every batch without entries now states the log's last position, and a clean stop writes that in a block of its own.
 No peer has a lost vote or metadata record. A gap that can hide one is repaired only while the peer knows no leader and has the same restore count. The sync marker is cleared first, so the
 log counts as an old disk's, with all of its entries. A replica whose term is then below its last entry's goes on from an unused term.
 `raftlog/repair_tail_test.go` and `TestMajorityRepairsItsManifestsAndLastLogBlocks` show this.

@@ -115,17 +115,23 @@ func readManifest(fs vfs.FS, directory string) (manifest, error) {
 	switch {
 	case isDamaged && copyError == nil:
 		slog.Warn("restoring the raft log's manifest from its copy", "directory", directory, "error", err)
-		return copied, replaceManifestFile(fs, directory, manifestName, copyData)
+		return copied, restoreManifestFile(fs, directory, manifestName, copyData)
 	case isDamaged && hasCopy:
 		return manifest{}, copyError
 	case err != nil || bytes.Equal(data, copyData):
 		return m, err
 	}
-	err = replaceManifestFile(fs, directory, manifestCopyName, data)
-	if !hasCopy && errors.Is(err, syscall.ENOSPC) {
-		return m, nil // The log of an earlier release must open on a full disk too.
+	return m, restoreManifestFile(fs, directory, manifestCopyName, data)
+}
+
+// restoreManifestFile gives file name the data of the other one. On a full disk, where the log must open too, it removes
+// the file instead, because an outdated one could need segments that are released from now on.
+func restoreManifestFile(fs vfs.FS, directory, name string, data []byte) error {
+	err := replaceManifestFile(fs, directory, name, data)
+	if errors.Is(err, syscall.ENOSPC) {
+		return fs.RemoveAll(fs.PathJoin(directory, name))
 	}
-	return m, err
+	return err
 }
 
 // replaceManifest replaces the manifest and its copy, each atomically. The caller must then sync directory.

@@ -2,9 +2,11 @@ package raftlog
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // damageStream inverts byteCount bytes of the stream from startOffset on.
@@ -71,6 +73,22 @@ func TestEitherManifestRestoresTheOther(t *testing.T) {
 			if l = openTestLog(t, disk); describeLog(t, l) != expected {
 				t.Fatalf("without %s, the log is %s; expected %s", name, describeLog(t, l), expected)
 			}
+		}
+	}
+}
+
+func TestLogWithDifferingManifestsOpensOnAFullDisk(t *testing.T) {
+	for _, name := range []string{manifestName, manifestCopyName} {
+		disk, expected := writeRepairableLog(t, 1)
+		flipByte(t, disk, disk.PathJoin(testDirectory, name), 0)
+		l := openTestLog(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		if actual := describeLog(t, l); actual != expected {
+			t.Errorf("without %s, the log is %s; expected %s", name, actual, expected)
 		}
 	}
 }
