@@ -27,3 +27,10 @@ IDs do not say which partition an operation concerned.
 **Cost.** One catalog command, and two more polls per group and second while the records are old. A group that was declared lost
 and returns, or that was [rolled back unnoticed](bug-rollback-of-every-disk.md), serves its copy until the next comparison,
 normally for a second.
+
+**Two faults in the first fix**, found by a model-run test of it:
+
+- The control group and a source were rolled back, across a reboot, into a move that the destination had activated. No ID was unknown, so no comparison ran. After an
+  unproven start, each control leader now compares the serving groups until all have answered once (`TestRollbackIntoAnActivatedMoveLeavesOneOwner`).
+- An owner with current disks that needed `accept-restore` lost to a source that was rolled back unnoticed and already served. A restore now ranks lower only if its
+  group had confirmed the records before; otherwise the later operation wins (`TestRestoredLaterOwnerWinsUnlessItHasConfirmedTheRecords`).

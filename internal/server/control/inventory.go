@@ -20,12 +20,12 @@ import (
 // A catalog that remembers more than maxAbsentNames names is reduced to half of that. A name takes up to 1 KiB.
 const maxAbsentNames = 10_000
 
-// compareInventory stores that target has reported after the unproven start with startID, and whether inventory shows
-// that the records are old.
+// compareInventory stores that inventory shows the records to be old, or else that target has confirmed them after the
+// unproven start with startID.
 func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupInventory, startID uint64) error {
 	record := s.getGroupRecord(target)
-	if record.ReportedStartId >= startID && (record.UnknownOperationId != 0 ||
-		inventory.GetHighestOperationId() <= record.GetLastId() && !record.IsDeclaredLost) {
+	if record.UnknownOperationId != 0 ||
+		hasReported(record, startID) && inventory.GetHighestOperationId() <= record.GetLastId() && !record.IsDeclaredLost {
 		return nil
 	}
 	return s.runTransaction(func(changes *changeSet) error {
@@ -33,10 +33,9 @@ func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupIn
 			return nil
 		}
 		edited := changes.editGroup(target.record)
-		edited.ReportedStartId = max(edited.ReportedStartId, startID)
 		edited.UnknownOperationId = cmp.Or(edited.UnknownOperationId, s.findUnknownOperation(edited, inventory))
 		if edited.UnknownOperationId == 0 {
-			edited.IsDeclaredLost = false
+			edited.ReportedStartId, edited.IsDeclaredLost = max(edited.ReportedStartId, startID), false
 		} else {
 			s.Logger.Error(describeOldRecords(edited))
 		}

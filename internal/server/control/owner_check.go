@@ -24,7 +24,8 @@ type ownerRank int
 const (
 	// rankDeclaredLost is that of a group whose writes the operator has given up.
 	rankDeclaredLost ownerRank = iota
-	// rankRestoring is that of a copy that has not served since its restore.
+	// rankRestoring is that of a copy that has not served since its restore, in a group that had confirmed the records.
+	// The cluster has gone on from that confirmation.
 	rankRestoring
 	rankServing
 )
@@ -34,9 +35,11 @@ type ownerClaim struct {
 	owner              *group
 	operationID, epoch uint64
 	rank               ownerRank
+	isRestoring        bool
 }
 
-// ownerSurvey is the result of one linearizable read of each data group.
+// ownerSurvey is the result of one linearizable read of each data group. A move between two of those reads shows two
+// owners as well, so only the claims that are in two surveys are known to have held at the same time.
 type ownerSurvey struct {
 	// claims is by partition name.
 	claims map[string][]ownerClaim
@@ -44,21 +47,61 @@ type ownerSurvey struct {
 	unfencedCounts map[*group]uint64
 	// isComplete is whether every group that is not declared lost has answered.
 	isComplete bool
+	// uncheckedGroups has the groups that have not answered, or whose leader has yet to check its disk.
+	uncheckedGroups []*group
 }
 
 func (s *session) runOwnerChecks() {
+	var checkedStartID uint64
 	for notify.Sleep(s.ctx, groupPollInterval) == nil {
-		if s.findOldRecords() == "" {
-			continue
+		var err error
+		if startID := s.Store.GetUnprovenStartID(); s.findOldRecords() != "" {
+			err = s.checkOwners()
+		} else if startID != checkedStartID {
+			var isFinal bool
+			if isFinal, err = s.checkServingOwners(); isFinal {
+				checkedStartID = startID
+			}
 		}
-		if err := s.checkOwners(); err != nil && s.ctx.Err() == nil {
+		if err != nil && s.ctx.Err() == nil {
 			s.Logger.Warn("cannot resolve the owners of the partitions", "error", err)
 		}
 	}
 }
 
+// checkServingOwners finds a source that was rolled back, together with the records, into a move that its destination
+// has activated. No group has an unknown operation then. isFinal is true once every group has been compared.
+func (s *session) checkServingOwners() (isFinal bool, err error) {
+	first, second := s.surveyOwners(), s.surveyOwners()
+	isFinal = len(second.uncheckedGroups) == 0
+	for name, claims := range second.claims {
+		isFinal = isFinal && len(claims) == 1
+		claims = slices.DeleteFunc(claims, func(claim ownerClaim) bool {
+			return claim.isRestoring || slices.Contains(second.uncheckedGroups, claim.owner) ||
+				!slices.Contains(first.claims[name], claim)
+		})
+		if len(claims) < 2 {
+			continue
+		}
+		winner := slices.MaxFunc(claims, compareClaims)
+		if err := s.runTransaction(func(changes *changeSet) error {
+			if s.entries[name].GetGroup() != winner.owner.id && !s.removedGroupIDs[winner.owner.id] {
+				changes.editGroup(winner.owner.record).UnknownOperationId = winner.operationID
+			}
+			return nil
+		}); err != nil {
+			return false, err
+		}
+		err = errors.Join(err, s.quarantineSupersededCopies(name, claims))
+	}
+	return isFinal, err
+}
+
+func compareClaims(a, b ownerClaim) int {
+	return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.operationID, b.operationID))
+}
+
 func (s *session) checkOwners() error {
-	// A move between two reads shows two owners as well. Claims that are in both surveys have held at the same time.
 	first, second := s.surveyOwners(), s.surveyOwners()
 	isStable, errs := first.isComplete && second.isComplete, []error{}
 	for name, claims := range second.claims {
@@ -96,9 +139,12 @@ func (s *session) surveyOwners() ownerSurvey {
 	calls.Wait()
 	survey := ownerSurvey{claims: map[string][]ownerClaim{}, unfencedCounts: map[*group]uint64{}, isComplete: true}
 	for index, target := range groups {
-		status, isDeclaredLost := statuses[index], s.getGroupRecord(target).IsDeclaredLost
+		status, record := statuses[index], s.getGroupRecord(target)
+		if status == nil || !hasCheckedLeader(status) {
+			survey.uncheckedGroups = append(survey.uncheckedGroups, target)
+		}
 		if status == nil {
-			survey.isComplete = survey.isComplete && isDeclaredLost
+			survey.isComplete = survey.isComplete && record.IsDeclaredLost
 			continue
 		}
 		restoreCount, suspendedNames := s.recorder.getProgress(target.id).RestoreCount, status.Inventory.GetSuspendedPartitions()
@@ -107,9 +153,10 @@ func (s *session) surveyOwners() ownerSurvey {
 		}
 		for name, owned := range status.Inventory.GetOwnedPartitions() {
 			claim := ownerClaim{owner: target, operationID: owned.OperationId, epoch: owned.Epoch, rank: rankServing}
-			if isDeclaredLost {
+			claim.isRestoring = status.RestoreCount < restoreCount || slices.Contains(suspendedNames, name)
+			if record.IsDeclaredLost {
 				claim.rank = rankDeclaredLost
-			} else if status.RestoreCount < restoreCount || slices.Contains(suspendedNames, name) {
+			} else if claim.isRestoring && record.ReportedStartId >= s.Store.GetUnprovenStartID() {
 				claim.rank = rankRestoring
 			}
 			survey.claims[name] = append(survey.claims[name], claim)
@@ -122,15 +169,13 @@ func (s *session) surveyOwners() ownerSurvey {
 func (s *session) quarantineSupersededCopies(name string, claims []ownerClaim) error {
 	// Old records still know what has become of the operations that they have sent.
 	candidates := slices.DeleteFunc(slices.Clone(claims), func(claim ownerClaim) bool {
-		return claim.rank == rankRestoring && claim.operationID <= s.getGroupRecord(claim.owner).GetLastId() &&
+		return claim.isRestoring && claim.operationID <= s.getGroupRecord(claim.owner).GetLastId() &&
 			s.isCopyObsolete(claim.owner.id, name, claim.operationID)
 	})
 	var winner ownerClaim
 	var winnerAddress *clusterpb.GroupAddress
 	if len(candidates) > 0 {
-		winner = slices.MaxFunc(candidates, func(a, b ownerClaim) int {
-			return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.operationID, b.operationID))
-		})
+		winner = slices.MaxFunc(candidates, compareClaims)
 		winnerAddress = &clusterpb.GroupAddress{Id: winner.owner.id, Nodes: s.getNodes(winner.owner)}
 	}
 	var errs []error

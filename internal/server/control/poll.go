@@ -154,7 +154,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	startID := s.Store.GetUnprovenStartID()
 	status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{
 		Control:              s.Store.GetJoinedMembers(),
-		ListsOwnedPartitions: target.id != controlGroupID && s.getGroupRecord(target).ReportedStartId < startID,
+		ListsOwnedPartitions: target.id != controlGroupID && !hasReported(s.getGroupRecord(target), startID),
 	})
 	if err != nil {
 		return nil, err

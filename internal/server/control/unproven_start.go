@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 // After an unproven start, every disk of the control group can be an old copy, and any one data group can hold the only
@@ -27,10 +28,15 @@ func (s *session) listDataGroups(isSelected func(*group) bool) (ids []uint64) {
 	return ids
 }
 
+// hasReported reports whether the group of record has confirmed the records after startID, or has disproved them.
+func hasReported(record *clusterpb.GroupRecord, startID uint64) bool {
+	return record.ReportedStartId >= startID || record.UnknownOperationId != 0
+}
+
 // listUnreportedGroups returns the groups that the records wait for. It requires mutex.
 func (s *session) listUnreportedGroups() []uint64 {
 	startID := s.Store.GetUnprovenStartID()
-	return s.listDataGroups(func(target *group) bool { return target.record.ReportedStartId < startID })
+	return s.listDataGroups(func(target *group) bool { return !hasReported(target.record, startID) })
 }
 
 // listAwaitedGroups returns the other groups that the accepted restore of groupID waits for. It requires mutex.
@@ -57,7 +63,7 @@ func describeAwaitedReports(groupIDs []uint64) string {
 // logs. A majority's logs hold every operation that such a leader could report as acknowledged.
 func (s *session) compareWaitingLogs(target *group) error {
 	record, startID := s.getGroupRecord(target), s.Store.GetUnprovenStartID()
-	if record.ReportedStartId >= startID {
+	if hasReported(record, startID) {
 		return nil
 	}
 	voters, reports, knownLogCount := listVoters(record), s.recorder.listFenceReports(target.id), 0

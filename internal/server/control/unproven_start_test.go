@@ -175,3 +175,38 @@ func TestOldRecordsDoNotReviveAPartitionThatTheyHaveDropped(t *testing.T) {
 	c.restoreGroup(1, restoreCatalog)
 	requireEqual(t, "whether the dropped partition is served", c.groups[1].isServing("p"), false)
 }
+
+func TestRollbackIntoAnActivatedMoveLeavesOneOwner(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startMove("p", 2, nil)
+	c.beginMove(move)
+	restoreRecords, restoreSource := c.backUpRecords(), c.backUpCatalog(1)
+	c.completeMove(move)
+	restoreSource()
+	restoreRecords()
+	c.waitForConflict(1, "stopped serving 1 of")
+	c.requireQuarantined("p", 1, 2)
+}
+
+func TestRestoredLaterOwnerWinsUnlessItHasConfirmedTheRecords(t *testing.T) {
+	t.Parallel()
+	for _, ownerID := range []uint64{1, 2} {
+		t.Run(fmt.Sprint("owner ", ownerID), func(t *testing.T) {
+			c := startRestorableCluster(t)
+			restoreRecords, restoreSource, restoreEmpty := c.backUpRecords(), c.backUpCatalog(1), c.backUpCatalog(2)
+			c.completeMove(c.startMove("p", 2, nil))
+			restoreOwner := c.backUpCatalog(2)
+			c.groups[2].setLeader(0)
+			restoreSource()
+			restoreRecords()
+			if ownerID == 1 {
+				// The cluster goes on without the move, which abandons the copy in group 2.
+				restoreEmpty()
+				c.resumeGroup(2)
+				c.createPartition("confirmed", 1)
+			}
+			c.restoreGroup(2, restoreOwner)
+			c.requireQuarantined("p", 3-ownerID, ownerID)
+		})
+	}
+}
