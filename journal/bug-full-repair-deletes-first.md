@@ -14,6 +14,9 @@ My first version still deleted the old store first on a disk that could not hold
 objected that this is no proof: damage stays unknown for up to a week. The repair now waits for space. The old store also outlasts a
 replacement that has a damaged table or a pending rescan.
 
+At first the repair checked for space at every step. With separate processes, one that barely fitted took its own staged files for a lack of space,
+and abandoned them again and again. The check now ends once the transfer has started.
+
 | Option for a full disk | Why not |
 | --- | --- |
 | Delete after both peers have read all of their records | A scan of 2 TB and the copy that follows take a day, in which the old store protects nothing. |

@@ -79,6 +79,8 @@ type Repair struct {
 	isOutvoted     bool
 	// changesLostAt is since when no exporter has listed the changes that the copy lacks; zero if one may.
 	changesLostAt time.Time
+	// hasStartedTransfer ends the check for disk space, which would count the transfer's own staged files against it.
+	hasStartedTransfer bool
 	// WaitReason says why the latest Step did not use the peers' copies; it is empty if nothing prevented that.
 	WaitReason string
 	// IsFinished is true once the copy has adopted a peer's snapshot.

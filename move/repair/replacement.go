@@ -80,13 +80,15 @@ func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress)
 		r.changesLostAt = time.Time{}
 	}
 	needsRestart, isFullCopy := isUnusable || lacksChanges, local.State != nil && local.State.AppliedIndex == 0
-	needsSpace := local.HasSuperseded && local.AvailableBytes+marginAllowanceBytes < r.estimateRequiredBytes()
+	needsSpace := local.HasSuperseded && !r.hasStartedTransfer &&
+		local.AvailableBytes+marginAllowanceBytes < r.estimateRequiredBytes()
 	isDown := func(peer *transfer.WatchedReplica) bool { return !peer.IsLive }
 	switch {
 	case (needsRestart || isFullCopy) && r.countExporters(exporters, (*clusterpb.StoreReport).GetIsDisputed) > 1:
 		// A copy of either peer would give it a majority.
 		r.WaitReason = "two peers have different digests, and no majority confirms either"
 	case !needsRestart && !needsSpace:
+		r.hasStartedTransfer = true
 		return false
 	case !needsRestart:
 		r.WaitReason = "the disk cannot hold both the superseded store and its replacement; free or add disk space"
@@ -112,7 +114,7 @@ func (r *Repair) startReplacementStep(request *clusterpb.ApplyRepairRequest) {
 	r.startApply(request, func(err error) {
 		r.session.AbandonAll()
 		r.session, r.finishState = transfer.NewSession(r.calls, r.session.GetConfig()), nil
-		r.isOutvoted = r.isOutvoted && err != nil
+		r.isOutvoted, r.hasStartedTransfer = r.isOutvoted && err != nil, false
 	})
 }
 

@@ -74,6 +74,9 @@ func runRepair(t *testing.T, local Local, peers []testPeer) (step string, rescan
 			if watch, _ := call.Request.(*clusterpb.WatchStoreRequest); watch.GetRequestsRescan() {
 				rescanCount++
 			}
+			if _, isExport := call.Request.(*clusterpb.ExportRequest); isExport {
+				local.AvailableBytes = 0 // Staged files take the space before the store has them.
+			}
 			switch request, isLocal := call.Request.(*clusterpb.ApplyRepairRequest); {
 			case !isLocal:
 				response, err := peers[call.Address.GetNodeID()-1].answerCall(call.Request, calls.Now.Sub(startedAt))
