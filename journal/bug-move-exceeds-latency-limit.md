@@ -1,14 +1,19 @@
-# A default move raises p99 more than twofold (open)
+# A default move raises p99 more than twofold (partly fixed)
 
 Found by a model-run test of the store.
 
-**Symptom.** With nine nodes on one quiet machine of 32 cores, a default `reference` move of 3 GB raises the destination's p99 about threefold.
+**Symptom.** With nine nodes on one quiet machine of 32 cores, a default `reference` move of 3 GB raised the destination's p99 about threefold.
 
-**Cause, as far as it is known.** The controller holds the p99 of a typical 0.1 s at 1.55 times that of a pause, and does that correctly.
-The p99 of the whole move is set by stalls of 15 to 30 ms, which come about once a second at 160 MB/s and are absent from the typical
-window. One more comes at every cutover. Execution traces of the destination showed reads that waited for their heartbeat round, while
-up to 36 goroutines on the leader, or 13 on a follower, waited 13 to 17 ms for a processor. At the cutover, block reads also waited for the
-block cache's mutex. The traces did not show what held the processors. Garbage collections coincided with few of the stalls.
+**Causes and fixes.** Execution traces, and a log of the slow requests in each half second, showed these:
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| The controller compared typical windows, and rare stalls set the p99. | A second limit holds the share of slow requests at 0.6%. | `pacing.TestRateYieldsToRareStalls` |
+| A move began at 128 MiB/s, before any comparison. | Under traffic it begins at 24 MiB/s. | `pacing.TestShortMoveKeepsTheLatencyLimit` |
+| After the last chunk, every replica applied the backlog with 16 workers. Up to 43% of the requests of that half second were slow. | One worker with pauses, doubled only while it does not keep up | `partition.TestChangeBatchesUseTheFewestWorkersThatKeepUp` |
+| Warming paid only for its bytes, and so ran in bursts on four processors. | A move's step pays for 128 KiB, and half of the processors stay free. | `warming.TestStepPacerChargesAFullStepForEachScatteredBlock` |
+| Calls that create a descriptor held their processors for 21 to 34 ms. I inferred that the kernel was growing its table. | A node grows the table at its start. | `resources.TestDescriptorTableIsPreallocated` |
+| On a slow disk, a sync waited behind a write of 256 KiB (in the model only). | A write holds 3 ms of the limit. | `pacing.TestSlowDiskKeepsTheLatencyLimit` |
 
 **Attempt: a lower target and a lower starting rate.** Runs of `bench --profile reference --size 3GB --other-size 300MB --warmup 8s
 --baseline 10s`, in turn, on commit e159aaf:
@@ -24,7 +29,32 @@ The two runs with a source ratio over 5 had seconds in which writes alone stalle
 It was not kept. With 1.35 the rate was still rising when the move ended, so the gain belongs to short moves only. In the model, a
 target of 1.2 uses 10 to 23% of a disk of 1 to 2 GB/s at a ratio of 1.01, and the real runs with 1.22 were still at the limit.
 
-**What to try next.** Compare the share of windows with a stall during bulk work with that share in pauses and idle time, and start
-from a low rate. Spread the cache warming before a cutover.
+**Steps.** `reference` moves of 3 GB on a machine that ran nothing else, with baselines of 6 s. Ratios are the destination's reads / writes. Each step
+includes the kept ones before it. Tracing adds a stall of 10 ms in every second or two. From the fourth row on, the scan after the move was skipped.
 
-**Tests.** The three `TestKnownIssue...` tests of `move/pacing` show rare stalls, a short move and a slow disk in the model.
+| Variant | MB/s | Ratios | Kept |
+| --- | --- | --- | --- |
+| No change, traced | 171 | 3.40 / 2.60 | |
+| A fixed limit of 90 MB/s | 62 | 1.98 / 1.66 | No |
+| Eight processors instead of the profile's four, traced and not | 159, 173 | 1.60 / 1.99, 1.55 / 1.78 | No: it changes the machine |
+| All fixes but the change workers, with slow at 1.7 times the p99 | 117, 104 | 1.79 / 3.91, 2.07 / 2.15 | Yes |
+| One warming worker and fewer workers before the last chunk; the second traced | 128, 103 | 1.91 / 1.80, 2.42 / 2.36 | No |
+| A patched runtime whose writes and syncs release their processor; the second with the row above | 123, 107 | 1.62 / 1.75, 1.79 / 2.66 | No |
+| The fewest change workers, without pauses; the second with one warming worker | 127, 119 | 1.48 / 1.49, 1.48 / 1.52 | Yes |
+| Slow at 1.5 times; the third with one warming worker | 125, 113, 47 | 1.50 / 1.38, 1.22 / 1.22, 1.42 / 4.16 | 1.6 |
+| The same with a jump of traffic; with 1 GB; with 1 GB on `slow` | 110, 33, 37 | 1.57 / 1.49, 1.13 / 1.04, 2.27 / 1.43 | `slow` led to the pauses |
+
+[docs/performance.md](../docs/performance.md#a-move-on-one-machine) has every run of the result, but for one series of five with all checks, which exceeded
+the 12 minutes that I had allowed and left no report. Its rows after the first had 100 or 200 MB of other data, and baselines of 8 or 10 s.
+
+**Cost.** A move of 3 GB runs at 92 to 123 MB/s instead of about 165, mostly because it needs 8 s to reach its rate. Stalls with another cause now slow a move until
+the pauses have shown them too, at worst to 16 MiB/s. Repairs, and the warming before a handover, start slowly as well. Four small catch-ups and
+repairs took 8 to 12 s instead of 4 to 8, and one of them, under hot keys, received 141 MB instead of 92.
+
+**Still open.**
+
+- In two of five runs the writes of both groups, but not the reads, had ratios near 4. In the logged runs of that kind, all writes were slow for
+  about a second, without warning, probably in the shared disk. The limit then halves, but that second is already 4% of the move.
+  `pacing.TestKnownIssueSuddenDiskStallExceedsLatencyLimit` shows it.
+- One move off an overloaded source had 2.27, and one with 6% steal time had 2.58 at only 24 MB/s. Neither was examined, and neither has a test.
+- Eight moves among four groups, and separate machines, were not measured again.

@@ -27,6 +27,9 @@ the first period, which may also explain the earlier runs. The mover now leaves 
 **Cost.** A small move aborts in a burst of over a minute that it used to outlast, and must be started again. One that first gains
 takes several periods to end.
 
+**A slow gain.** A backlog that shrank by less than a quarter in a period also aborted its move. Each written byte is sent at most once, so the move now
+continues while the period's mean write rate is below 95% of its sending rate (`mover.TestMoveThatGainsSlowlyDoesNotAbort`).
+
 **Still open.** The original case expects an end within 120 s, and its move is still catching up then: the copy and two periods take
 longer. `simulation.TestKnownIssueNarrowlyOutrunMoveTakesMinutesToEnd` shows it. In that simulation, under 30 MB/s of writes, moves at
 20, 24 and 27 MB/s aborted after 140, 197 and 195 s, and one at 29 MB/s completed after 110 s. A shorter period would risk aborting

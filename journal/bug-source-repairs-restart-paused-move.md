@@ -17,3 +17,7 @@ destination unable to receive.
 **Remaining.** The copy still restarts if the destination cannot receive changes from the first repair to the last. Avoiding that
 needs a repair that copies the change index too, which was not attempted.
 `simulation.TestKnownIssueSourceRepairsRestartAMoveWhoseDestinationCannotReceive` shows it.
+
+A move also aborts if the change index overflows while the destination cannot receive, or `--max-rate` is below the write rate
+(`simulation.TestKnownIssueOverflowOfTheChangeIndexAbortsAPausedMove`). Comparing digests by range, and copying only the ranges that differ, would
+serve both cases. It was not attempted either: a store cannot yet give up a covered range during a move.

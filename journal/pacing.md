@@ -1,6 +1,6 @@
 # Pacing bulk work
 
-[The third controller](#the-third-controller-pauses-and-capacity) is the present one. The sections before it describe the two that it replaced.
+[The third controller](#the-third-controller-pauses-and-capacity) is the present one, with [a limit on slow requests](bug-move-exceeds-latency-limit.md) added. The sections before it describe the two that it replaced.
 
 ## Problem
 
