@@ -38,3 +38,5 @@ Its peers still wait for an operator, because they cannot tell its last entry fr
 
 One write to memory for each append. After a reboot or the upgrade, a node needs every other member or an operator. A restore of a majority goes
 unnoticed if every marker that covers the later writes is gone too.
+
+`TestKnownIssueRestoredMajorityIsServedAfterItsReboot` shows that open case.
