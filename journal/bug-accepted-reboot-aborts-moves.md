@@ -23,3 +23,6 @@ control/restored_source_test.go.
 
 **Cost.** A move that has ever attempted a cutover is still aborted, unless the destination has activated it. The moving partition
 itself waits for its destination. The catalog and the move's record have new fields.
+
+**Open.** `TestKnownIssueRestoreOfCurrentDisksAbortsAMoveAfterACutoverAttempt` shows the abort.
+`TestKnownIssueCancellationKeepsAPartitionSuspendedWhileItsDestinationIsDown` shows the wait, which `move cancel` does not end.

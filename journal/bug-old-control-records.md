@@ -35,3 +35,6 @@ operation ID in their logs, and a majority of them counts as the group's report.
 until the operator names it. A group that was added after the backup is unknown to the records, so nothing waits for it.
 That stays open (`TestKnownIssueRecordsOlderThanAGroupDoNotWaitForIt`): while such a group is down, no running node need know of it. Letting a running one announce
 itself as proof was rejected, because a forgotten group of an earlier cluster with the same ID would then disable a healthy directory permanently.
+
+Records that predate the replacement of every node of a group have none of its addresses. That is open too
+(`TestKnownIssueRecordsOlderThanEveryNodeOfAGroupCannotFindIt`).
