@@ -33,3 +33,5 @@ restore in progress cuts (`TestCompletedRestoreDoesNotCutARepairableLog`).
 
 The same test found that a cut before a flushed entry made the intact store look like another history's, which a lagging peer's copy then replaced. A log is no longer cut while a store is past
 its damage (`TestRestoreDoesNotCutALogBeforeItsStore`). Such a group needs `node export` and a rebuild. Keeping the store under the cut log was rejected: the catalog could lack a move that the store has seen.
+
+**Open.** `TestKnownIssueDamagedLastSyncBeforeACrashIsNotRepaired` shows that no peer repairs the last sync before a crash.
