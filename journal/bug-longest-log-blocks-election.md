@@ -16,3 +16,5 @@ ones. The group therefore still waits, and says why, if the logs of all other vo
 **Test.** `scenario.TestLongestLogThatCannotDialBlocksNoElectionAfterReboot`, on real nodes.
 
 **Cost.** None while a leader is elected within 5 s.
+
+**Open.** `replica.TestKnownIssueLogThatConflictsWithTheVoteFloorCannotBeElected` shows the wait of one conflicting log.

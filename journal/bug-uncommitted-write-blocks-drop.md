@@ -13,3 +13,5 @@ the uncommitted writes. Letting followers append a few more bytes was rejected: 
 This needs a majority without the leader. If one node is down as well, the operator must free 32 MiB on the follower.
 
 **Test.** `scenario.TestUncommittedWriteBlocksNoDropOnFullDisks`. **Cost.** One election.
+
+**Open.** `replica.TestKnownIssueUncommittedWriteBlocksADropOnFullDisksWhileANodeIsDown` shows the remaining case at the follower.
