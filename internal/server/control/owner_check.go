@@ -53,14 +53,16 @@ type ownerSurvey struct {
 
 func (s *session) runOwnerChecks() {
 	var checkedStartID uint64
+	// Such a move can have completed while no control leader recorded the progress of its source.
+	hasUncheckedMove := s.wasMoveRunningAtLoad()
 	for notify.Sleep(s.ctx, groupPollInterval) == nil {
 		var err error
 		if startID := s.Store.GetUnprovenStartID(); s.findOldRecords() != "" {
 			err = s.checkOwners()
-		} else if startID != checkedStartID {
+		} else if startID != checkedStartID || hasUncheckedMove {
 			var isFinal bool
 			if isFinal, err = s.checkServingOwners(); isFinal {
-				checkedStartID = startID
+				checkedStartID, hasUncheckedMove = startID, false
 			}
 		}
 		if err != nil && s.ctx.Err() == nil {
@@ -69,7 +71,18 @@ func (s *session) runOwnerChecks() {
 	}
 }
 
-// checkServingOwners finds a source that was rolled back, together with the records, into a move that its destination
+func (s *session) wasMoveRunningAtLoad() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, record := range s.moves {
+		if isRunning(record) || record.Move.EndedUnixMs >= s.loadTime.UnixMilli() {
+			return true
+		}
+	}
+	return false
+}
+
+// checkServingOwners finds a source that was rolled back, unnoticed by the records, into a move that its destination
 // has activated. No group has an unknown operation then. isFinal is true once every group has been compared.
 func (s *session) checkServingOwners() (isFinal bool, err error) {
 	first, second := s.surveyOwners(), s.surveyOwners()

@@ -210,3 +210,20 @@ func TestRestoredLaterOwnerWinsUnlessItHasConfirmedTheRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestNewLeaderFindsASourceThatWasRolledBackUnnoticed(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startMove("p", 2, nil)
+	c.beginMove(move)
+	restoreSource := c.backUpCatalog(1)
+	c.groups[1].setLeader(0)
+	c.groups[2].setLeader(0)
+	c.commitMove(move)
+	restoreSource()
+	c.log.changeLeader()
+	c.waitForSession()
+	c.resumeGroup(1)
+	c.resumeGroup(2)
+	c.waitForConflict(1, "stopped serving 1 of")
+	c.requireQuarantined("p", 1, 2)
+}
