@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 const (
@@ -78,6 +79,9 @@ func (r *portReservations) releaseAll() {
 }
 
 func checkPort(port int) error {
+	// A process that is started meanwhile would keep the listener open until its exec, and so occupy the port.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", formatAddress(port))
 	if err != nil {
 		return err
