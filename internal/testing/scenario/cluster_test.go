@@ -175,12 +175,18 @@ func checkCondition(isMet bool, format string, arguments ...any) error {
 // runCommand runs a client command of the binary, which must exit with 0.
 func (c *testCluster) runCommand(format string, arguments ...any) {
 	c.t.Helper()
+	c.requireNoError(c.tryCommand(format, arguments...))
+}
+
+// tryCommand is runCommand, but returns a failure with the command's output.
+func (c *testCluster) tryCommand(format string, arguments ...any) error {
 	words := strings.Fields(fmt.Sprintf(format, arguments...))
 	command := exec.CommandContext(c.newContext(), binaryPath,
 		append(words, "--endpoints", strings.Join(c.GetEndpoints(), ","))...)
 	if output, err := command.CombinedOutput(); err != nil {
-		c.t.Fatalf("bulkmover %s: %v\n%s", strings.Join(words, " "), err, output)
+		return fmt.Errorf("bulkmover %s: %w\n%s", strings.Join(words, " "), err, output)
 	}
+	return nil
 }
 
 // applyToNodes calls a method such as KillNode for each node.

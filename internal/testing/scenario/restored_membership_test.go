@@ -3,15 +3,16 @@ package scenario
 import (
 	"strings"
 	"testing"
-
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-// acceptSourceRestore repeats the request until the group serves, which can take longer than one call waits.
+// acceptSourceRestore repeats the command only if its wait for the accepted restore has timed out.
 func (c *testCluster) acceptSourceRestore() {
 	c.t.Helper()
 	c.waitUntil(func() error {
-		_, err := c.admin.AcceptRestore(c.newContext(), &bulkmoverpb.AcceptRestoreRequest{Group: sourceGroup})
+		err := c.tryCommand("group accept-restore %d --yes", sourceGroup)
+		if err != nil && !strings.Contains(err.Error(), "is accepted; it completes once") {
+			c.t.Fatal(err)
+		}
 		return err
 	})
 }
