@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 
+	"github.com/dgraph-io/badger/v4"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -64,6 +65,11 @@ func (m mutation) applyAcceptance(records []kv.Record) error {
 	surplus, _, err := readSurplus(m.snapshot, m.id)
 	err = errors.Join(err, proto.Unmarshal(records[0].Value, replaced), proto.Unmarshal(records[1].Value, accepted))
 	if err != nil || !m.next.Summary.HasSameRecords(replaced) && !accepted.HasSameRecords(replaced) {
+		return err
+	}
+	if _, err := m.transaction.Get(newPrefix(m.id, surplusTag)); errors.Is(err, badger.ErrKeyNotFound) {
+		surplus.Reset() // The snapshot still has a surplus that an earlier acceptance of this mutation has deleted.
+	} else if err != nil {
 		return err
 	}
 	leaderSurplus := subtractSummary(accepted, replaced)

@@ -34,3 +34,31 @@ func TestAcceptanceByALeaderWithoutSurplusReplacesAStoreWithOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoAcceptancesInOneMutationKeepTheStore(t *testing.T) {
+	stores := openTestStorage(t)
+	surplus, err := proto.Marshal(&clusterpb.Summary{KeyCount: 1})
+	requireNoError(t, err)
+	var replicas []*store
+	for id := uint64(1); id <= 2; id++ {
+		opened, err := stores.OpenStore(id)
+		requireNoError(t, err)
+		writeRawRecord(t, stores, kv.Record{Key: newPrefix(id, surplusTag), Value: surplus})
+		replicas = append(replicas, opened.(*store))
+	}
+	leader, follower := replicas[0], replicas[1]
+	var acceptances [2][]kv.Record
+	for index := range acceptances {
+		acceptances[index], err = leader.buildAcceptance()
+		requireNoError(t, err)
+		requireNoError(t, leader.runMutation(storemachine.CopyState(leader.GetState()),
+			func(m mutation) error { return m.applyAcceptance(acceptances[index]) }))
+	}
+	requireNoError(t, follower.runMutation(storemachine.CopyState(follower.GetState()), func(m mutation) error {
+		requireNoError(t, m.applyAcceptance(acceptances[0]))
+		return m.applyAcceptance(acceptances[1])
+	}))
+	if state := follower.GetState(); state.HasWrongRecords || !state.Summary.HasSameRecords(leader.GetState().Summary) {
+		t.Errorf("the follower's state is {%v}; expected the leader's, {%v}", state, leader.GetState())
+	}
+}
