@@ -49,6 +49,7 @@ type ClusterStatus = messagepb.ClusterStatus
 type LoadSample = messagepb.LoadSample
 type GroupStatus = messagepb.GroupStatus
 type GroupInventory = messagepb.GroupInventory
+type GroupRegistry = messagepb.GroupRegistry
 type NodeStatus = messagepb.NodeStatus
 type ScrubStatus = messagepb.ScrubStatus
 type Load = messagepb.Load
@@ -75,6 +76,7 @@ type ReplaceNodeRequest = messagepb.ReplaceNodeRequest
 type RemoveNodeRequest = messagepb.RemoveNodeRequest
 type TransferLeaderRequest = messagepb.TransferLeaderRequest
 type GroupInventory_OwnedPartition = messagepb.GroupInventory_OwnedPartition
+type GroupRegistry_NodeList = messagepb.GroupRegistry_NodeList
 type Verification_Replica = messagepb.Verification_Replica
 type MoveProgress_Replica = messagepb.MoveProgress_Replica
 

@@ -203,8 +203,10 @@ type Catalog struct {
 	// The partitions that no FenceStaleEpochs of restore_count has covered yet, in order of name. The group refuses
 	// their reads, writes and move commands.
 	SuspendedPartitions []string `protobuf:"bytes,22,rep,name=suspended_partitions,json=suspendedPartitions,proto3" json:"suspended_partitions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The union of the update_registry commands; absent before the first.
+	Registry      *messagepb.GroupRegistry `protobuf:"bytes,23,opt,name=registry,proto3" json:"registry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -303,6 +305,13 @@ func (x *Catalog) GetTermStarts() []*LogPosition {
 func (x *Catalog) GetSuspendedPartitions() []string {
 	if x != nil {
 		return x.SuspendedPartitions
+	}
+	return nil
+}
+
+func (x *Catalog) GetRegistry() *messagepb.GroupRegistry {
+	if x != nil {
+		return x.Registry
 	}
 	return nil
 }
@@ -853,9 +862,13 @@ type OutgoingMove struct {
 	// Whether a reverse move has begun on the kept store, whose checkpoint is then that move's.
 	HasReverseCheckpoint bool `protobuf:"varint,15,opt,name=has_reverse_checkpoint,json=hasReverseCheckpoint,proto3" json:"has_reverse_checkpoint,omitempty"`
 	// Whether every destination replica has read the partition back. It is recorded only with has_reverse_checkpoint.
-	IsReadBack    bool `protobuf:"varint,20,opt,name=is_read_back,json=isReadBack,proto3" json:"is_read_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReadBack bool `protobuf:"varint,20,opt,name=is_read_back,json=isReadBack,proto3" json:"is_read_back,omitempty"`
+	// The highest destination_index of a CommitMove or a MarkDelivered.
+	DestinationIndex uint64 `protobuf:"varint,25,opt,name=destination_index,json=destinationIndex,proto3" json:"destination_index,omitempty"`
+	// The latest attempt that an Unfreeze has ended; 0 if none is known.
+	UnfrozenAttempt uint64 `protobuf:"varint,26,opt,name=unfrozen_attempt,json=unfrozenAttempt,proto3" json:"unfrozen_attempt,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OutgoingMove) Reset() {
@@ -1000,6 +1013,20 @@ func (x *OutgoingMove) GetIsReadBack() bool {
 	return false
 }
 
+func (x *OutgoingMove) GetDestinationIndex() uint64 {
+	if x != nil {
+		return x.DestinationIndex
+	}
+	return 0
+}
+
+func (x *OutgoingMove) GetUnfrozenAttempt() uint64 {
+	if x != nil {
+		return x.UnfrozenAttempt
+	}
+	return 0
+}
+
 // Command is the content of a log entry.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1028,6 +1055,7 @@ type Command struct {
 	//	*Command_FenceStaleEpochs
 	//	*Command_ForgetNames
 	//	*Command_QuarantinePartition
+	//	*Command_UpdateRegistry
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1277,6 +1305,15 @@ func (x *Command) GetQuarantinePartition() *QuarantinePartition {
 	return nil
 }
 
+func (x *Command) GetUpdateRegistry() *messagepb.GroupRegistry {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_UpdateRegistry); ok {
+			return x.UpdateRegistry
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1376,6 +1413,11 @@ type Command_QuarantinePartition struct {
 	QuarantinePartition *QuarantinePartition `protobuf:"bytes,42,opt,name=quarantine_partition,json=quarantinePartition,proto3,oneof"`
 }
 
+type Command_UpdateRegistry struct {
+	// Adds its data groups to Catalog.registry, and replaces that registry's other fields.
+	UpdateRegistry *messagepb.GroupRegistry `protobuf:"bytes,43,opt,name=update_registry,json=updateRegistry,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_CreatePartition) isCommand_Kind() {}
@@ -1421,6 +1463,8 @@ func (*Command_FenceStaleEpochs) isCommand_Kind() {}
 func (*Command_ForgetNames) isCommand_Kind() {}
 
 func (*Command_QuarantinePartition) isCommand_Kind() {}
+
+func (*Command_UpdateRegistry) isCommand_Kind() {}
 
 // CreatePartition is idempotent. id becomes the store's identity; the epoch starts at 1.
 type CreatePartition struct {
@@ -1808,8 +1852,10 @@ type CommitMove struct {
 	LeftBehindNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=left_behind_node_ids,json=leftBehindNodeIds,proto3" json:"left_behind_node_ids,omitempty"`
 	// The partition's record keeps its incoming move until the delivery, in case the commit is reverted.
 	PreservesIncoming bool `protobuf:"varint,15,opt,name=preserves_incoming,json=preservesIncoming,proto3" json:"preserves_incoming,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An index that the destination has committed in its own log; 0 if unknown.
+	DestinationIndex uint64 `protobuf:"varint,16,opt,name=destination_index,json=destinationIndex,proto3" json:"destination_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CommitMove) Reset() {
@@ -1884,6 +1930,13 @@ func (x *CommitMove) GetPreservesIncoming() bool {
 	return false
 }
 
+func (x *CommitMove) GetDestinationIndex() uint64 {
+	if x != nil {
+		return x.DestinationIndex
+	}
+	return 0
+}
+
 // AbortMove is idempotent, and also fences a move that has not started. It is rejected after a commit.
 type AbortMove struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1951,9 +2004,11 @@ type MarkDelivered struct {
 	MoveId    uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	CutoverMs float64                `protobuf:"fixed64,2,opt,name=cutover_ms,json=cutoverMs,proto3" json:"cutover_ms,omitempty"`
 	// Sets OutgoingMove.is_read_back.
-	IsReadBack    bool `protobuf:"varint,3,opt,name=is_read_back,json=isReadBack,proto3" json:"is_read_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReadBack bool `protobuf:"varint,3,opt,name=is_read_back,json=isReadBack,proto3" json:"is_read_back,omitempty"`
+	// As in CommitMove.
+	DestinationIndex uint64 `protobuf:"varint,4,opt,name=destination_index,json=destinationIndex,proto3" json:"destination_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MarkDelivered) Reset() {
@@ -2005,6 +2060,13 @@ func (x *MarkDelivered) GetIsReadBack() bool {
 		return x.IsReadBack
 	}
 	return false
+}
+
+func (x *MarkDelivered) GetDestinationIndex() uint64 {
+	if x != nil {
+		return x.DestinationIndex
+	}
+	return 0
 }
 
 type ReleaseSource struct {
@@ -2901,7 +2963,7 @@ var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xe0\x06\n" +
+	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\x99\a\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12M\n" +
@@ -2916,7 +2978,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vterm_starts\x18\n" +
 	" \x03(\v2!.bulkmover.cluster.v1.LogPositionR\n" +
 	"termStarts\x121\n" +
-	"\x14suspended_partitions\x18\x16 \x03(\tR\x13suspendedPartitions\x1ad\n" +
+	"\x14suspended_partitions\x18\x16 \x03(\tR\x13suspendedPartitions\x127\n" +
+	"\bregistry\x18\x17 \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x1ad\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12;\n" +
 	"\x05value\x18\x02 \x01(\v2%.bulkmover.cluster.v1.PartitionRecordR\x05value:\x028\x01\x1a\\\n" +
@@ -2977,7 +3040,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vdestination\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\vdestination\x123\n" +
 	"\aoptions\x18\x04 \x01(\v2\x19.bulkmover.v1.MoveOptionsR\aoptions\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12(\n" +
-	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\xf8\x05\n" +
+	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\xd0\x06\n" +
 	"\fOutgoingMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2998,11 +3061,13 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x14left_behind_node_ids\x18\x0e \x03(\x04R\x11leftBehindNodeIds\x124\n" +
 	"\x16has_reverse_checkpoint\x18\x0f \x01(\bR\x14hasReverseCheckpoint\x12 \n" +
 	"\fis_read_back\x18\x14 \x01(\bR\n" +
-	"isReadBack\"K\n" +
+	"isReadBack\x12+\n" +
+	"\x11destination_index\x18\x19 \x01(\x04R\x10destinationIndex\x12)\n" +
+	"\x10unfrozen_attempt\x18\x1a \x01(\x04R\x0funfrozenAttempt\"K\n" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xaa\r\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xf2\r\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -3029,7 +3094,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12V\n" +
 	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochs\x12F\n" +
 	"\fforget_names\x18) \x01(\v2!.bulkmover.cluster.v1.ForgetNamesH\x00R\vforgetNames\x12^\n" +
-	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartitionB\x06\n" +
+	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartition\x12F\n" +
+	"\x0fupdate_registry\x18+ \x01(\v2\x1b.bulkmover.v1.GroupRegistryH\x00R\x0eupdateRegistryB\x06\n" +
 	"\x04kind\"\xbd\x01\n" +
 	"\x0fCreatePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
@@ -3051,7 +3117,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"=\n" +
 	"\bUnfreeze\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\x04R\aattempt\"\xa8\x02\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\"\xd5\x02\n" +
 	"\n" +
 	"CommitMove\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x18\n" +
@@ -3059,18 +3125,20 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\asummary\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\asummary\x12N\n" +
 	"\x13destination_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x12destinationSummary\x12/\n" +
 	"\x14left_behind_node_ids\x18\x05 \x03(\x04R\x11leftBehindNodeIds\x12-\n" +
-	"\x12preserves_incoming\x18\x0f \x01(\bR\x11preservesIncoming\"v\n" +
+	"\x12preserves_incoming\x18\x0f \x01(\bR\x11preservesIncoming\x12+\n" +
+	"\x11destination_index\x18\x10 \x01(\x04R\x10destinationIndex\"v\n" +
 	"\tAbortMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"i\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"\x96\x01\n" +
 	"\rMarkDelivered\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1d\n" +
 	"\n" +
 	"cutover_ms\x18\x02 \x01(\x01R\tcutoverMs\x12 \n" +
 	"\fis_read_back\x18\x03 \x01(\bR\n" +
-	"isReadBack\"D\n" +
+	"isReadBack\x12+\n" +
+	"\x11destination_index\x18\x04 \x01(\x04R\x10destinationIndex\"D\n" +
 	"\rReleaseSource\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\xed\x03\n" +
@@ -3173,50 +3241,51 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_clusterpb_catalog_proto_goTypes = []any{
-	(PartitionRecord_State)(0),    // 0: bulkmover.cluster.v1.PartitionRecord.State
-	(OutgoingMove_Decision)(0),    // 1: bulkmover.cluster.v1.OutgoingMove.Decision
-	(ChangeMember_Action)(0),      // 2: bulkmover.cluster.v1.ChangeMember.Action
-	(*Catalog)(nil),               // 3: bulkmover.cluster.v1.Catalog
-	(*Member)(nil),                // 4: bulkmover.cluster.v1.Member
-	(*GroupAddress)(nil),          // 5: bulkmover.cluster.v1.GroupAddress
-	(*PartitionRecord)(nil),       // 6: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),           // 7: bulkmover.cluster.v1.StoreRecord
-	(*IncomingMove)(nil),          // 8: bulkmover.cluster.v1.IncomingMove
-	(*MoveSpec)(nil),              // 9: bulkmover.cluster.v1.MoveSpec
-	(*OutgoingMove)(nil),          // 10: bulkmover.cluster.v1.OutgoingMove
-	(*Command)(nil),               // 11: bulkmover.cluster.v1.Command
-	(*CreatePartition)(nil),       // 12: bulkmover.cluster.v1.CreatePartition
-	(*DropPartition)(nil),         // 13: bulkmover.cluster.v1.DropPartition
-	(*VerifyPartition)(nil),       // 14: bulkmover.cluster.v1.VerifyPartition
-	(*AdvanceFence)(nil),          // 15: bulkmover.cluster.v1.AdvanceFence
-	(*SampleDigests)(nil),         // 16: bulkmover.cluster.v1.SampleDigests
-	(*Freeze)(nil),                // 17: bulkmover.cluster.v1.Freeze
-	(*Unfreeze)(nil),              // 18: bulkmover.cluster.v1.Unfreeze
-	(*CommitMove)(nil),            // 19: bulkmover.cluster.v1.CommitMove
-	(*AbortMove)(nil),             // 20: bulkmover.cluster.v1.AbortMove
-	(*MarkDelivered)(nil),         // 21: bulkmover.cluster.v1.MarkDelivered
-	(*ReleaseSource)(nil),         // 22: bulkmover.cluster.v1.ReleaseSource
-	(*BeginIncoming)(nil),         // 23: bulkmover.cluster.v1.BeginIncoming
-	(*Ingest)(nil),                // 24: bulkmover.cluster.v1.Ingest
-	(*Activate)(nil),              // 25: bulkmover.cluster.v1.Activate
-	(*DiscardIncoming)(nil),       // 26: bulkmover.cluster.v1.DiscardIncoming
-	(*RevokeIncoming)(nil),        // 27: bulkmover.cluster.v1.RevokeIncoming
-	(*ExpectMember)(nil),          // 28: bulkmover.cluster.v1.ExpectMember
-	(*ChangeMember)(nil),          // 29: bulkmover.cluster.v1.ChangeMember
-	(*FenceStaleEpochs)(nil),      // 30: bulkmover.cluster.v1.FenceStaleEpochs
-	(*QuarantinePartition)(nil),   // 31: bulkmover.cluster.v1.QuarantinePartition
-	(*ForgetNames)(nil),           // 32: bulkmover.cluster.v1.ForgetNames
-	nil,                           // 33: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                           // 34: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                           // 35: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                           // 36: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	nil,                           // 37: bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
-	(*LogPosition)(nil),           // 38: bulkmover.cluster.v1.LogPosition
-	(*messagepb.NodeAddress)(nil), // 39: bulkmover.v1.NodeAddress
-	(*Summary)(nil),               // 40: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil), // 41: bulkmover.v1.MoveOptions
-	(*Write)(nil),                 // 42: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),              // 43: bulkmover.cluster.v1.Transfer
+	(PartitionRecord_State)(0),      // 0: bulkmover.cluster.v1.PartitionRecord.State
+	(OutgoingMove_Decision)(0),      // 1: bulkmover.cluster.v1.OutgoingMove.Decision
+	(ChangeMember_Action)(0),        // 2: bulkmover.cluster.v1.ChangeMember.Action
+	(*Catalog)(nil),                 // 3: bulkmover.cluster.v1.Catalog
+	(*Member)(nil),                  // 4: bulkmover.cluster.v1.Member
+	(*GroupAddress)(nil),            // 5: bulkmover.cluster.v1.GroupAddress
+	(*PartitionRecord)(nil),         // 6: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),             // 7: bulkmover.cluster.v1.StoreRecord
+	(*IncomingMove)(nil),            // 8: bulkmover.cluster.v1.IncomingMove
+	(*MoveSpec)(nil),                // 9: bulkmover.cluster.v1.MoveSpec
+	(*OutgoingMove)(nil),            // 10: bulkmover.cluster.v1.OutgoingMove
+	(*Command)(nil),                 // 11: bulkmover.cluster.v1.Command
+	(*CreatePartition)(nil),         // 12: bulkmover.cluster.v1.CreatePartition
+	(*DropPartition)(nil),           // 13: bulkmover.cluster.v1.DropPartition
+	(*VerifyPartition)(nil),         // 14: bulkmover.cluster.v1.VerifyPartition
+	(*AdvanceFence)(nil),            // 15: bulkmover.cluster.v1.AdvanceFence
+	(*SampleDigests)(nil),           // 16: bulkmover.cluster.v1.SampleDigests
+	(*Freeze)(nil),                  // 17: bulkmover.cluster.v1.Freeze
+	(*Unfreeze)(nil),                // 18: bulkmover.cluster.v1.Unfreeze
+	(*CommitMove)(nil),              // 19: bulkmover.cluster.v1.CommitMove
+	(*AbortMove)(nil),               // 20: bulkmover.cluster.v1.AbortMove
+	(*MarkDelivered)(nil),           // 21: bulkmover.cluster.v1.MarkDelivered
+	(*ReleaseSource)(nil),           // 22: bulkmover.cluster.v1.ReleaseSource
+	(*BeginIncoming)(nil),           // 23: bulkmover.cluster.v1.BeginIncoming
+	(*Ingest)(nil),                  // 24: bulkmover.cluster.v1.Ingest
+	(*Activate)(nil),                // 25: bulkmover.cluster.v1.Activate
+	(*DiscardIncoming)(nil),         // 26: bulkmover.cluster.v1.DiscardIncoming
+	(*RevokeIncoming)(nil),          // 27: bulkmover.cluster.v1.RevokeIncoming
+	(*ExpectMember)(nil),            // 28: bulkmover.cluster.v1.ExpectMember
+	(*ChangeMember)(nil),            // 29: bulkmover.cluster.v1.ChangeMember
+	(*FenceStaleEpochs)(nil),        // 30: bulkmover.cluster.v1.FenceStaleEpochs
+	(*QuarantinePartition)(nil),     // 31: bulkmover.cluster.v1.QuarantinePartition
+	(*ForgetNames)(nil),             // 32: bulkmover.cluster.v1.ForgetNames
+	nil,                             // 33: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                             // 34: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                             // 35: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                             // 36: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	nil,                             // 37: bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	(*LogPosition)(nil),             // 38: bulkmover.cluster.v1.LogPosition
+	(*messagepb.GroupRegistry)(nil), // 39: bulkmover.v1.GroupRegistry
+	(*messagepb.NodeAddress)(nil),   // 40: bulkmover.v1.NodeAddress
+	(*Summary)(nil),                 // 41: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil),   // 42: bulkmover.v1.MoveOptions
+	(*Write)(nil),                   // 43: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),                // 44: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
@@ -3224,60 +3293,62 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	34, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
 	35, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
 	38, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
-	39, // 5: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
-	0,  // 6: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
-	5,  // 7: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
-	8,  // 8: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
-	5,  // 9: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	40, // 10: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 11: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	41, // 12: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
-	9,  // 13: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	1,  // 14: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	40, // 15: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	40, // 16: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	42, // 17: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	12, // 18: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	13, // 19: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	14, // 20: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	16, // 21: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
-	15, // 22: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
-	9,  // 23: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	17, // 24: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	18, // 25: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	19, // 26: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	20, // 27: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	21, // 28: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	22, // 29: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	23, // 30: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	24, // 31: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	25, // 32: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	26, // 33: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	27, // 34: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
-	28, // 35: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	29, // 36: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	30, // 37: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
-	32, // 38: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
-	31, // 39: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
-	40, // 40: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	40, // 41: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 42: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 43: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	43, // 44: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	40, // 45: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	39, // 46: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 47: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	36, // 48: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	37, // 49: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
-	5,  // 50: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
-	6,  // 51: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 52: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 53: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	39, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
+	40, // 6: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	0,  // 7: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
+	5,  // 8: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
+	8,  // 9: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
+	5,  // 10: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	41, // 11: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 12: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
+	42, // 13: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	9,  // 14: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	1,  // 15: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
+	41, // 16: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	41, // 17: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	43, // 18: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	12, // 19: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	13, // 20: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	14, // 21: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	16, // 22: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	15, // 23: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 24: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	17, // 25: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	18, // 26: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	19, // 27: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	20, // 28: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	21, // 29: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	22, // 30: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	23, // 31: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	24, // 32: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	25, // 33: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	26, // 34: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	27, // 35: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	28, // 36: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	29, // 37: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	30, // 38: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
+	32, // 39: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	31, // 40: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
+	39, // 41: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
+	41, // 42: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	41, // 43: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 44: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 45: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	44, // 46: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	41, // 47: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	40, // 48: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 49: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	36, // 50: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
+	37, // 51: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	5,  // 52: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 53: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 54: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 55: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -3310,6 +3381,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_FenceStaleEpochs)(nil),
 		(*Command_ForgetNames)(nil),
 		(*Command_QuarantinePartition)(nil),
+		(*Command_UpdateRegistry)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

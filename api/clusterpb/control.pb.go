@@ -619,6 +619,9 @@ type MoveRecord struct {
 	// The latest restore of the source during the move, and whether the move has yet to be checked after it.
 	SourceRestoreCount uint64 `protobuf:"varint,7,opt,name=source_restore_count,json=sourceRestoreCount,proto3" json:"source_restore_count,omitempty"`
 	IsSuspended        bool   `protobuf:"varint,8,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The logs that the two groups had when the move started. Absent in the records of earlier releases.
+	SourceHistory      *LogHistory `protobuf:"bytes,9,opt,name=source_history,json=sourceHistory,proto3" json:"source_history,omitempty"`
+	DestinationHistory *LogHistory `protobuf:"bytes,10,opt,name=destination_history,json=destinationHistory,proto3" json:"destination_history,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -709,6 +712,74 @@ func (x *MoveRecord) GetIsSuspended() bool {
 	return false
 }
 
+func (x *MoveRecord) GetSourceHistory() *LogHistory {
+	if x != nil {
+		return x.SourceHistory
+	}
+	return nil
+}
+
+func (x *MoveRecord) GetDestinationHistory() *LogHistory {
+	if x != nil {
+		return x.DestinationHistory
+	}
+	return nil
+}
+
+// LogHistory identifies a group's log between its rebuilds and restores, each of which reuses log indexes. The fields
+// are those of GroupProgress.
+type LogHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RestoreCount  uint64                 `protobuf:"varint,2,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogHistory) Reset() {
+	*x = LogHistory{}
+	mi := &file_clusterpb_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogHistory) ProtoMessage() {}
+
+func (x *LogHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogHistory.ProtoReflect.Descriptor instead.
+func (*LogHistory) Descriptor() ([]byte, []int) {
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LogHistory) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LogHistory) GetRestoreCount() uint64 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
+}
+
 var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
@@ -760,7 +831,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +
-	"\x0eSTATE_DROPPING\x10\x02\"\xc5\x02\n" +
+	"\x0eSTATE_DROPPING\x10\x02\"\xe1\x03\n" +
 	"\n" +
 	"MoveRecord\x12&\n" +
 	"\x04move\x18\x01 \x01(\v2\x12.bulkmover.v1.MoveR\x04move\x12\x1a\n" +
@@ -771,7 +842,14 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x10is_abort_pending\x18\x05 \x01(\bR\x0eisAbortPending\x122\n" +
 	"\x15is_revocation_started\x18\x06 \x01(\bR\x13isRevocationStarted\x120\n" +
 	"\x14source_restore_count\x18\a \x01(\x04R\x12sourceRestoreCount\x12!\n" +
-	"\fis_suspended\x18\b \x01(\bR\visSuspendedB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\fis_suspended\x18\b \x01(\bR\visSuspended\x12G\n" +
+	"\x0esource_history\x18\t \x01(\v2 .bulkmover.cluster.v1.LogHistoryR\rsourceHistory\x12Q\n" +
+	"\x13destination_history\x18\n" +
+	" \x01(\v2 .bulkmover.cluster.v1.LogHistoryR\x12destinationHistory\"S\n" +
+	"\n" +
+	"LogHistory\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
+	"\rrestore_count\x18\x02 \x01(\x04R\frestoreCountB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_control_proto_rawDescOnce sync.Once
@@ -786,7 +864,7 @@ func file_clusterpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_clusterpb_control_proto_goTypes = []any{
 	(DirectoryEntry_State)(0),     // 0: bulkmover.cluster.v1.DirectoryEntry.State
 	(*ControlRecord)(nil),         // 1: bulkmover.cluster.v1.ControlRecord
@@ -795,26 +873,29 @@ var file_clusterpb_control_proto_goTypes = []any{
 	(*GroupRecord)(nil),           // 4: bulkmover.cluster.v1.GroupRecord
 	(*DirectoryEntry)(nil),        // 5: bulkmover.cluster.v1.DirectoryEntry
 	(*MoveRecord)(nil),            // 6: bulkmover.cluster.v1.MoveRecord
-	(*GroupProgress)(nil),         // 7: bulkmover.cluster.v1.GroupProgress
-	(*messagepb.NodeAddress)(nil), // 8: bulkmover.v1.NodeAddress
-	(*messagepb.Move)(nil),        // 9: bulkmover.v1.Move
+	(*LogHistory)(nil),            // 7: bulkmover.cluster.v1.LogHistory
+	(*GroupProgress)(nil),         // 8: bulkmover.cluster.v1.GroupProgress
+	(*messagepb.NodeAddress)(nil), // 9: bulkmover.v1.NodeAddress
+	(*messagepb.Move)(nil),        // 10: bulkmover.v1.Move
 }
 var file_clusterpb_control_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
 	5,  // 1: bulkmover.cluster.v1.ControlRecord.entry:type_name -> bulkmover.cluster.v1.DirectoryEntry
 	6,  // 2: bulkmover.cluster.v1.ControlRecord.move:type_name -> bulkmover.cluster.v1.MoveRecord
 	2,  // 3: bulkmover.cluster.v1.ControlRecord.group_changes:type_name -> bulkmover.cluster.v1.GroupChanges
-	7,  // 4: bulkmover.cluster.v1.ControlRecord.group_progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	8,  // 4: bulkmover.cluster.v1.ControlRecord.group_progress:type_name -> bulkmover.cluster.v1.GroupProgress
 	3,  // 5: bulkmover.cluster.v1.GroupChanges.changes:type_name -> bulkmover.cluster.v1.GroupChange
-	8,  // 6: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
-	8,  // 7: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
+	9,  // 6: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
+	9,  // 7: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 8: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
-	9,  // 9: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 9: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
+	7,  // 10: bulkmover.cluster.v1.MoveRecord.source_history:type_name -> bulkmover.cluster.v1.LogHistory
+	7,  // 11: bulkmover.cluster.v1.MoveRecord.destination_history:type_name -> bulkmover.cluster.v1.LogHistory
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_control_proto_init() }
@@ -840,7 +921,7 @@ func file_clusterpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_control_proto_rawDesc), len(file_clusterpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -287,8 +287,12 @@ type GetGroupProgressRequest struct {
 	HighestOperationId *uint64 `protobuf:"varint,6,opt,name=highest_operation_id,json=highestOperationId,proto3,oneof" json:"highest_operation_id,omitempty"`
 	// With fence_reason, unless the log is empty or damaged: its last entry, and the IDs of the nodes that are members
 	// there or at its commit index, in order.
-	LogEnd        *LogPosition `protobuf:"bytes,7,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
-	LogNodeIds    []uint64     `protobuf:"varint,8,rep,packed,name=log_node_ids,json=logNodeIds,proto3" json:"log_node_ids,omitempty"`
+	LogEnd     *LogPosition `protobuf:"bytes,7,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
+	LogNodeIds []uint64     `protobuf:"varint,8,rep,packed,name=log_node_ids,json=logNodeIds,proto3" json:"log_node_ids,omitempty"`
+	// Whether the caller has yet to check a log that can be an old copy.
+	IsLogUnproven bool `protobuf:"varint,9,opt,name=is_log_unproven,json=isLogUnproven,proto3" json:"is_log_unproven,omitempty"`
+	// With fence_reason: the registry at the end of the caller's log.
+	Registry      *messagepb.GroupRegistry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +383,20 @@ func (x *GetGroupProgressRequest) GetLogNodeIds() []uint64 {
 	return nil
 }
 
+func (x *GetGroupProgressRequest) GetIsLogUnproven() bool {
+	if x != nil {
+		return x.IsLogUnproven
+	}
+	return false
+}
+
+func (x *GetGroupProgressRequest) GetRegistry() *messagepb.GroupRegistry {
+	if x != nil {
+		return x.Registry
+	}
+	return nil
+}
+
 var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
@@ -407,7 +425,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xe0\x02\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xc1\x03\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -417,7 +435,10 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x14highest_operation_id\x18\x06 \x01(\x04H\x00R\x12highestOperationId\x88\x01\x01\x12:\n" +
 	"\alog_end\x18\a \x01(\v2!.bulkmover.cluster.v1.LogPositionR\x06logEnd\x12 \n" +
 	"\flog_node_ids\x18\b \x03(\x04R\n" +
-	"logNodeIdsB\x17\n" +
+	"logNodeIds\x12&\n" +
+	"\x0fis_log_unproven\x18\t \x01(\bR\risLogUnproven\x127\n" +
+	"\bregistry\x18\n" +
+	" \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistryB\x17\n" +
 	"\x15_highest_operation_idB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
@@ -441,17 +462,19 @@ var file_clusterpb_group_progress_proto_goTypes = []any{
 	nil,                             // 4: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
 	(*messagepb.NodeAddress)(nil),   // 5: bulkmover.v1.NodeAddress
 	(*LogPosition)(nil),             // 6: bulkmover.cluster.v1.LogPosition
+	(*messagepb.GroupRegistry)(nil), // 7: bulkmover.v1.GroupRegistry
 }
 var file_clusterpb_group_progress_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.GroupProgress.acknowledged_states:type_name -> bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
 	5, // 1: bulkmover.cluster.v1.GroupProgress.voters:type_name -> bulkmover.v1.NodeAddress
 	6, // 2: bulkmover.cluster.v1.GetGroupProgressRequest.log_end:type_name -> bulkmover.cluster.v1.LogPosition
-	0, // 3: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: bulkmover.cluster.v1.GetGroupProgressRequest.registry:type_name -> bulkmover.v1.GroupRegistry
+	0, // 4: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_group_progress_proto_init() }

@@ -1559,7 +1559,9 @@ type StoreReport struct {
 	// Whether a rescan that a peer requested has recently read every record, and has found the copy's digest.
 	IsRecentlyVerified bool `protobuf:"varint,31,opt,name=is_recently_verified,json=isRecentlyVerified,proto3" json:"is_recently_verified,omitempty"`
 	// Whether the copy answers no client.
-	IsLagging     bool `protobuf:"varint,32,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	IsLagging bool `protobuf:"varint,32,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	// Catalog.restore_count. The indexes of reports with different counts can belong to different histories.
+	RestoreCount  uint64 `protobuf:"varint,40,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1753,6 +1755,13 @@ func (x *StoreReport) GetIsLagging() bool {
 		return x.IsLagging
 	}
 	return false
+}
+
+func (x *StoreReport) GetRestoreCount() uint64 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
 }
 
 // ChangeBacklog measures the writes to a store after a log index.
@@ -2857,7 +2866,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpeak_lag\x18\x06 \x01(\x01R\apeakLag\x12\x1f\n" +
 	"\vlag_seconds\x18\a \x01(\x01R\n" +
 	"lagSeconds\x12!\n" +
-	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\xb5\b\n" +
+	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\xda\b\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2885,7 +2894,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bcatch_up\x18\x1e \x01(\v2#.bulkmover.cluster.v1.CatchUpPeriodR\acatchUp\x120\n" +
 	"\x14is_recently_verified\x18\x1f \x01(\bR\x12isRecentlyVerified\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18  \x01(\bR\tisLagging\"\x81\x01\n" +
+	"is_lagging\x18  \x01(\bR\tisLagging\x12#\n" +
+	"\rrestore_count\x18( \x01(\x04R\frestoreCount\"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
