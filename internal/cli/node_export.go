@@ -19,6 +19,7 @@ import (
 
 func newNodeExportCommand() *cobra.Command {
 	var temporaryParent string
+	var listsOldCopies bool
 	var requested salvage.Partition
 	cmd := &cobra.Command{
 		Use:   "export DATA_DIRECTORY [PARTITION]",
@@ -50,6 +51,10 @@ acknowledged without this node, and can hold writes that were never acknowledged
 				return exportSalvagedPartition(in, directory, requested)
 			}
 			partitions := directory.ListPartitions()
+			if !listsOldCopies && slices.ContainsFunc(partitions, salvage.Partition.IsOldCopy) {
+				fmt.Fprintln(in.stderr, "The node also has kept or superseded copies; --old-copies lists them.")
+				partitions = slices.DeleteFunc(partitions, salvage.Partition.IsOldCopy)
+			}
 			return in.printResult(map[string]any{
 				"last_term": directory.LastTerm, "last_index": directory.LastIndex, "partitions": partitions,
 			}, func(table *textTable) {
@@ -66,10 +71,10 @@ acknowledged without this node, and can hold writes that were never acknowledged
 	}
 	cmd.Flags().StringVar(&temporaryParent, "temporary-directory", "",
 		"copy the log and the partition's files into `DIR` (default: the system's temporary directory)")
-	cmd.Flags().Uint64Var(&requested.KeptMoveID, "kept-by", 0,
-		"export the copy that move `ID` left at its source (default: the node's newest copy)")
+	cmd.Flags().Uint64Var(&requested.KeptMoveID, "kept-by", 0, "export the copy that move `ID` left at its source")
 	cmd.Flags().BoolVar(&requested.IsSuperseded, "superseded", false,
 		"export the old copy that an unfinished repair was replacing")
+	cmd.Flags().BoolVar(&listsOldCopies, "old-copies", false, "also list the copies for --kept-by and --superseded")
 	addJSONFlag(cmd)
 	return cmd
 }
@@ -77,9 +82,12 @@ acknowledged without this node, and can hold writes that were never acknowledged
 func exportSalvagedPartition(in *invocation, directory *salvage.Directory, requested salvage.Partition) error {
 	name, partitions := requested.Name, directory.ListPartitions()
 	index := slices.IndexFunc(partitions, func(listed salvage.Partition) bool {
-		return listed.Name == name && listed.IsSuperseded == requested.IsSuperseded &&
-			(requested.KeptMoveID == 0 || listed.KeptMoveID == requested.KeptMoveID)
+		return listed.Name == name && listed.IsSuperseded == requested.IsSuperseded && listed.KeptMoveID == requested.KeptMoveID
 	})
+	hasOldCopy := slices.ContainsFunc(partitions, func(listed salvage.Partition) bool { return listed.Name == name && listed.IsOldCopy() })
+	if index < 0 && hasOldCopy {
+		return fmt.Errorf("the node has no such copy of partition %q; --old-copies lists those for --kept-by and --superseded", name)
+	}
 	if index < 0 {
 		return fmt.Errorf("the node has no complete copy of partition %q", name)
 	}

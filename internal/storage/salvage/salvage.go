@@ -146,6 +146,9 @@ type Partition struct {
 	storeID uint64
 }
 
+// IsOldCopy reports whether the copy is known to lack writes, so that it must be used only on request.
+func (p Partition) IsOldCopy() bool { return p.KeptMoveID != 0 || p.IsSuperseded }
+
 func (p Partition) getRelativePath() string {
 	path := filepath.Join("stores", strconv.FormatUint(p.storeID, 10))
 	if p.IsSuperseded {

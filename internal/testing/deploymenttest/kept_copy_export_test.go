@@ -47,16 +47,17 @@ func TestNodeExportReturnsKeptCopy(t *testing.T) {
 		}
 	}
 	requireNoError(t, json.Unmarshal([]byte(requireSuccess(t, "node", "export", node.DataDirectory, "--json")), &listed))
+	if len(listed.Partitions) != 1 || listed.Partitions[0].Name != "q" {
+		t.Fatalf("the node lists %v; expected only q, which its group owns", listed.Partitions)
+	}
+	requireNoError(t, json.Unmarshal([]byte(requireSuccess(t, "node", "export", node.DataDirectory, "--json", "--old-copies")), &listed))
 	if len(listed.Partitions) != 2 || listed.Partitions[0].KeptMoveID == 0 {
 		t.Fatalf("the node lists %v; expected the kept copy of p, and q", listed.Partitions)
 	}
 	moveID := fmt.Sprint(listed.Partitions[0].KeptMoveID)
-	for _, flags := range [][]string{nil, {"--kept-by", moveID}} {
-		exported := requireSuccess(t, append([]string{"node", "export", node.DataDirectory, "p"}, flags...)...)
-		if exported != expected {
-			t.Errorf("with flags %q the export has %d bytes, which differ from the expected %d",
-				flags, len(exported), len(expected))
-		}
+	requireFailure(t, "--kept-by", "node", "export", node.DataDirectory, "p")
+	if exported := requireSuccess(t, "node", "export", node.DataDirectory, "p", "--kept-by", moveID); exported != expected {
+		t.Errorf("the kept copy has %d bytes, which differ from the expected %d", len(exported), len(expected))
 	}
 	requireFailure(t, "no complete copy", "node", "export", node.DataDirectory, "q", "--kept-by", moveID)
 
@@ -66,7 +67,7 @@ func TestNodeExportReturnsKeptCopy(t *testing.T) {
 	for _, path := range storePaths {
 		requireNoError(t, os.Rename(path, path+partition.SupersededSuffix))
 	}
-	if exported := requireSuccess(t, "node", "export", node.DataDirectory, "p", "--superseded"); exported != expected {
+	if exported := requireSuccess(t, "node", "export", node.DataDirectory, "p", "--kept-by", moveID, "--superseded"); exported != expected {
 		t.Errorf("the superseded copy has %d bytes, which differ from the expected %d", len(exported), len(expected))
 	}
 }
