@@ -26,11 +26,7 @@ last indexes. A replica that differs from one peer serves nothing until a majori
 Both double elections then ended with the wrong node fenced (`TestReplicaThatAloneOwnsAPartitionIsFoundByItsDigest`). Hashing the whole catalog
 was rejected, because correct replicas have different tables of terms. The node does not rejoin by itself: it may have acknowledged writes.
 
-**Until the rescan ends.** A restored copy used to serve meanwhile. It now refuses reads and withholds write results while a peer has a verified and
-current copy, and still counts as durable (`TestCopyThatAwaitsARescanAnswersNoClientAndCountsAsDurable`,
-`TestCopyThatAwaitsARescanServesOnlyWithoutASubstitute`). Its node is `lagging` and avoids leading for that long. Refusing in every case was rejected:
-one flipped bit in each replica would stop a 2 TB partition for hours, and one block that is lost everywhere would stop it for good, since no
-rescan could end. A wrong answer now needs a faulty restore and no verified peer.
+A restored copy [answers no client until its rescan ends](bug-restored-copy-answers-unverified.md).
 
 Two limits have no fix. A wrong leader answers until the next comparison. Its state can be one that another valid log would have produced, so no
 local check can tell; every read and write would have to wait for the digest of a second store. A shorter interval narrows that window, and cannot close it. And of two

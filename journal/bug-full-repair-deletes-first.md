@@ -22,9 +22,12 @@ and abandoned them again and again. The check now ends once the transfer has sta
 | Delete after both peers have read all of their records | A scan of 2 TB and the copy that follows take a day, in which the old store protects nothing. |
 | Delete each range once its replacement is durable | The digest is known only at the end, and a repair that starts over deletes those replacements. |
 
-A host without `SupersedingStorage` cannot hold both at all. Its repair takes the first option: it asks two peers for a rescan, and waits for both.
+A host without `SupersedingStorage` cannot rename a store. Its repair first took the first option, and so still deleted the store before its
+replacement existed. The library now does the renaming itself (`move/storage_slots.go`): the replacement is the host's store with another ID, and an
+empty third store marks which of the two is superseded. Three IDs used in a cycle need no marker, but a crash while the replacement is emptied would
+make the old store the current one, and the next attempt would delete it. Such a host now needs space for both stores, and no longer waits for two peers.
 
-**Tests.** `TestFullRepairKeepsTheOldStoreUntilItHasFinished`, `TestRepairOnAFullDiskKeepsTheOldStore`, `TestOnlyASuccessfulRescanIsReportedAsVerified`,
+**Tests.** `TestFullRepairKeepsTheOldStoreUntilItHasFinished`, `TestRepairOnAFullDiskKeepsTheOldStore`, `TestStorageThatCannotRenameKeepsTheOldStoreDuringAFullRepair`,
 `repair.TestCopyIsGivenUpOnlyOnSufficientEvidence`. [Another entry](bug-intact-block-in-unusable-copy.md) covers fetching from the old store.
 
 **Cost.** A full repair needs disk space for both stores. Without it the group has one copy less until an operator frees space, or moves the

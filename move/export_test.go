@@ -47,6 +47,8 @@ func (r *Replica) GetConfig() *Config                     { return &r.config }
 func (r *Replica) GetOpenSlots() *semaphore.Weighted      { return r.openSlots }
 func (r *Replica) CollectFiles(ctx context.Context) error { return r.collectFiles(ctx, true) }
 
+func (r *Replica) RemoveOrphans() error { return r.removeOrphans() }
+
 func (r *Replica) CompareSamples(members []*clusterpb.DigestSamples, voterCount int) {
 	r.compareSamples(members, voterCount)
 }
@@ -74,6 +76,4 @@ func (r *Replica) ReleaseBlockedCopies(ctx context.Context, now time.Time) {
 	r.releaseBlockedCopies(ctx, now)
 }
 
-func (c *StoreReplica) CheckSubstitutes(ctx context.Context, minIndex uint64) {
-	c.checkSubstitutes(ctx, minIndex, minIndex)
-}
+func (c *StoreReplica) RescanStore(ctx context.Context) error { return c.rescanStore(ctx) }

@@ -50,8 +50,8 @@ type Leadership struct {
 type Storage interface {
 	// OpenStore opens store id. One that does not exist has no record, and a state with only an empty Summary.
 	OpenStore(id uint64) (Store, error)
-	// RemoveStore deletes store id, which is closed and may not exist. After a crash, OpenStore must find either the
-	// whole store or an empty one. pacer limits the rate of deleted bytes.
+	// RemoveStore durably deletes store id, which is closed and may not exist. After a crash during the call, OpenStore
+	// must find either the whole store or an empty one. pacer limits the rate of deleted bytes.
 	RemoveStore(ctx context.Context, id uint64, pacer pacing.Pacer) error
 	// ListStores returns the IDs of the stores that occupy space, partly removed ones included.
 	ListStores() ([]uint64, error)
@@ -64,7 +64,8 @@ type Storage interface {
 // SupersedingStorage is a Storage that can keep a store while a repair copies it again in full. Each ID has at most
 // one superseded store, which OpenStore and RemoveStore ignore, and ListStores includes.
 //
-// With any other Storage such a repair must delete the store first, so it waits until two peers have verified theirs.
+// In any other Storage, such a repair fills a store with another ID, which then stays in use. Such a host must reach a
+// partition's records through its Store, and not through the ID in the catalog.
 type SupersedingStorage interface {
 	// SupersedeStore makes store id, which is closed and may not exist, the superseded one, atomically and durably.
 	SupersedeStore(id uint64) error

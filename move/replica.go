@@ -101,6 +101,7 @@ type Replica struct {
 	copiesMutex sync.RWMutex
 	copies      map[uint64]*StoreReplica
 	// removing has a channel for each store whose files are being deleted, which is closed when that has ended.
+	// Its keys come from getRemovalKey.
 	removing map[uint64]chan struct{}
 
 	openSlots, repairSlots, verificationSlots *semaphore.Weighted
@@ -135,7 +136,6 @@ func (r *Replica) Run(ctx context.Context) {
 	workers.Go(func() { r.runDigestSampling(ctx) })
 	workers.Go(func() { r.runDigestComparison(ctx) })
 	workers.Go(func() { r.runRescans(ctx) })
-	workers.Go(func() { r.runSubstituteChecks(ctx) })
 	workers.Go(func() { r.runBlockedCopyReleases(ctx) })
 	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, cleanUpInterval) {
 		isCatalogCurrent := r.config.Group.IsCatalogCurrent()
@@ -308,8 +308,14 @@ func (r *Replica) Read(
 	if err != nil {
 		return owned, err
 	}
-	readError := local.Read(ctx, requiredIndex, read)
-	if local.isWithholding() {
+	// The check is part of the read, so it cannot miss a rescan that has just ended the store's usable period.
+	var isWithheld bool
+	readError := local.Read(ctx, requiredIndex, func(store Store) error {
+		err := read(store)
+		isWithheld = local.isWithholding()
+		return err
+	})
+	if isWithheld {
 		readError = messagepb.NewUnavailable("this replica's copy of store %d is not verified", local.id)
 	}
 	r.catalogMutex.RLock()

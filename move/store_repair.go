@@ -64,10 +64,7 @@ func (c *StoreReplica) runRepair() error {
 // describeLocal returns the input of a repair's next step.
 func (c *StoreReplica) describeLocal() repair.Local {
 	storage := c.replica.config.Storage
-	_, canSupersede := storage.(SupersedingStorage)
-	local := repair.Local{
-		Peers: c.replica.GetPeers(), IsReplacedInPlace: !canSupersede, HasSuperseded: c.hasSuperseded.Load(),
-	}
+	local := repair.Local{Peers: c.replica.GetPeers(), HasSuperseded: c.hasSuperseded.Load()}
 	c.withMachine(func(machine *storemachine.Machine) {
 		local.RequiredIndex, local.IsDigestRefuted = machine.GetRequiredIndex(), machine.IsDigestRefuted()
 	})

@@ -81,24 +81,3 @@ func TestRepairOnAFullDiskKeepsTheOldStore(t *testing.T) {
 		t.Error("the superseded store is deleted before its replacement has arrived")
 	}
 }
-
-func TestOnlyASuccessfulRescanIsReportedAsVerified(t *testing.T) {
-	for _, missingKeyCount := range []uint64{0, 1} {
-		replica := openWithHistory(t, newHistory(1, 1), false)
-		local := replica.GetCopy(testStoreID)
-		updateState(t, local, func(state *clusterpb.StoreState) { state.Summary.KeyCount += missingKeyCount })
-		report := &clusterpb.StoreReport{}
-		if local.FillReport(nil, report); report.IsRecentlyVerified {
-			t.Error("the copy is reported as verified before a rescan")
-		}
-		startRun(t, replica, followerGroup{})
-		waitUntil(t, "the end of a rescan", func() bool {
-			report, _ = replica.GetPeerService().WatchStore(t.Context(),
-				&clusterpb.WatchStoreRequest{StoreId: testStoreID, RequestsRescan: true})
-			return report.GetIsRecentlyVerified() || local.IsRepairing()
-		})
-		if report.GetIsRecentlyVerified() != (missingKeyCount == 0) {
-			t.Errorf("with %d missing keys, the report is %v", missingKeyCount, report)
-		}
-	}
-}

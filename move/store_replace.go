@@ -44,9 +44,9 @@ func (c *StoreReplica) supersedeStore() error {
 		}
 	}
 	c.closeStore()
-	storage, canSupersede := config.Storage.(SupersedingStorage)
-	if !canSupersede || isPartial || c.hasSuperseded.Load() {
-		return config.Storage.RemoveStore(c.ctx, c.id, config.Budget.NewDeletionPacer())
+	storage := c.replica.getStorage()
+	if isPartial || c.hasSuperseded.Load() {
+		return storage.RemoveStore(c.ctx, c.id, config.Budget.NewDeletionPacer())
 	}
 	// A call that fails may have taken effect.
 	return errors.Join(storage.SupersedeStore(c.id), c.findSuperseded())
@@ -54,11 +54,7 @@ func (c *StoreReplica) supersedeStore() error {
 
 // findSuperseded sets hasSuperseded from the storage.
 func (c *StoreReplica) findSuperseded() error {
-	storage, canSupersede := c.replica.config.Storage.(SupersedingStorage)
-	if !canSupersede {
-		return nil
-	}
-	hasSuperseded, err := storage.HasSupersededStore(c.id)
+	hasSuperseded, err := c.replica.getStorage().HasSupersededStore(c.id)
 	if err == nil {
 		c.hasSuperseded.Store(hasSuperseded)
 	}
@@ -74,10 +70,7 @@ func (c *StoreReplica) removeSupersededLocked() error {
 }
 
 func (r *Replica) deleteSupersededFiles(ctx context.Context, id uint64) error {
-	if storage, canSupersede := r.config.Storage.(SupersedingStorage); canSupersede {
-		return storage.RemoveSupersededStore(ctx, id, r.config.Budget.NewDeletionPacer())
-	}
-	return nil
+	return r.getStorage().RemoveSupersededStore(ctx, id, r.config.Budget.NewDeletionPacer())
 }
 
 // collectSuperseded starts to delete the superseded store, if its replacement is usable, durable and verified.

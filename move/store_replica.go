@@ -66,14 +66,12 @@ type StoreReplica struct {
 	pendingTask atomic.Pointer[task]
 	// taskMutex serializes the calls of RunTask.
 	taskMutex sync.Mutex
-	// isRescanRequested is true from a peer's request until a rescan has succeeded. storeWithWrongRecords is the
+	// isRescanRequested is true from a peer's request until a rescan has ended. storeWithWrongRecords is the
 	// latest store whose records a scan has found to differ from its digest, or nil.
 	isRescanRequested     atomic.Bool
 	storeWithWrongRecords atomic.Pointer[Store]
-	// lacksSubstitute is true while the copy awaits a rescan, and no peer can serve instead.
-	lacksSubstitute atomic.Bool
-	// verifiedUntil is when the latest requested rescan stops counting as recent, or nil.
-	verifiedUntil atomic.Pointer[time.Time]
+	// isRescanning is true while a goroutine of runRescans works for this copy.
+	isRescanning atomic.Bool
 	// hasSuperseded is true while the storage keeps a store that a repair has superseded. supersededMutex is held
 	// while that store is created, read or deleted.
 	hasSuperseded   atomic.Bool
@@ -96,6 +94,8 @@ type usablePeriod struct {
 	store Store
 	// isDamaged is true once a read has returned ErrDamaged.
 	isDamaged atomic.Bool
+	// incompleteRescan is the result of the latest rescan. It is nil if there was none, or if it matched the digest.
+	incompleteRescan atomic.Pointer[incompleteRescan]
 }
 
 // GetID returns the store's ID.
@@ -162,8 +162,11 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 	if store.FillReport(request, report); report.State == nil || state.PendingRescanCount > 0 {
 		report.ReadBackIndex = 0
 	}
-	verifiedUntil := c.verifiedUntil.Load()
-	report.IsRecentlyVerified = verifiedUntil != nil && time.Now().Before(*verifiedUntil) && isVerifiedCopy(report)
+	if period := c.usable.Load(); period != nil {
+		if rescan := period.incompleteRescan.Load(); rescan != nil {
+			report.UnreadableRecords = rescan.unreadableRecords
+		}
+	}
 	// A copy that the damage stops waits for the file that replaces the table.
 	report.WaitingForFile = report.WaitingForFile || report.HasDamagedTable && c.isFailing.Load()
 }
@@ -377,7 +380,7 @@ func (c *StoreReplica) openStore() error {
 	if err := c.findSuperseded(); err != nil {
 		return err
 	}
-	store, err := c.replica.config.Storage.OpenStore(c.id)
+	store, err := c.replica.getStorage().OpenStore(c.id)
 	if err == nil {
 		// The log replay decides the limit; until then nothing that a move needs may be trimmed.
 		store.SetRetainChanges(true)

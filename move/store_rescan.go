@@ -2,19 +2,23 @@ package move
 
 import (
 	"context"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 // A store maintains its digest from its mutations, so the digest stays equal to its peers' if records are lost in
 // another way. A rescan recomputes it from the records. One follows each event that can lose records.
 
 const (
-	rescanInterval = time.Second
-	// A requested rescan counts as recent for minVerifiedDuration, or for its own duration if that is longer.
-	minVerifiedDuration = time.Minute
+	rescanPollInterval = 100 * time.Millisecond
+	// rescanBackoff is the time between two rescans of one copy.
+	rescanBackoff = time.Second
 )
 
 // isVerifiedCopy reports whether report is of a usable copy without known damage, a dispute or a pending rescan.
@@ -22,24 +26,47 @@ func isVerifiedCopy(report *clusterpb.StoreReport) bool {
 	return report.GetState() != nil && report.State.PendingRescanCount == 0 && !report.HasDamagedTable && !report.IsDisputed
 }
 
-// runRescans rescans the stores that need it, one at a time.
+// runRescans rescans the stores that need it. Several run at once, so that a small store does not wait for a large one.
 func (r *Replica) runRescans(ctx context.Context) {
-	for notify.Sleep(ctx, rescanInterval) == nil {
+	var rescans sync.WaitGroup
+	defer rescans.Wait()
+	slots := semaphore.NewWeighted(maxConcurrentVerifications)
+	for notify.Sleep(ctx, rescanPollInterval) == nil {
 		for _, existing := range r.ListCopies() {
-			if err := existing.rescanIfDue(ctx); err != nil && ctx.Err() == nil && existing.ctx.Err() == nil {
-				existing.logger.Warn("recomputing the digest failed, and will be retried", "error", err)
+			if !existing.isRescanDue() || existing.isRescanning.Swap(true) {
+				continue
 			}
+			rescans.Go(func() {
+				defer existing.isRescanning.Store(false)
+				if slots.Acquire(ctx, 1) != nil {
+					return
+				}
+				if err := existing.rescanStore(ctx); err != nil && ctx.Err() == nil && existing.ctx.Err() == nil {
+					existing.logger.Warn("recomputing the digest failed, and will be retried", "error", err)
+				}
+				slots.Release(1)
+				_ = notify.Sleep(ctx, rescanBackoff)
+			})
 		}
 	}
 }
 
-func (c *StoreReplica) rescanIfDue(ctx context.Context) error {
+func (c *StoreReplica) isRescanDue() bool {
 	period := c.usable.Load()
 	if period == nil || period.store.GetState().PendingRescanCount == 0 && !c.isRescanRequested.Load() {
-		return nil
+		return false
 	}
 	report := &clusterpb.StoreReport{}
-	if c.FillReport(nil, report); report.HasDamagedTable || !report.HasFullCoverage {
+	c.FillReport(nil, report)
+	return report.HasFullCoverage && (!report.HasDamagedTable || period.isAwaitingRescan() || c.isRescanRequested.Load())
+}
+
+func (c *StoreReplica) rescanStore(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	period, report := c.usable.Load(), &clusterpb.StoreReport{}
+	if period == nil || c.confirmRescan(ctx, period) {
 		return nil
 	}
 	view, err := c.openView(ctx, 0)
@@ -47,24 +74,40 @@ func (c *StoreReplica) rescanIfDue(ctx context.Context) error {
 		return err
 	}
 	state, isRequested, startedAt := view.GetState(), c.isRescanRequested.Load(), time.Now()
-	scanned, err := c.scanView(ctx, period, view)
-	if err == nil && isRequested && scanned.HasSameRecords(state.Summary) {
+	var scanned *clusterpb.Summary
+	c.FillReport(nil, report)
+	omitter, canOmit := view.(DamageOmitter)
+	skipsDamage := canOmit && report.HasDamagedTable
+	if skipsDamage {
+		scanned, err = omitter.ComputeReadableSummary(ctx, c.newScanPacer())
+	} else if scanned, err = c.scanView(ctx, period, view); err == nil && isRequested && scanned.HasSameRecords(state.Summary) {
 		err = c.checkFiles(ctx, view)
 	}
-	if view.Close(); err != nil || !scanned.HasSameRecords(state.Summary) {
+	if view.Close(); err != nil || c.usable.Load() != period {
 		return err
 	}
 	if isRequested {
 		c.isRescanRequested.Store(false)
-		c.verifiedUntil.Store(new(time.Now().Add(max(minVerifiedDuration, time.Since(startedAt)))))
+	}
+	if !scanned.HasSameRecords(state.Summary) {
+		if skipsDamage {
+			period.recordIncompleteRescan(state, scanned, time.Since(startedAt))
+			c.confirmRescan(ctx, period)
+		}
+		return nil
 	}
 	c.logger.Info("the records match the store's digest", "index", state.AppliedIndex)
 	return c.RunTask(ctx, period.store, func(func()) error {
+		defer period.incompleteRescan.Store(nil)
 		return period.store.UpdateState(func(current *clusterpb.StoreState) error {
 			current.PendingRescanCount -= state.PendingRescanCount
 			return nil
 		})
 	})
+}
+
+func (c *StoreReplica) newScanPacer() pacing.Pacer {
+	return c.replica.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id})
 }
 
 // scanView returns the summary of the records in view, which is of the store of period. If they differ from the
@@ -73,8 +116,7 @@ func (c *StoreReplica) scanView(ctx context.Context, period *usablePeriod, view 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	scanned, err := view.ComputeSummary(ctx,
-		c.replica.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
+	scanned, err := view.ComputeSummary(ctx, c.newScanPacer())
 	if err != nil {
 		c.recordDamage(period, err)
 		return nil, err

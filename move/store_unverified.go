@@ -14,10 +14,12 @@ import (
 // The two interfaces below are optional. They serve a host that restores damaged key ranges itself, and verifies what it
 // receives against its digest.
 
-// DamageOmitter is a View that can export what damage has left.
+// DamageOmitter is a View that can read what damage has left.
 type DamageOmitter interface {
 	// OmitDamage makes ExportChunk take unreadable blocks as empty, and ignore that the store is under repair.
 	OmitDamage()
+	// ComputeReadableSummary is ComputeSummary for the records that a read can return despite the damage.
+	ComputeReadableSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error)
 }
 
 // SupersededReader is a SupersedingStorage that can read a superseded store.

@@ -116,5 +116,5 @@ func (c *StoreReplica) checkFiles(ctx context.Context, view View) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	return checker.CheckFiles(ctx, c.replica.config.Budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: c.id}))
+	return checker.CheckFiles(ctx, c.newScanPacer())
 }

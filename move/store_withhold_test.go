@@ -1,18 +1,14 @@
 package move_test
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"testing"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
-	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 func requireRefusedRead(t *testing.T, replica *move.Replica) {
@@ -37,42 +33,6 @@ func TestCopyThatAwaitsARescanAnswersNoClientAndCountsAsDurable(t *testing.T) {
 	if status.DurableIndex != log[2].Index || !slices.Equal(status.LaggingIDs, expectedIDs) ||
 		!slices.Equal(status.TruncatedIDs, expectedIDs) {
 		t.Errorf("the status is %+v; expected a lagging store that is durable through index %d", status, log[2].Index)
-	}
-}
-
-func TestCopyThatAwaitsARescanServesOnlyWithoutASubstitute(t *testing.T) {
-	const index = 2
-	replica := openWithHistory(t, newHistory(1, 1), false)
-	local := replica.GetCopy(testStoreID)
-	verified := &clusterpb.StoreReport{
-		LeaderNodeId: 1, CatalogIndex: index, Members: []*clusterpb.Member{{NodeId: 2, Voter: true}},
-	}
-	local.FillReport(nil, verified)
-	updateState(t, local, func(state *clusterpb.StoreState) { state.PendingRescanCount++ })
-	checkPeer := func(report *clusterpb.StoreReport) {
-		config := replica.GetConfig()
-		config.Group = pairGroup{}
-		config.CallPeer = func(context.Context, transfer.Call) (proto.Message, error) { return report, nil }
-		local.CheckSubstitutes(t.Context(), index)
-	}
-	for name, addDefect := range map[string]func(*clusterpb.StoreReport){
-		"no answer":       func(report *clusterpb.StoreReport) { report.Reset() },
-		"a rescan":        func(report *clusterpb.StoreReport) { report.State.PendingRescanCount++ },
-		"damage":          func(report *clusterpb.StoreReport) { report.HasDamagedTable = true },
-		"a failing store": func(report *clusterpb.StoreReport) { report.IsLagging = true },
-		"no vote":         func(report *clusterpb.StoreReport) { report.Members[0].Voter = false },
-		"no leader":       func(report *clusterpb.StoreReport) { report.LeaderNodeId = 0 },
-		"a stalled log":   func(report *clusterpb.StoreReport) { report.CatalogIndex-- },
-		"a stalled store": func(report *clusterpb.StoreReport) { report.State.AppliedIndex-- },
-	} {
-		t.Run(name, func(t *testing.T) {
-			checkPeer(verified)
-			requireRefusedRead(t, replica)
-			report := proto.CloneOf(verified)
-			addDefect(report)
-			checkPeer(report)
-			requireKeyCount(t, replica, historyPartition, 1)
-		})
 	}
 }
 

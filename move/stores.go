@@ -53,7 +53,7 @@ func (r *Replica) startCopy(id, lastIndex uint64) *StoreReplica {
 	started.termStart.Store(r.catalog.GetLastTermStart())
 	r.copiesMutex.Lock()
 	defer r.copiesMutex.Unlock()
-	released := r.removing[id]
+	released := r.removing[getRemovalKey(id)]
 	if existing := r.copies[id]; existing != nil {
 		existing.cancel()
 		released = existing.stopped
@@ -91,13 +91,13 @@ func (r *Replica) removeStore(id uint64) {
 	r.copiesMutex.Lock()
 	defer r.copiesMutex.Unlock()
 	removed, done := r.copies[id], make(chan struct{})
-	if removed == nil && r.removing[id] != nil {
+	if removed == nil && r.removing[getRemovalKey(id)] != nil {
 		return
 	}
 	if delete(r.copies, id); removed != nil {
 		removed.cancel()
 	}
-	r.removing[id] = done
+	r.removing[getRemovalKey(id)] = done
 	r.running.Go(func() {
 		defer close(done)
 		if removed != nil {
@@ -110,8 +110,8 @@ func (r *Replica) removeStore(id uint64) {
 		}
 		r.copiesMutex.Lock()
 		defer r.copiesMutex.Unlock()
-		if r.removing[id] == done {
-			delete(r.removing, id)
+		if r.removing[getRemovalKey(id)] == done {
+			delete(r.removing, getRemovalKey(id))
 		}
 	})
 }
@@ -124,7 +124,7 @@ func (r *Replica) deleteFiles(id uint64) error {
 	if err := r.deleteSupersededFiles(r.ctx, id); err != nil {
 		return err
 	}
-	return r.config.Storage.RemoveStore(r.ctx, id, pacer)
+	return r.getStorage().RemoveStore(r.ctx, id, pacer)
 }
 
 // removeOrphans deletes the stores that an interrupted removal left. It needs a current catalog: one that is
@@ -132,8 +132,9 @@ func (r *Replica) deleteFiles(id uint64) error {
 func (r *Replica) removeOrphans() error {
 	ids, err := r.config.Storage.ListStores()
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		isListed := func(id uint64) bool { return current.GetStore(id) != nil }
 		for _, id := range append(ids, r.config.Staging.ListStores()...) {
-			if current.GetStore(id) == nil {
+			if !slices.ContainsFunc(listRelatedIDs(id), isListed) {
 				r.removeStore(id)
 			}
 		}

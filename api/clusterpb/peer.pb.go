@@ -1556,14 +1556,14 @@ type StoreReport struct {
 	CatalogTerm uint64 `protobuf:"varint,20,opt,name=catalog_term,json=catalogTerm,proto3" json:"catalog_term,omitempty"`
 	// That of the latest WatchStoreRequest which had one.
 	CatchUp *CatchUpPeriod `protobuf:"bytes,30,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
-	// Whether a rescan that a peer requested has recently read every record, and has found the copy's digest.
-	IsRecentlyVerified bool `protobuf:"varint,31,opt,name=is_recently_verified,json=isRecentlyVerified,proto3" json:"is_recently_verified,omitempty"`
 	// Whether the copy answers no client.
 	IsLagging bool `protobuf:"varint,32,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	// Catalog.restore_count. The indexes of reports with different counts can belong to different histories.
-	RestoreCount  uint64 `protobuf:"varint,40,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreCount uint64 `protobuf:"varint,40,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// The records of the copy's digest that its latest rescan could not read because of damage. Absent if there were none.
+	UnreadableRecords *Summary `protobuf:"bytes,41,opt,name=unreadable_records,json=unreadableRecords,proto3" json:"unreadable_records,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1743,13 +1743,6 @@ func (x *StoreReport) GetCatchUp() *CatchUpPeriod {
 	return nil
 }
 
-func (x *StoreReport) GetIsRecentlyVerified() bool {
-	if x != nil {
-		return x.IsRecentlyVerified
-	}
-	return false
-}
-
 func (x *StoreReport) GetIsLagging() bool {
 	if x != nil {
 		return x.IsLagging
@@ -1762,6 +1755,13 @@ func (x *StoreReport) GetRestoreCount() uint64 {
 		return x.RestoreCount
 	}
 	return 0
+}
+
+func (x *StoreReport) GetUnreadableRecords() *Summary {
+	if x != nil {
+		return x.UnreadableRecords
+	}
+	return nil
 }
 
 // ChangeBacklog measures the writes to a store after a log index.
@@ -2866,7 +2866,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpeak_lag\x18\x06 \x01(\x01R\apeakLag\x12\x1f\n" +
 	"\vlag_seconds\x18\a \x01(\x01R\n" +
 	"lagSeconds\x12!\n" +
-	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\xda\b\n" +
+	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\xfc\b\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2891,11 +2891,11 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\vis_disputed\x18\x13 \x01(\bR\n" +
 	"isDisputed\x12!\n" +
 	"\fcatalog_term\x18\x14 \x01(\x04R\vcatalogTerm\x12>\n" +
-	"\bcatch_up\x18\x1e \x01(\v2#.bulkmover.cluster.v1.CatchUpPeriodR\acatchUp\x120\n" +
-	"\x14is_recently_verified\x18\x1f \x01(\bR\x12isRecentlyVerified\x12\x1d\n" +
+	"\bcatch_up\x18\x1e \x01(\v2#.bulkmover.cluster.v1.CatchUpPeriodR\acatchUp\x12\x1d\n" +
 	"\n" +
 	"is_lagging\x18  \x01(\bR\tisLagging\x12#\n" +
-	"\rrestore_count\x18( \x01(\x04R\frestoreCount\"\x81\x01\n" +
+	"\rrestore_count\x18( \x01(\x04R\frestoreCount\x12L\n" +
+	"\x12unreadable_records\x18) \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x11unreadableRecordsJ\x04\b\x1f\x10 \"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
@@ -3067,30 +3067,31 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	46, // 27: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
 	20, // 28: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
 	18, // 29: bulkmover.cluster.v1.StoreReport.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
-	47, // 30: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 31: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 32: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	34, // 33: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 34: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	48, // 35: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 36: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	49, // 37: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	50, // 38: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	50, // 39: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	26, // 40: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 41: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	26, // 42: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	24, // 43: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	48, // 44: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 45: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	51, // 46: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	51, // 47: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	52, // 48: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	43, // 30: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
+	47, // 31: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	47, // 32: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	47, // 33: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	34, // 34: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 35: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	48, // 36: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	46, // 37: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	49, // 38: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	50, // 39: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	50, // 40: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	26, // 41: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 42: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	26, // 43: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	24, // 44: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	48, // 45: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	46, // 46: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	51, // 47: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	51, // 48: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	52, // 49: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }

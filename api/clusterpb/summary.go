@@ -37,6 +37,15 @@ func (s *Summary) Add(other *Summary) {
 	s.LogicalBytes += other.GetLogicalBytes()
 }
 
+// Subtract is the inverse of Add.
+func (s *Summary) Subtract(other *Summary) {
+	var borrow uint64
+	s.DigestLow, borrow = bits.Sub64(s.DigestLow, other.GetDigestLow(), 0)
+	s.DigestHigh -= other.GetDigestHigh() + borrow
+	s.KeyCount -= other.GetKeyCount()
+	s.LogicalBytes -= other.GetLogicalBytes()
+}
+
 // FormatChecksum returns the checksum as 32 hexadecimal digits.
 func (f *File) FormatChecksum() string {
 	return fmt.Sprintf("%016x%016x", f.GetChecksumHigh(), f.GetChecksumLow())

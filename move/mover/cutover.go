@@ -178,6 +178,8 @@ func (m *Mover) findCutoverWaitReason() string {
 		return "the source's leader has no usable copy"
 	case m.destination.getLeader() == nil:
 		return fmt.Sprintf("group %d has no leader", m.move.Spec.Destination.Id)
+	case m.destination.getLeader().GetState().GetPendingRescanCount() > 0:
+		return "the destination's leader is verifying a restored key range"
 	}
 	return cmp.Or(m.findReplicaWaitReason(), m.findWarmingWaitReason())
 }
@@ -266,7 +268,7 @@ func (m *Mover) commitIfPrepared(current *attempt) {
 	}
 	commit := &clusterpb.CommitMove{
 		MoveId: m.move.Spec.Id, Attempt: current.index, Summary: current.summary, DestinationSummary: m.destination.getState(leader).Summary,
-		LeftBehindNodeIds: current.leftBehindNodeIDs, PreservesIncoming: true,
+		LeftBehindNodeIds: current.leftBehindNodeIDs, PreservesIncoming: true, DestinationIndex: m.destination.latest.CatalogIndex,
 	}
 	m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: commit}}, nil)
 }

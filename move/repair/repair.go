@@ -49,8 +49,6 @@ type Local struct {
 	RequiredIndex uint64
 	// IsDigestRefuted is as in storemachine.Machine.
 	IsDigestRefuted bool
-	// IsReplacedInPlace is true if the host must delete the copy before it can receive a full one.
-	IsReplacedInPlace bool
 	// HasSuperseded is true while the host keeps the copy that this one replaces. AvailableBytes is then the disk
 	// space that this one has and can get.
 	HasSuperseded  bool

@@ -7,13 +7,11 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
-	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // A copy that is no basis for an incremental repair is superseded by an empty store. It can hold the only intact
 // instance of a record, so the host keeps it until the repair has finished, and waits if the disk cannot hold both.
-// A host that can only replace it in place first has witnessCount peers read and verify all of their records.
 
 const (
 	// witnessCount is the number of peers whose copies outweigh the local one, if the group has that many.
@@ -38,23 +36,6 @@ func (r *Repair) countExporters(
 		}
 	}
 	return count
-}
-
-func (r *Repair) hasIntactWitnesses(exporters []clusterpb.PeerAddress) bool {
-	isIntact := func(report *clusterpb.StoreReport) bool { return !report.HasDamagedTable && !report.IsDisputed }
-	return r.countExporters(exporters, isIntact) >= r.getWitnessCount()
-}
-
-// verifyWitnesses reports whether witnessCount of exporters have just verified their records, and otherwise asks them
-// to. A copy that lacks a key range needs no verification: it is incoming, and the move's source has its records.
-func (r *Repair) verifyWitnesses(exporters []clusterpb.PeerAddress) (areVerified bool) {
-	if !r.hasIntactWitnesses(exporters) {
-		return false
-	}
-	r.peers.RequestRescans()
-	return r.countExporters(exporters, func(report *clusterpb.StoreReport) bool {
-		return report.IsRecentlyVerified || !keyrange.IsFull(report.State.Coverage)
-	}) >= r.getWitnessCount()
 }
 
 // recordMismatch reacts to a copy that has all of exporter's changes, and another digest. Either can be the wrong
@@ -95,8 +76,6 @@ func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress)
 	case !isUnusable && slices.ContainsFunc(r.peers.Replicas, isDown) &&
 		r.config.QueuedDuration+r.calls.Now.Sub(r.changesLostAt) < restartDelay:
 		r.WaitReason = "a peer that is down may have the older changes"
-	case local.IsReplacedInPlace && !isFullCopy && !r.verifyWitnesses(exporters):
-		r.WaitReason = "the storage cannot hold both the store and its replacement, and too few peers are verified"
 	default:
 		r.startReplacementStep(&clusterpb.ApplyRepairRequest{
 			Kind: &clusterpb.ApplyRepairRequest_RestartIndex{RestartIndex: r.peerState.AppliedIndex},

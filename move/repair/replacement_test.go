@@ -19,10 +19,8 @@ const localIndex, peerIndex = 10, 20
 
 // testPeer is a member whose copy is at peerIndex.
 type testPeer struct {
-	downtime                                            time.Duration
-	lacksChanges, hasOtherDigest, isDamaged, isDisputed bool
-	// hasUnknownDamage makes a rescan fail.
-	hasUnknownDamage bool
+	downtime                                 time.Duration
+	lacksChanges, hasOtherDigest, isDisputed bool
 }
 
 // The first steps of a repair that end it or give a store up.
@@ -49,7 +47,7 @@ func (p testPeer) answerCall(request proto.Message, elapsed time.Duration) (prot
 		return nil, errors.New("the peer is down")
 	case !isExport:
 		return &clusterpb.StoreReport{
-			State: state, StoredBytes: 1 << 30, HasDamagedTable: p.isDamaged, IsDisputed: p.isDisputed,
+			State: state, StoredBytes: 1 << 30, IsDisputed: p.isDisputed,
 		}, nil
 	case p.lacksChanges:
 		return &clusterpb.ExportResponse{State: state}, nil
@@ -80,9 +78,6 @@ func runRepair(t *testing.T, local Local, peers []testPeer) (step string, rescan
 			switch request, isLocal := call.Request.(*clusterpb.ApplyRepairRequest); {
 			case !isLocal:
 				response, err := peers[call.Address.GetNodeID()-1].answerCall(call.Request, calls.Now.Sub(startedAt))
-				if report, isReport := response.(*clusterpb.StoreReport); isReport {
-					report.IsRecentlyVerified = rescanCount > 0 && !peers[call.Address.GetNodeID()-1].hasUnknownDamage
-				}
 				calls.Deliver(call.ID, response, err)
 			case request.GetRestartIndex() != 0:
 				return restartStep, rescanCount
@@ -108,8 +103,8 @@ func TestCopyIsGivenUpOnlyOnSufficientEvidence(t *testing.T) {
 	type peers = []testPeer
 	intact, down := testPeer{}, testPeer{downtime: permanentDowntime}
 	differing, trimmed := testPeer{hasOtherDigest: true}, testPeer{lacksChanges: true}
-	damaged, disputed := testPeer{lacksChanges: true, isDamaged: true}, testPeer{lacksChanges: true, isDisputed: true}
-	inPlace, fullDisk := Local{IsReplacedInPlace: true}, Local{HasSuperseded: true}
+	disputed := testPeer{lacksChanges: true, isDisputed: true}
+	fullDisk := Local{HasSuperseded: true}
 	for name, test := range map[string]struct {
 		local    Local
 		peers    peers
@@ -122,10 +117,6 @@ func TestCopyIsGivenUpOnlyOnSufficientEvidence(t *testing.T) {
 		"a paused peer has the changes":     {Local{}, peers{trimmed, {downtime: 3 * time.Second}}, finishStep},
 		"a lost peer had the changes":       {Local{}, peers{trimmed, down}, restartStep},
 		"the peers dispute each other":      {Local{}, peers{disputed, disputed}, noStep},
-		"in place, with two intact peers":   {inPlace, peers{trimmed, trimmed}, restartStep},
-		"in place, with one peer":           {inPlace, peers{trimmed, down}, noStep},
-		"in place, with a damaged peer":     {inPlace, peers{trimmed, damaged}, noStep},
-		"in place, with unknown damage":     {inPlace, peers{trimmed, {lacksChanges: true, hasUnknownDamage: true}}, noStep},
 		"a full disk with two intact peers": {fullDisk, peers{intact, intact}, noStep},
 		"a full disk with one peer":         {fullDisk, peers{intact, down}, noStep},
 		"space for both stores":             {Local{HasSuperseded: true, AvailableBytes: 1 << 40}, peers{intact, intact}, finishStep},

@@ -6,6 +6,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // AddOverlay is for a range that no copy can export whole. records are in key order, and are the values or deletions of
@@ -38,6 +39,11 @@ func (r *Restore) isOverlay() bool { return len(r.parts) > 0 && r.parts[0].recor
 
 // applyOverlay durably writes state, and the records whose keys the store has not written since.
 func (r *Restore) applyOverlay(state *clusterpb.StoreState) error {
+	// A read can see a batch before the store publishes its state, which must already request the rescan.
+	if err := r.store.commitState(state); err != nil {
+		return err
+	}
+	state = storemachine.CopyState(state)
 	batch := r.store.database.NewBatch()
 	defer batch.Close()
 	for _, part := range r.parts {
