@@ -166,7 +166,7 @@ func (s peerService) buildStoreReport(
 	s.config.Storage.FillDiskReport(report)
 	s.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
 		report.CatalogIndex, report.CatalogTerm, report.Members = appliedIndex, current.GetLastTerm(), current.GetMembers()
-		report.Partition = current.GetPartition(request.Partition)
+		report.Partition, report.RestoreCount = current.GetPartition(request.Partition), current.GetRestoreCount()
 		storeID := cmp.Or(request.StoreId, report.Partition.GetStoreId())
 		report.Store, local = current.GetStore(storeID), s.GetCopy(storeID)
 	})

@@ -53,9 +53,10 @@ const file_clustergrpc_services_proto_rawDesc = "" +
 	"\x06Export\x12#.bulkmover.cluster.v1.ExportRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12P\n" +
 	"\rReleaseExport\x12*.bulkmover.cluster.v1.ReleaseExportRequest\x1a\x13.bulkmover.v1.Empty\x12Y\n" +
 	"\tStageFile\x12&.bulkmover.cluster.v1.StageFileRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12V\n" +
-	"\x10LimitStagingRate\x12-.bulkmover.cluster.v1.LimitStagingRateRequest\x1a\x13.bulkmover.v1.Empty2z\n" +
+	"\x10LimitStagingRate\x12-.bulkmover.cluster.v1.LimitStagingRateRequest\x1a\x13.bulkmover.v1.Empty2\xbb\x01\n" +
 	"\x10ProgressRecorder\x12f\n" +
-	"\x10GetGroupProgress\x12-.bulkmover.cluster.v1.GetGroupProgressRequest\x1a#.bulkmover.cluster.v1.GroupProgressB7Z5github.com/porchester-graph/bulkmover/api/clustergrpcb\x06proto3"
+	"\x10GetGroupProgress\x12-.bulkmover.cluster.v1.GetGroupProgressRequest\x1a#.bulkmover.cluster.v1.GroupProgress\x12?\n" +
+	"\rAnnounceGroup\x12\x19.bulkmover.v1.GroupStatus\x1a\x13.bulkmover.v1.EmptyB7Z5github.com/porchester-graph/bulkmover/api/clustergrpcb\x06proto3"
 
 var file_clustergrpc_services_proto_goTypes = []any{
 	(*clusterpb.RaftBatch)(nil),                 // 0: bulkmover.cluster.v1.RaftBatch
@@ -80,10 +81,10 @@ var file_clustergrpc_services_proto_goTypes = []any{
 	(*clusterpb.StageFileRequest)(nil),          // 19: bulkmover.cluster.v1.StageFileRequest
 	(*clusterpb.LimitStagingRateRequest)(nil),   // 20: bulkmover.cluster.v1.LimitStagingRateRequest
 	(*clusterpb.GetGroupProgressRequest)(nil),   // 21: bulkmover.cluster.v1.GetGroupProgressRequest
-	(*clusterpb.ReadLogEntriesResponse)(nil),    // 22: bulkmover.cluster.v1.ReadLogEntriesResponse
-	(*clusterpb.ListRemovedStoresResponse)(nil), // 23: bulkmover.cluster.v1.ListRemovedStoresResponse
-	(*clusterpb.ProposeResponse)(nil),           // 24: bulkmover.cluster.v1.ProposeResponse
-	(*messagepb.GroupStatus)(nil),               // 25: bulkmover.v1.GroupStatus
+	(*messagepb.GroupStatus)(nil),               // 22: bulkmover.v1.GroupStatus
+	(*clusterpb.ReadLogEntriesResponse)(nil),    // 23: bulkmover.cluster.v1.ReadLogEntriesResponse
+	(*clusterpb.ListRemovedStoresResponse)(nil), // 24: bulkmover.cluster.v1.ListRemovedStoresResponse
+	(*clusterpb.ProposeResponse)(nil),           // 25: bulkmover.cluster.v1.ProposeResponse
 	(*messagepb.NodeStatus)(nil),                // 26: bulkmover.v1.NodeStatus
 	(*messagepb.ListPartitionsResponse)(nil),    // 27: bulkmover.v1.ListPartitionsResponse
 	(*clusterpb.GetOutgoingMoveResponse)(nil),   // 28: bulkmover.cluster.v1.GetOutgoingMoveResponse
@@ -119,32 +120,34 @@ var file_clustergrpc_services_proto_depIdxs = []int32{
 	19, // 21: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
 	20, // 22: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
 	21, // 23: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:input_type -> bulkmover.cluster.v1.GetGroupProgressRequest
-	0,  // 24: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
-	1,  // 25: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	10, // 26: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	22, // 27: bulkmover.cluster.v1.Peer.ReadLogEntries:output_type -> bulkmover.cluster.v1.ReadLogEntriesResponse
-	23, // 28: bulkmover.cluster.v1.Peer.ListRemovedStores:output_type -> bulkmover.cluster.v1.ListRemovedStoresResponse
-	10, // 29: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	10, // 30: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	10, // 31: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
-	10, // 32: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
-	10, // 33: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
-	24, // 34: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	25, // 35: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	26, // 36: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
-	27, // 37: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	28, // 38: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	29, // 39: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	30, // 40: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
-	31, // 41: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	32, // 42: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	33, // 43: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 44: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	33, // 45: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 46: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	34, // 47: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
-	24, // [24:48] is the sub-list for method output_type
-	0,  // [0:24] is the sub-list for method input_type
+	22, // 24: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:input_type -> bulkmover.v1.GroupStatus
+	0,  // 25: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
+	1,  // 26: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	10, // 27: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	23, // 28: bulkmover.cluster.v1.Peer.ReadLogEntries:output_type -> bulkmover.cluster.v1.ReadLogEntriesResponse
+	24, // 29: bulkmover.cluster.v1.Peer.ListRemovedStores:output_type -> bulkmover.cluster.v1.ListRemovedStoresResponse
+	10, // 30: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	10, // 31: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	10, // 32: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
+	10, // 33: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
+	10, // 34: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
+	25, // 35: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	22, // 36: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	26, // 37: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
+	27, // 38: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	28, // 39: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	29, // 40: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	30, // 41: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
+	31, // 42: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	32, // 43: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	33, // 44: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 45: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	33, // 46: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 47: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	34, // 48: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
+	10, // 49: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:output_type -> bulkmover.v1.Empty
+	25, // [25:50] is the sub-list for method output_type
+	0,  // [0:25] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -1083,6 +1083,7 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	ProgressRecorder_GetGroupProgress_FullMethodName = "/bulkmover.cluster.v1.ProgressRecorder/GetGroupProgress"
+	ProgressRecorder_AnnounceGroup_FullMethodName    = "/bulkmover.cluster.v1.ProgressRecorder/AnnounceGroup"
 )
 
 // ProgressRecorderClient is the client API for ProgressRecorder service.
@@ -1093,6 +1094,8 @@ const (
 // control group's leader serves it.
 type ProgressRecorderClient interface {
 	GetGroupProgress(ctx context.Context, in *clusterpb.GetGroupProgressRequest, opts ...grpc.CallOption) (*clusterpb.GroupProgress, error)
+	// AnnounceGroup takes the status of a data group whose leader receives no polls.
+	AnnounceGroup(ctx context.Context, in *bulkmoverpb.GroupStatus, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 }
 
 type progressRecorderClient struct {
@@ -1113,6 +1116,16 @@ func (c *progressRecorderClient) GetGroupProgress(ctx context.Context, in *clust
 	return out, nil
 }
 
+func (c *progressRecorderClient) AnnounceGroup(ctx context.Context, in *bulkmoverpb.GroupStatus, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(bulkmoverpb.Empty)
+	err := c.cc.Invoke(ctx, ProgressRecorder_AnnounceGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ProgressRecorderServer is the server API for ProgressRecorder service.
 // All implementations must embed UnimplementedProgressRecorderServer
 // for forward compatibility.
@@ -1121,6 +1134,8 @@ func (c *progressRecorderClient) GetGroupProgress(ctx context.Context, in *clust
 // control group's leader serves it.
 type ProgressRecorderServer interface {
 	GetGroupProgress(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
+	// AnnounceGroup takes the status of a data group whose leader receives no polls.
+	AnnounceGroup(context.Context, *bulkmoverpb.GroupStatus) (*bulkmoverpb.Empty, error)
 	mustEmbedUnimplementedProgressRecorderServer()
 }
 
@@ -1133,6 +1148,9 @@ type UnimplementedProgressRecorderServer struct{}
 
 func (UnimplementedProgressRecorderServer) GetGroupProgress(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetGroupProgress not implemented")
+}
+func (UnimplementedProgressRecorderServer) AnnounceGroup(context.Context, *bulkmoverpb.GroupStatus) (*bulkmoverpb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AnnounceGroup not implemented")
 }
 func (UnimplementedProgressRecorderServer) mustEmbedUnimplementedProgressRecorderServer() {}
 func (UnimplementedProgressRecorderServer) testEmbeddedByValue()                          {}
@@ -1173,6 +1191,24 @@ func _ProgressRecorder_GetGroupProgress_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ProgressRecorder_AnnounceGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(bulkmoverpb.GroupStatus)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ProgressRecorderServer).AnnounceGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ProgressRecorder_AnnounceGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ProgressRecorderServer).AnnounceGroup(ctx, req.(*bulkmoverpb.GroupStatus))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ProgressRecorder_ServiceDesc is the grpc.ServiceDesc for ProgressRecorder service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1183,6 +1219,10 @@ var ProgressRecorder_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetGroupProgress",
 			Handler:    _ProgressRecorder_GetGroupProgress_Handler,
+		},
+		{
+			MethodName: "AnnounceGroup",
+			Handler:    _ProgressRecorder_AnnounceGroup_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

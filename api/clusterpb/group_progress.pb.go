@@ -176,7 +176,10 @@ type GroupProgress struct {
 	RestoredNodeIds []uint64 `protobuf:"varint,8,rep,packed,name=restored_node_ids,json=restoredNodeIds,proto3" json:"restored_node_ids,omitempty"`
 	// Only in the answer to GetGroupProgress: the recorded voters, in order of ID; empty if the group is not registered.
 	// Only exactly these nodes may form the group again.
-	Voters        []*messagepb.NodeAddress `protobuf:"bytes,15,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []*messagepb.NodeAddress `protobuf:"bytes,15,rep,name=voters,proto3" json:"voters,omitempty"`
+	// Only in the answer to a request with is_log_unproven: a group that shares a move with this one, and has yet to say
+	// what it knows of this one's log; 0 if none.
+	AwaitedGroup  uint64 `protobuf:"varint,16,opt,name=awaited_group,json=awaitedGroup,proto3" json:"awaited_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +277,13 @@ func (x *GroupProgress) GetVoters() []*messagepb.NodeAddress {
 	return nil
 }
 
+func (x *GroupProgress) GetAwaitedGroup() uint64 {
+	if x != nil {
+		return x.AwaitedGroup
+	}
+	return 0
+}
+
 type GetGroupProgressRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Group  uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -289,12 +299,13 @@ type GetGroupProgressRequest struct {
 	// there or at its commit index, in order.
 	LogEnd     *LogPosition `protobuf:"bytes,7,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
 	LogNodeIds []uint64     `protobuf:"varint,8,rep,packed,name=log_node_ids,json=logNodeIds,proto3" json:"log_node_ids,omitempty"`
-	// Whether the caller has yet to check a log that can be an old copy.
+	// Whether the caller has yet to start from a log that can be an old copy.
 	IsLogUnproven bool `protobuf:"varint,9,opt,name=is_log_unproven,json=isLogUnproven,proto3" json:"is_log_unproven,omitempty"`
-	// With fence_reason: the registry at the end of the caller's log.
-	Registry      *messagepb.GroupRegistry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With log_end: the registry there and, by move ID, an index that the move's other group has committed.
+	Registry         *messagepb.GroupRegistry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
+	WitnessedIndexes map[uint64]uint64        `protobuf:"bytes,11,rep,name=witnessed_indexes,json=witnessedIndexes,proto3" json:"witnessed_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetGroupProgressRequest) Reset() {
@@ -397,6 +408,13 @@ func (x *GetGroupProgressRequest) GetRegistry() *messagepb.GroupRegistry {
 	return nil
 }
 
+func (x *GetGroupProgressRequest) GetWitnessedIndexes() map[uint64]uint64 {
+	if x != nil {
+		return x.WitnessedIndexes
+	}
+	return nil
+}
+
 var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
@@ -412,7 +430,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\xb0\x04\n" +
+	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\xd5\x04\n" +
 	"\rGroupProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x127\n" +
@@ -422,10 +440,11 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x12'\n" +
 	"\x0fcommitted_index\x18\a \x01(\x04R\x0ecommittedIndex\x12*\n" +
 	"\x11restored_node_ids\x18\b \x03(\x04R\x0frestoredNodeIds\x121\n" +
-	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x1an\n" +
+	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x12#\n" +
+	"\rawaited_group\x18\x10 \x01(\x04R\fawaitedGroup\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xc1\x03\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xf8\x04\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -438,7 +457,11 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"logNodeIds\x12&\n" +
 	"\x0fis_log_unproven\x18\t \x01(\bR\risLogUnproven\x127\n" +
 	"\bregistry\x18\n" +
-	" \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistryB\x17\n" +
+	" \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x12p\n" +
+	"\x11witnessed_indexes\x18\v \x03(\v2C.bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntryR\x10witnessedIndexes\x1aC\n" +
+	"\x15WitnessedIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +
 	"\x15_highest_operation_idB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
@@ -453,28 +476,30 @@ func file_clusterpb_group_progress_proto_rawDescGZIP() []byte {
 	return file_clusterpb_group_progress_proto_rawDescData
 }
 
-var file_clusterpb_group_progress_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_clusterpb_group_progress_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_clusterpb_group_progress_proto_goTypes = []any{
 	(*AcknowledgedState)(nil),       // 0: bulkmover.cluster.v1.AcknowledgedState
 	(*LogState)(nil),                // 1: bulkmover.cluster.v1.LogState
 	(*GroupProgress)(nil),           // 2: bulkmover.cluster.v1.GroupProgress
 	(*GetGroupProgressRequest)(nil), // 3: bulkmover.cluster.v1.GetGroupProgressRequest
 	nil,                             // 4: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
-	(*messagepb.NodeAddress)(nil),   // 5: bulkmover.v1.NodeAddress
-	(*LogPosition)(nil),             // 6: bulkmover.cluster.v1.LogPosition
-	(*messagepb.GroupRegistry)(nil), // 7: bulkmover.v1.GroupRegistry
+	nil,                             // 5: bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntry
+	(*messagepb.NodeAddress)(nil),   // 6: bulkmover.v1.NodeAddress
+	(*LogPosition)(nil),             // 7: bulkmover.cluster.v1.LogPosition
+	(*messagepb.GroupRegistry)(nil), // 8: bulkmover.v1.GroupRegistry
 }
 var file_clusterpb_group_progress_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.GroupProgress.acknowledged_states:type_name -> bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
-	5, // 1: bulkmover.cluster.v1.GroupProgress.voters:type_name -> bulkmover.v1.NodeAddress
-	6, // 2: bulkmover.cluster.v1.GetGroupProgressRequest.log_end:type_name -> bulkmover.cluster.v1.LogPosition
-	7, // 3: bulkmover.cluster.v1.GetGroupProgressRequest.registry:type_name -> bulkmover.v1.GroupRegistry
-	0, // 4: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 1: bulkmover.cluster.v1.GroupProgress.voters:type_name -> bulkmover.v1.NodeAddress
+	7, // 2: bulkmover.cluster.v1.GetGroupProgressRequest.log_end:type_name -> bulkmover.cluster.v1.LogPosition
+	8, // 3: bulkmover.cluster.v1.GetGroupProgressRequest.registry:type_name -> bulkmover.v1.GroupRegistry
+	5, // 4: bulkmover.cluster.v1.GetGroupProgressRequest.witnessed_indexes:type_name -> bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntry
+	0, // 5: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_group_progress_proto_init() }
@@ -490,7 +515,7 @@ func file_clusterpb_group_progress_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_group_progress_proto_rawDesc), len(file_clusterpb_group_progress_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,6 +152,9 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 	case *clusterpb.Command_QuarantinePartition:
 		c.quarantinePartition(kind.QuarantinePartition)
 		return Effect{}, nil
+	case *clusterpb.Command_UpdateRegistry:
+		c.updateRegistry(kind.UpdateRegistry)
+		return Effect{}, nil
 	case *clusterpb.Command_ForgetNames:
 		c.forgetNames(kind.ForgetNames)
 		return Effect{}, nil

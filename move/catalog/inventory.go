@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/messagepb"
@@ -14,6 +15,7 @@ func (c *Catalog) GetInventory() *messagepb.GroupInventory {
 		StoreCount:            uint64(len(c.state.Stores)),
 		IncomingMoveIds:       map[string]uint64{},
 		SuspendedPartitions:   slices.Clone(c.state.SuspendedPartitions),
+		Registry:              c.getRegistryWithoutDataNodes(),
 	}
 	for name, record := range c.state.Partitions {
 		inventory.HighestOperationId = max(inventory.HighestOperationId, record.HighestId)
@@ -27,6 +29,12 @@ func (c *Catalog) GetInventory() *messagepb.GroupInventory {
 		}
 	}
 	return inventory
+}
+
+// AddInventoryDetails fills the large fields of inventory, which GetInventory omits.
+func (c *Catalog) AddInventoryDetails(inventory *messagepb.GroupInventory) {
+	inventory.OwnedPartitions, inventory.Registry = c.GetOwnedPartitions(), c.GetRegistry()
+	inventory.OutgoingMoveIds = slices.Sorted(maps.Keys(c.state.Moves))
 }
 
 // GetOwnedPartitions returns GroupInventory.owned_partitions.

@@ -96,7 +96,7 @@ func (c *Catalog) unfreeze(command *clusterpb.Unfreeze) error {
 	if err != nil {
 		return err
 	}
-	move.Attempt = 0
+	move.Attempt, move.UnfrozenAttempt = 0, max(move.UnfrozenAttempt, move.Attempt)
 	record.State = Serving
 	return nil
 }
@@ -110,7 +110,7 @@ func (c *Catalog) commitMove(command *clusterpb.CommitMove) error {
 		return messagepb.NewInvalid("move %d is not in a cutover", command.MoveId)
 	}
 	move.Decision, move.Summary, move.DestinationSummary = Committed, proto.CloneOf(command.Summary), proto.CloneOf(command.DestinationSummary)
-	move.LeftBehindNodeIds = slices.Clone(command.LeftBehindNodeIds)
+	move.LeftBehindNodeIds, move.DestinationIndex = slices.Clone(command.LeftBehindNodeIds), command.DestinationIndex
 	c.state.Partitions[move.Spec.Partition] = &clusterpb.PartitionRecord{
 		Epoch:     move.Epoch,
 		HighestId: record.HighestId,
@@ -169,6 +169,7 @@ func (c *Catalog) markDelivered(command *clusterpb.MarkDelivered) error {
 		move.CutoverMs = command.CutoverMs
 		move.Finished = move.Decision == Aborted
 	}
+	move.DestinationIndex = max(move.DestinationIndex, command.DestinationIndex)
 	move.IsReadBack = move.IsReadBack || command.IsReadBack
 	return nil
 }

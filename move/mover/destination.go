@@ -29,6 +29,8 @@ type destination struct {
 	resumeIndex uint64
 	// deliveredAt is when the mover learned that the destination has the decision; zero until then.
 	deliveredAt time.Time
+	// decisionIndex is the index at which the destination accepted the decision from this mover; 0 until then.
+	decisionIndex uint64
 }
 
 func newDestination(calls *transfer.Calls, spec *clusterpb.MoveSpec) destination {
@@ -43,6 +45,9 @@ func (d *destination) step(group *clusterpb.GroupAddress, isCompleted bool) {
 		d.latest = nil
 	}
 	for _, replica := range d.watcher.Replicas {
+		if replica.Report.GetRestoreCount() < d.latest.GetRestoreCount() {
+			continue
+		}
 		if replica.IsLive && len(replica.Report.Members) > 0 && replica.Report.CatalogIndex >= d.latest.GetCatalogIndex() {
 			d.latest = replica.Report
 		}
@@ -60,6 +65,19 @@ func (d *destination) step(group *clusterpb.GroupAddress, isCompleted bool) {
 	if leader := d.getLeader(); leader != nil && leader.Address != d.proposer.address {
 		d.proposer.failProposal(errLeaderChanged)
 	}
+}
+
+// forgetAbandonedHistory returns true if the destination has completed a restore since latest. Its indexes and its
+// checkpoint can then be lower than the known ones.
+func (d *destination) forgetAbandonedHistory() bool {
+	for _, replica := range d.watcher.Replicas {
+		if d.latest != nil && replica.IsLive && replica.Report.RestoreCount > d.latest.RestoreCount {
+			d.proposer.failProposal(errLeaderChanged)
+			d.latest, d.state, d.resumeIndex = replica.Report, nil, 0
+			return true
+		}
+	}
+	return false
 }
 
 // getState returns the state of this move's store on replica, or nil if it has no usable copy.

@@ -96,6 +96,9 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 		return true
 	}
 	m.move, m.sourceGroup, m.waitReason = move, sourceGroup, ""
+	if m.destination.forgetAbandonedHistory() {
+		m.endSession()
+	}
 	m.destination.step(move.Spec.Destination, move.Delivered)
 	m.leaderRequests.sendIfDue(m.calls, &m.destination, move, m.isBlockedByLeader())
 	m.stepSourceHandover()
@@ -245,15 +248,18 @@ func (m *Mover) stepDecided() {
 	}
 	switch {
 	case !m.move.Delivered && m.destination.deliveredAt.IsZero():
-		command, handle := newDecisionCommand(m.move), func(_ *clusterpb.ProposeResponse, err error) {
+		command, handle := newDecisionCommand(m.move), func(response *clusterpb.ProposeResponse, err error) {
 			if err == nil {
+				m.destination.decisionIndex = response.GetIndex()
 				m.destination.recordDelivery(m.calls.Now)
 			}
 		}
 		m.destination.proposeCommand(command, handle)
 		m.decisionRelay.sendIfDue(m.calls, &m.destination, command, handle)
 	case !m.move.Delivered:
-		delivered := &clusterpb.MarkDelivered{MoveId: moveID}
+		delivered := &clusterpb.MarkDelivered{
+			MoveId: moveID, DestinationIndex: max(m.destination.decisionIndex, m.destination.latest.GetCatalogIndex()),
+		}
 		if m.move.Decision == catalog.Committed {
 			delivered.CutoverMs = float64(m.destination.deliveredAt.Sub(time.UnixMilli(m.move.FrozenUnixMs)).Microseconds()) / 1000
 		}

@@ -49,6 +49,7 @@ type fakeGroup struct {
 	catalog      *catalog.Catalog
 	index        uint64
 	leaderNodeID uint64
+	term         uint64
 	// While incarnation is 0, the polls carry no progress and no inventory.
 	incarnation uint64
 	// availableBytes is the disk space of each node; that of a node absent from it is 1 TB.
@@ -73,7 +74,7 @@ type fakeNode struct {
 }
 
 func startFakeGroup(t testing.TB, id uint64, log *memoryLog) *fakeGroup {
-	g := &fakeGroup{id: id, log: log, leaderNodeID: 3*id + 2, availableBytes: map[uint64]uint64{}}
+	g := &fakeGroup{id: id, log: log, leaderNodeID: 3*id + 2, term: 1, availableBytes: map[uint64]uint64{}}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var members []*clusterpb.Member
@@ -106,7 +107,9 @@ func (g *fakeGroup) runLocked(action func()) {
 	action()
 }
 
-func (g *fakeGroup) setLeader(nodeID uint64) { g.runLocked(func() { g.leaderNodeID = nodeID }) }
+func (g *fakeGroup) setLeader(nodeID uint64) {
+	g.runLocked(func() { g.leaderNodeID, g.term = nodeID, g.term+1 })
+}
 
 func (g *fakeGroup) getMove(id uint64) (move *clusterpb.OutgoingMove) {
 	g.runLocked(func() { move = g.catalog.GetMove(id) })
@@ -184,7 +187,7 @@ func (n *fakeNode) GetGroupStatus(
 	if n.incarnation != 0 {
 		groupStatus.Inventory = n.catalog.GetInventory()
 		if request.ListsOwnedPartitions {
-			groupStatus.Inventory.OwnedPartitions = n.catalog.GetOwnedPartitions()
+			n.catalog.AddInventoryDetails(groupStatus.Inventory)
 		}
 	}
 	for _, member := range n.catalog.GetMembers() {
@@ -195,7 +198,7 @@ func (n *fakeNode) GetGroupStatus(
 		groupStatus.Nodes = append(groupStatus.Nodes, &bulkmoverpb.NodeStatus{
 			Id: member.NodeId, Address: member.Address, Voter: member.Voter, Live: member.NodeId != n.deadNodeID,
 			AppliedIndex: n.index + 1, AvailableDiskBytes: availableBytes, FileSystemId: n.fileSystemIDs[member.NodeId],
-			SyncedTerm: min(n.incarnation, 1),
+			SyncedTerm: min(n.incarnation, 1) * n.term,
 		})
 	}
 	return groupStatus, nil

@@ -91,6 +91,8 @@ func (s memoryStore) GetUnprovenStartID() (id uint64) {
 	return id
 }
 
+func (memoryStore) GetIncarnation() uint64 { return 1 }
+
 func (s memoryStore) GetJoinedMembers() *clusterpb.GroupAddress { return s.GetMembers() }
 
 func (s memoryStore) GetMembers() (members *clusterpb.GroupAddress) {

@@ -2,6 +2,9 @@ package control
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -104,6 +107,22 @@ func (s *session) getGroup(id uint64) (*group, error) {
 		return target, nil
 	}
 	return nil, newNotFound("group %d does not exist", id)
+}
+
+// callDataGroups runs call for all data groups concurrently, within pollTimeout.
+func (s *session) callDataGroups(call func(ctx context.Context, target *group)) {
+	s.mutex.RLock()
+	groups := slices.Collect(maps.Values(s.groups))
+	s.mutex.RUnlock()
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, target := range groups {
+		if target.id != controlGroupID {
+			calls.Go(func() { call(ctx, target) })
+		}
+	}
+	calls.Wait()
 }
 
 // checkDataGroup refuses a group that cannot hold user partitions. It requires mutex.

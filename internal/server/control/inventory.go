@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
 // This file compares the records with the inventory that each poll brings.
@@ -23,18 +25,25 @@ const maxAbsentNames = 10_000
 // compareInventory stores that inventory shows the records to be old, or else that target has confirmed them after the
 // unproven start with startID.
 func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupInventory, startID uint64) error {
+	if err := s.addUnknownGroups(inventory.GetRegistry()); err != nil {
+		return err
+	}
 	record := s.getGroupRecord(target)
 	if record.UnknownOperationId != 0 ||
 		hasReported(record, startID) && inventory.GetHighestOperationId() <= record.GetLastId() && !record.IsDeclaredLost {
 		return nil
 	}
+	otherControlNodes := s.findOtherControlGroup(inventory.GetRegistry())
+	s.mutex.Lock()
+	target.otherControlNodes = otherControlNodes
+	s.mutex.Unlock()
 	return s.runTransaction(func(changes *changeSet) error {
-		if s.removedGroupIDs[target.id] {
+		unknownID := cmp.Or(target.record.UnknownOperationId, s.findUnknownOperation(target.record, inventory))
+		if s.removedGroupIDs[target.id] || unknownID == 0 && len(otherControlNodes) > 0 {
 			return nil
 		}
 		edited := changes.editGroup(target.record)
-		edited.UnknownOperationId = cmp.Or(edited.UnknownOperationId, s.findUnknownOperation(edited, inventory))
-		if edited.UnknownOperationId == 0 {
+		if edited.UnknownOperationId = unknownID; unknownID == 0 {
 			edited.ReportedStartId, edited.IsDeclaredLost = max(edited.ReportedStartId, startID), false
 		} else {
 			s.Logger.Error(describeOldRecords(edited))
@@ -72,11 +81,14 @@ func (s *session) findOldRecords() string {
 // waitForOldRecords is findOldRecords, once each group has answered or failed a poll of this session. It fails while
 // a group has yet to report after an unproven start.
 func (s *session) waitForOldRecords(ctx context.Context) (string, error) {
+	ctx, cancel := s.newCallContext(ctx, callTimeout)
+	defer cancel()
+	if remaining := time.Until(s.announcementDeadline); remaining > 0 && notify.Sleep(ctx, remaining) != nil {
+		return "", bulkmoverpb.NewUnavailable("the control leader waits for data groups that its disks may lack")
+	}
 	s.mutex.RLock()
 	groups := slices.Collect(maps.Values(s.groups))
 	s.mutex.RUnlock()
-	ctx, cancel := s.newCallContext(ctx, callTimeout)
-	defer cancel()
 	for _, target := range groups {
 		if target.id != controlGroupID && target.waitForPoll(ctx, s.loadTime).startTime.IsZero() {
 			return "", bulkmoverpb.NewUnavailable("the control leader has yet to poll group %d", target.id)
@@ -85,7 +97,7 @@ func (s *session) waitForOldRecords(ctx context.Context) (string, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if groupIDs := s.listUnreportedGroups(); len(groupIDs) > 0 && s.oldRecordsProof == "" {
-		return "", bulkmoverpb.NewUnavailable("the directory is unconfirmed until %s", describeAwaitedReports(groupIDs))
+		return "", bulkmoverpb.NewUnavailable("the directory is unconfirmed until %s", s.describeAwaitedReports(groupIDs))
 	}
 	return s.oldRecordsProof, nil
 }
@@ -122,15 +134,18 @@ func (s *session) authorizeOperation(target *group, id uint64) error {
 	if proof := s.findOldRecords(); proof != "" {
 		return bulkmoverpb.NewUnavailable("%s", proof)
 	}
-	if id <= s.getGroupRecord(target).GetLastId() {
-		return nil
-	}
-	return s.runTransaction(func(changes *changeSet) error {
-		if s.oldRecordsProof != "" || !s.raiseLastID(changes, target, id) {
-			return bulkmoverpb.NewUnavailable("group %d has not confirmed the control group's records", target.id)
+	if id > s.getGroupRecord(target).GetLastId() {
+		if err := s.runTransaction(func(changes *changeSet) error {
+			if s.oldRecordsProof != "" || !s.raiseLastID(changes, target, id) {
+				return bulkmoverpb.NewUnavailable("group %d has not confirmed the control group's records", target.id)
+			}
+			return nil
+		}); err != nil {
+			return err
 		}
-		return nil
-	})
+	}
+	target.registryUpdate.Do(s.updateRegistries)
+	return nil
 }
 
 // collectGarbage makes target delete what no operation needs any more. The next poll repeats a command that fails.

@@ -52,6 +52,7 @@ func (s *session) fetchDestinationReport(tracker *moveTracker, name string) (*cl
 
 func (s *session) completeIfActivated(tracker *moveTracker, record *clusterpb.MoveRecord) error {
 	report, err := s.fetchDestinationReport(tracker, record.Move.Partition)
+	s.recordDestinationReport(record, report)
 	held := report.GetPartition()
 	if held.GetState() == clusterpb.PartitionRecord_STATE_SERVING && held.Incoming.GetId() == tracker.id {
 		return s.completeActivatedMove(tracker, held)

@@ -45,6 +45,10 @@ type group struct {
 	endedThroughID uint64
 	// hasMissedOwnerCheck is whether the group failed to answer the latest call of surveyOwners.
 	hasMissedOwnerCheck atomic.Bool
+	// registryUpdate precedes the session's first operation on the group.
+	registryUpdate sync.Once
+	// otherControlNodes is the result of findOtherControlGroup for the group's latest report. session.mutex guards it.
+	otherControlNodes []*bulkmoverpb.NodeAddress
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex

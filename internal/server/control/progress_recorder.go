@@ -29,8 +29,7 @@ const (
 func formatProgressKey(groupID uint64) string { return fmt.Sprintf("progress/%020d", groupID) }
 
 // progressRecorder records how far each data group's logs have advanced, so that a starting node can tell that its disk
-// is old even while its peers are down. It learns that from the polls, and causes no calls of its own. See
-// journal/old-disks.md.
+// is old even while its peers are down. It learns most of that from the polls. See journal/old-disks.md.
 type progressRecorder struct {
 	mutex sync.Mutex
 	// progress has an immutable record by group ID. That of a removed group stays, for nodes that are restored later.
@@ -111,6 +110,13 @@ func (w *progressRecorder) recordStatus(status *bulkmoverpb.GroupStatus) {
 		progress.AcknowledgedStates, progress.MembersIndex = states, status.CommittedIndex
 		progress.CommittedIndex = max(progress.CommittedIndex, status.CommittedIndex)
 	})
+}
+
+// recordIndirectStatus is recordStatus for a status that no poll has checked. It ignores one from another history.
+func (w *progressRecorder) recordIndirectStatus(status *bulkmoverpb.GroupStatus) {
+	if hasHistory(status, w.getLogHistory(status.Id)) && !isRestoreInProgress(w.getProgress(status.Id)) {
+		w.recordStatus(status)
+	}
 }
 
 // resetProgress makes progress the empty record of incarnation, which supersedes every other one.
@@ -226,7 +232,15 @@ func (w RecorderServer) GetGroupProgress(
 		return nil, err
 	}
 	current.recorder.recordFenceReport(request)
+	if err := current.addUnknownGroups(request.Registry); err != nil {
+		return nil, err
+	}
+	var awaitedID uint64
+	if request.IsLogUnproven {
+		awaitedID = current.consultWitnesses(ctx, request.Group)
+	}
 	progress := proto.CloneOf(current.recorder.getProgress(request.Group))
+	progress.AwaitedGroup = awaitedID
 	if target, err := current.getGroup(request.Group); err == nil {
 		progress.Voters = listVoters(current.getGroupRecord(target))
 		if err := current.compareWaitingLogs(target); err != nil {

@@ -53,10 +53,15 @@ func (s *session) admitMoves(changes *changeSet) {
 		}
 	}
 	for _, record := range selectAdmissibleMoves(moves, s.Config, s.outages) {
-		move := changes.editMove(record).Move
-		move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_COPYING
-		move.StartedUnixMs = time.Now().UnixMilli()
+		s.markRunning(changes.editMove(record))
 	}
+}
+
+func (s *session) markRunning(record *clusterpb.MoveRecord) {
+	move := record.Move
+	move.Progress.State, move.StartedUnixMs = bulkmoverpb.MoveState_MOVE_STATE_COPYING, time.Now().UnixMilli()
+	record.SourceHistory = s.recorder.getLogHistory(move.SourceGroup)
+	record.DestinationHistory = s.recorder.getLogHistory(move.DestinationGroup)
 }
 
 // evictEndedMoves adds to changes the deletion of the oldest moves over MaxEndedMoves. It requires mutex.

@@ -117,7 +117,7 @@ func (s *session) newRestorePendingError(groupID uint64) error {
 	const format = "the restore of group %d is accepted; it completes once %s"
 	condition := "a majority of the group is up"
 	if awaitedIDs := s.listAwaitedGroups(groupID); len(awaitedIDs) > 0 {
-		condition = describeAwaitedReports(awaitedIDs)
+		condition = s.describeAwaitedReports(awaitedIDs)
 	}
 	if s.ctx.Err() != nil {
 		return newOutcomeUnknown(format, groupID, condition) // The client asks the next leader.

@@ -45,14 +45,20 @@ func (s *session) selectRestoredNodes(ctx context.Context, target *group) []uint
 	}).nodeIDs
 }
 
-// fetchMemberLog returns a zero memberLog if node does not answer.
-func (s *session) fetchMemberLog(ctx context.Context, groupID uint64, node *bulkmoverpb.NodeAddress) memberLog {
+// fetchReplicaStatus returns nil if node does not answer.
+func (s *session) fetchReplicaStatus(ctx context.Context, groupID uint64, node *bulkmoverpb.NodeAddress) *clusterpb.ReplicaStatus {
 	connection, err := s.Pool.Get(clusterpb.NewPeerAddress(groupID, node.Id, node.Address), transport.ClassControl)
 	if err != nil {
-		return memberLog{}
+		return nil
 	}
-	status, err := clustergrpc.NewPeerClient(connection).ExchangeStatus(ctx, &clusterpb.ReplicaStatus{Group: groupID})
-	if err != nil {
+	status, _ := clustergrpc.NewPeerClient(connection).ExchangeStatus(ctx, &clusterpb.ReplicaStatus{Group: groupID})
+	return status
+}
+
+// fetchMemberLog returns a zero memberLog if node does not answer.
+func (s *session) fetchMemberLog(ctx context.Context, groupID uint64, node *bulkmoverpb.NodeAddress) memberLog {
+	status := s.fetchReplicaStatus(ctx, groupID, node)
+	if status == nil {
 		return memberLog{}
 	}
 	members := clusterpb.NewGroupAddress(groupID, status.NewestMembers)

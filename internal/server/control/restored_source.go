@@ -78,11 +78,11 @@ func (s *session) checkMoveAfterRestore(tracker *moveTracker, record *clusterpb.
 // canContinueMove reports whether the move of partition name cannot have committed, and its copy is not known to have a
 // write that the source lacks. The comparison of digests before a commit finds every other difference.
 func (s *session) canContinueMove(tracker *moveTracker, name string) (bool, error) {
-	destination, err := s.fetchCurrentReport(tracker.destination, name)
+	destination, err := s.fetchCurrentReport(s.ctx, tracker.destination, name)
 	if err != nil {
 		return false, err
 	}
-	source, err := s.fetchCurrentReport(tracker.source, name)
+	source, err := s.fetchCurrentReport(s.ctx, tracker.source, name)
 	if err != nil || source.Partition.GetOutgoingMoveId() != tracker.id {
 		return false, err
 	}
@@ -97,9 +97,9 @@ func (s *session) canContinueMove(tracker *moveTracker, name string) (bool, erro
 }
 
 // fetchCurrentReport returns a report whose catalog has every command that target committed before the call.
-func (s *session) fetchCurrentReport(target *group, name string) (*clusterpb.StoreReport, error) {
-	poll := s.refreshGroup(s.ctx, target, time.Now())
-	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+func (s *session) fetchCurrentReport(ctx context.Context, target *group, name string) (*clusterpb.StoreReport, error) {
+	poll := s.refreshGroup(ctx, target, time.Now())
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	report, err := target.leader.WatchStore(ctx, &clusterpb.WatchStoreRequest{Partition: name})
 	if err == nil && (!poll.isAnswered || report.CatalogIndex < poll.status.CommittedIndex) {

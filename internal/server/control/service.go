@@ -10,8 +10,8 @@
 // A call that succeeds is durable in both groups. A call that fails with a Refusal has no effect; after
 // any other error its intent may still complete.
 //
-// Data groups never call this package to report. The leader polls them and keeps load figures and
-// the progress of running moves in memory only.
+// The leader polls the data groups, and keeps load figures and the progress of running moves in memory
+// only. A data group reports by itself only while it receives no polls.
 package control
 
 import (
@@ -52,6 +52,8 @@ type Store interface {
 	GetJoinedMembers() *clusterpb.GroupAddress
 	// GetUnprovenStartID returns a value that rises whenever the group starts on disks that can all be old copies.
 	GetUnprovenStartID() uint64
+	// GetIncarnation returns a value that differs between control groups that were formed separately.
+	GetIncarnation() uint64
 	// NewNotLeaderError returns a refusal with the control group's route.
 	NewNotLeaderError() error
 	// Confirm returns nil if this node led in term at some time during the call.
@@ -133,6 +135,8 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 	current.workers.Go(current.watchOutages)
 	current.workers.Go(current.balanceLeaders)
 	current.workers.Go(current.runOwnerChecks)
+	current.workers.Go(current.runRelayedPolls)
+	current.workers.Go(current.runRegistryUpdates)
 	<-current.ctx.Done()
 }
 

@@ -26,6 +26,8 @@ type session struct {
 	loadTime time.Time
 	recorder *progressRecorder
 	sequence *sequenceCounter
+	// announcementDeadline ends the announcementPeriod; zero if the loaded records need none.
+	announcementDeadline time.Time
 
 	// writeMutex serializes transactions and is held across Store.Write. Lock it before mutex.
 	writeMutex sync.Mutex
@@ -132,6 +134,9 @@ func (s *session) loadRecords() error {
 		if record.LastId == nil && !record.Removed {
 			record.LastId, upgradedGroupIDs = new(records.lastID), append(upgradedGroupIDs, id)
 		}
+	}
+	if !wereConfirmed(records.groups, s.Store.GetUnprovenStartID()) {
+		s.announcementDeadline = time.Now().Add(announcementPeriod)
 	}
 	records.groups[controlGroupID] = s.getControlRecord()
 	s.loadTime, s.recorder = time.Now(), newProgressRecorder(records.loadedProgress)

@@ -117,7 +117,7 @@ func (s *session) addRestoreConflicts(statuses []*bulkmoverpb.GroupStatus) {
 		var conflicts []string
 		if status.Id == controlGroupID && len(unreportedIDs) > 0 {
 			conflicts = append(conflicts, fmt.Sprintf("No partition can be created, dropped or moved, and no restore "+
-				"completes, until %s.", describeAwaitedReports(unreportedIDs)))
+				"completes, until %s.", s.describeAwaitedReports(unreportedIDs)))
 		}
 		for _, name := range status.Inventory.GetSuspendedPartitions() {
 			if move := s.moves[s.openMoveIDByPartition[name]].GetMove(); move != nil {

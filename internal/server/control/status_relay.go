@@ -9,8 +9,23 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
+
+// runRelayedPolls records the progress of the groups that only other nodes reach, until the session ends.
+func (s *session) runRelayedPolls() {
+	for notify.Sleep(s.ctx, groupPollInterval) == nil {
+		s.callDataGroups(func(ctx context.Context, target *group) {
+			if target.getLatestPoll().isAnswered {
+				return
+			}
+			if status := s.fetchRelayedStatus(ctx, target); status != nil {
+				s.recorder.recordIndirectStatus(status)
+			}
+		})
+	}
+}
 
 // listRelays returns the control nodes, and the nodes of one data group that answers.
 func (s *session) listRelays() []clusterpb.PeerAddress {

@@ -233,20 +233,32 @@ func newAbortCommand(spec *clusterpb.MoveSpec, reason string) *clusterpb.Command
 	}
 }
 
-// pollMove reads the move from the source's leader, and persists or caches what it learns. It returns
-// nil if the source has no record of the move.
-func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (*clusterpb.OutgoingMove, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
-	defer cancel()
-	response, err := tracker.source.leader.GetOutgoingMove(ctx,
-		&clusterpb.GetOutgoingMoveRequest{MoveId: tracker.id, RequireLeader: true})
+// fetchOutgoingMove reads the move of record from the leader of source, and records what it shows of the destination's log.
+func (s *session) fetchOutgoingMove(
+	ctx context.Context, source *group, record *clusterpb.MoveRecord,
+) (*clusterpb.GetOutgoingMoveResponse, error) {
+	response, err := source.leader.GetOutgoingMove(ctx,
+		&clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true})
 	if err != nil {
 		return nil, err
 	}
 	if spec := response.Move.GetSpec(); spec != nil &&
 		(spec.Partition != record.Move.Partition || spec.Destination.GetId() != record.Move.DestinationGroup) {
 		return nil, fmt.Errorf("group %d has another move %d, of partition %q to group %d",
-			tracker.source.id, tracker.id, spec.Partition, spec.Destination.GetId())
+			source.id, record.Move.Id, spec.Partition, spec.Destination.GetId())
+	}
+	s.recordWitnessedIndex(record, record.Move.DestinationGroup, response.Move.GetDestinationIndex())
+	return response, nil
+}
+
+// pollMove reads the move from the source's leader, and persists or caches what it learns. It returns
+// nil if the source has no record of the move.
+func (s *session) pollMove(tracker *moveTracker, record *clusterpb.MoveRecord) (*clusterpb.OutgoingMove, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	response, err := s.fetchOutgoingMove(ctx, tracker.source, record)
+	if err != nil {
+		return nil, err
 	}
 	if response.Move.GetDecision() == clusterpb.OutgoingMove_DECISION_COMMITTED {
 		s.recorder.raiseCommittedIndex(tracker.source.id, response.AppliedIndex)

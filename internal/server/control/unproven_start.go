@@ -39,6 +39,21 @@ func (s *session) listUnreportedGroups() []uint64 {
 	return s.listDataGroups(func(target *group) bool { return !hasReported(target.record, startID) })
 }
 
+// areRecordsConfirmed is false while the records are old, or can be. It requires mutex.
+func (s *session) areRecordsConfirmed() bool {
+	return s.oldRecordsProof == "" && len(s.listUnreportedGroups()) == 0
+}
+
+// wereConfirmed reports whether any of the loaded groups has reported to an earlier session after startID.
+func wereConfirmed(groups map[uint64]*clusterpb.GroupRecord, startID uint64) bool {
+	for _, record := range groups {
+		if hasReported(record, startID) {
+			return true
+		}
+	}
+	return startID == 0
+}
+
 // listAwaitedGroups returns the other groups that the accepted restore of groupID waits for. It requires mutex.
 func (s *session) listAwaitedGroups(groupID uint64) []uint64 {
 	ids := s.listUnreportedGroups()
@@ -48,10 +63,14 @@ func (s *session) listAwaitedGroups(groupID uint64) []uint64 {
 	return removeSorted(ids, groupID)
 }
 
-// describeAwaitedReports returns a condition, and the command that waives it.
-func describeAwaitedReports(groupIDs []uint64) string {
+// describeAwaitedReports returns a condition, and what the operator can do about it. It requires mutex.
+func (s *session) describeAwaitedReports(groupIDs []uint64) string {
 	var ids []string
 	for _, id := range groupIDs {
+		if nodes := s.groups[id].otherControlNodes; len(nodes) > 0 {
+			return fmt.Sprintf("only one control group runs. Nodes %s belong to a later one; stop the nodes that they have replaced",
+				formatNodes(nodes))
+		}
 		ids = append(ids, strconv.FormatUint(id, 10))
 	}
 	return fmt.Sprintf("every data group has reported, because the control group's disks may be old. Missing: group %[1]s. "+

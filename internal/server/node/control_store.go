@@ -31,6 +31,8 @@ func (s controlStore) GetJoinedMembers() *clusterpb.GroupAddress { return s.repl
 
 func (s controlStore) GetUnprovenStartID() uint64 { return s.replica.GetUnprovenStartID() }
 
+func (s controlStore) GetIncarnation() uint64 { return s.replica.GetIncarnation() }
+
 func (s controlStore) NewNotLeaderError() error { return s.replica.NewNotLeaderError() }
 
 func (s controlStore) Confirm(ctx context.Context, term uint64) error {

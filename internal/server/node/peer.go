@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
@@ -48,6 +49,7 @@ func (s peerServer) GetGroupStatus(
 	if addresses := request.Control.NewRoute().Addresses; len(addresses) > 0 {
 		s.router.controlAddresses.Store(&addresses)
 		s.router.isPolled.Store(true)
+		s.router.polledAt.Store(new(time.Now()))
 	}
 	if err := s.replica.ConfirmLeader(ctx); err != nil {
 		return nil, err
@@ -57,7 +59,7 @@ func (s peerServer) GetGroupStatus(
 	status.LeaderNodeId, status.Load, status.LeaderCoreCount = s.config.ID, total, uint32(s.load.coreCount)
 	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 		if status.Inventory = current.GetInventory(); request.ListsOwnedPartitions {
-			status.Inventory.OwnedPartitions = current.GetOwnedPartitions()
+			current.AddInventoryDetails(status.Inventory)
 		}
 	})
 	status.Inventory.MaxStoreCount = uint64(s.resources.StoreCount)

@@ -35,6 +35,8 @@ type router struct {
 	isRefreshingControl atomic.Bool
 	// isPolled is set once the control leader has polled this node, which shows that its group is registered.
 	isPolled atomic.Bool
+	// polledAt is the time of the latest poll; nil before the first.
+	polledAt atomic.Pointer[time.Time]
 	// proxy has the node role. It only repeats a method that transport has permitted to the caller.
 	proxy *client.Client
 }

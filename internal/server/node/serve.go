@@ -104,6 +104,7 @@ func (n *node) serve(
 		background.Go(func() { n.control.Run(ctx) })
 	} else {
 		background.Go(func() { n.registerGroup(ctx) })
+		background.Go(func() { n.runAnnouncements(ctx) })
 	}
 	if n.credentials != nil {
 		background.Go(func() { n.credentials.Watch(ctx, n.logger) })

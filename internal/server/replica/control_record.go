@@ -67,11 +67,12 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 		}
 		request := &clusterpb.GetGroupProgressRequest{
 			Group: r.config.Group, NodeId: r.config.NodeID, Incarnation: r.getIncarnation(),
-			RestoreCount: r.peers.restoreCount,
+			RestoreCount: r.peers.restoreCount, IsLogUnproven: !r.proof.isProven.Load() && !r.IsRunning(),
 		}
 		if fenceReason != nil {
 			summary = r.summarizeLog(summary)
 			request.FenceReason, request.LogEnd, request.LogNodeIds = *fenceReason, summary.end, summary.nodeIDs
+			request.Registry, request.WitnessedIndexes = summary.registry, summary.witnessedIndexes
 			if r.isWaitingForProof() {
 				request.HighestOperationId = summary.highestOperationID
 			}

@@ -95,7 +95,7 @@ func (r *Replica) markLogProven() error {
 // checkUnprovenLog returns why answers could lack an entry that an unproven log has lost, or "".
 func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 	var absent string
-	switch {
+	switch awaitedGroup := r.control.progress.Load().GetAwaitedGroup(); {
 	case r.proof.isProven.Load() || answers.hasIndependentLeader || r.peers.getMetadata().AcceptedRestore != nil:
 		return ""
 	case answers.absentNodeID != 0:
@@ -104,6 +104,9 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 		// Every disk of the group can be old.
 		r.proof.isWaitingForControl.Store(true)
 		absent = "the control group does not answer; a command then needs this group's nodes as its --endpoints"
+	case awaitedGroup != 0:
+		return r.reportWait(fmt.Sprintf("it cannot prove that its disk is current, and waits briefly for group %d, "+
+			"which shares a move with its group", awaitedGroup))
 	default:
 		return ""
 	}

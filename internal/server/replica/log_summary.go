@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -12,6 +13,8 @@ type logSummary struct {
 	end                *clusterpb.LogPosition
 	nodeIDs            []uint64
 	highestOperationID *uint64
+	registry           *bulkmoverpb.GroupRegistry
+	witnessedIndexes   map[uint64]uint64
 }
 
 // summarizeLog returns previous if the log has not changed since, and a zero summary if it is empty or unreadable.
@@ -36,6 +39,7 @@ func (r *Replica) summarizeLog(previous logSummary) logSummary {
 	return logSummary{
 		end: &clusterpb.LogPosition{Index: lastIndex, Term: lastTerm}, nodeIDs: slices.Compact(nodeIDs),
 		highestOperationID: new(replayed.GetInventory().HighestOperationId),
+		registry:           replayed.GetRegistry(), witnessedIndexes: replayed.GetWitnessedIndexes(),
 	}
 }
 

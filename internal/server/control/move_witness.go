@@ -1,0 +1,129 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// A move runs without the control group, so its two groups can know more of each other's logs than the progress records
+// do. This file adds that knowledge to the records, before a group starts from disks that can all be old copies.
+// See journal/bug-rollback-during-control-outage-gives-two-owners.md.
+
+const (
+	// witnessCallTimeout is below the timeout of a node's GetGroupProgress call.
+	witnessCallTimeout = 1500 * time.Millisecond
+	// maxWitnessOutage is the duration of an outage after which no starting group waits for the unavailable one.
+	maxWitnessOutage = 20 * time.Second
+)
+
+func (w *progressRecorder) getLogHistory(groupID uint64) *clusterpb.LogHistory {
+	progress := w.getProgress(groupID)
+	return &clusterpb.LogHistory{Incarnation: progress.Incarnation, RestoreCount: progress.RestoreCount}
+}
+
+// historyHolder is a message with the fields of a LogHistory.
+type historyHolder interface {
+	GetIncarnation() uint64
+	GetRestoreCount() uint64
+}
+
+// hasHistory reports whether history is known, and is that of holder.
+func hasHistory(holder historyHolder, history *clusterpb.LogHistory) bool {
+	return history.GetIncarnation() != 0 && holder.GetIncarnation() == history.Incarnation &&
+		holder.GetRestoreCount() == history.RestoreCount
+}
+
+// getHistoryAtStart returns the history that groupID, one of the groups of the move of record, had at its start.
+func getHistoryAtStart(record *clusterpb.MoveRecord, groupID uint64) *clusterpb.LogHistory {
+	if groupID == record.Move.SourceGroup {
+		return record.SourceHistory
+	}
+	return record.DestinationHistory
+}
+
+// recordWitnessedIndex takes an index that groupID has committed, according to the other group of the move of record. It
+// has no effect after a rebuild or a restore of groupID, which gives that index up.
+func (s *session) recordWitnessedIndex(record *clusterpb.MoveRecord, groupID, index uint64) {
+	s.recorder.editProgress(groupID, func(progress *clusterpb.GroupProgress) {
+		if progress.MembersIndex > 0 && hasHistory(progress, getHistoryAtStart(record, groupID)) {
+			progress.CommittedIndex = max(progress.CommittedIndex, index)
+		}
+	})
+}
+
+// recordDestinationReport records what report, from the destination of the move of record, shows of the source's log.
+func (s *session) recordDestinationReport(record *clusterpb.MoveRecord, report *clusterpb.StoreReport) {
+	incoming, checkpoint := report.GetPartition().GetIncoming(), report.GetState().GetMove()
+	if incoming.GetId() != record.Move.Id {
+		return
+	}
+	index := catalog.GetSourceIndex(incoming)
+	// A kept store can still have the checkpoint of an earlier move, with the indexes of another group.
+	if !incoming.UsesKeptStore {
+		index = max(index, checkpoint.GetChangesThrough(), checkpoint.GetMaxExportIndex())
+	} else if checkpoint.GetMoveId() == record.Move.Id {
+		index = max(index, checkpoint.GetChangesThrough())
+	}
+	s.recordWitnessedIndex(record, record.Move.SourceGroup, index)
+}
+
+// consultWitnesses records what the other group of each running move knows of the log of groupID. It returns
+// GroupProgress.awaited_group.
+func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaitedID uint64) {
+	witnesses := map[*clusterpb.MoveRecord]*group{}
+	s.mutex.RLock()
+	for id, tracker := range s.trackers {
+		record, witness := s.moves[id], tracker.source
+		if tracker.source.id == groupID {
+			witness = tracker.destination
+		} else if tracker.destination.id != groupID {
+			continue
+		}
+		if (isRunning(record) || record.IsAbortPending) &&
+			hasHistory(s.recorder.getProgress(groupID), getHistoryAtStart(record, groupID)) {
+			witnesses[record] = witness
+		}
+	}
+	s.mutex.RUnlock()
+	ctx, cancel := s.newCallContext(ctx, witnessCallTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var firstAwaited sync.Once
+	for record, witness := range witnesses {
+		calls.Go(func() {
+			isAnswered := s.consultWaitingLogs(record, witness, groupID) ||
+				witness.getLatestPoll().isAnswered && s.consultLeader(ctx, record, witness) == nil
+			if since, isDown := s.getOutages()[witness.id]; !isAnswered && (!isDown || time.Since(since) < maxWitnessOutage) {
+				firstAwaited.Do(func() { awaitedID = witness.id })
+			}
+		})
+	}
+	calls.Wait()
+	return awaitedID
+}
+
+// consultWaitingLogs returns true if a majority of witness has not started either, and has sent what its logs hold.
+func (s *session) consultWaitingLogs(record *clusterpb.MoveRecord, witness *group, groupID uint64) bool {
+	voters, reports, logCount := listVoters(s.getGroupRecord(witness)), s.recorder.listFenceReports(witness.id), 0
+	for _, voter := range voters {
+		if report := reports[voter.Id]; report.GetLogEnd() != nil {
+			s.recordWitnessedIndex(record, groupID, report.WitnessedIndexes[record.Move.Id])
+			logCount++
+		}
+	}
+	return logCount > len(voters)/2
+}
+
+func (s *session) consultLeader(ctx context.Context, record *clusterpb.MoveRecord, witness *group) error {
+	if witness.id == record.Move.SourceGroup {
+		_, err := s.fetchOutgoingMove(ctx, witness, record)
+		return err
+	}
+	report, err := s.fetchCurrentReport(ctx, witness, record.Move.Partition)
+	s.recordDestinationReport(record, report)
+	return err
+}

@@ -1,0 +1,139 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+// Records from old disks can lack a data group. Each data group therefore stores a registry of the groups, before a new
+// one gets its first partition. The records take every unknown group from any registry that they see, and then wait for
+// its report like that of any other. See journal/bug-old-control-records.md.
+
+// announcementPeriod is how long unconfirmed records give an unknown group to announce itself. Its leader tries twice
+// per second. That matters only if no known group has it in its registry.
+const announcementPeriod = 2 * time.Second
+
+func (s *session) runRegistryUpdates() {
+	for notify.Sleep(s.ctx, groupPollInterval) == nil {
+		s.updateRegistries()
+	}
+}
+
+// updateRegistries updates the registry of each group that answers. The next call repeats an update that fails.
+func (s *session) updateRegistries() {
+	registry := s.buildRegistry()
+	if registry == nil {
+		return
+	}
+	s.callDataGroups(func(ctx context.Context, target *group) {
+		if poll := target.getLatestPoll(); poll.isAnswered && poll.status.Inventory != nil &&
+			!includesRegistry(poll.status.Inventory.Registry, registry) &&
+			target.proposeCommand(ctx, &clusterpb.Command{Kind: &clusterpb.Command_UpdateRegistry{UpdateRegistry: registry}}) == nil {
+			notify.Wake(target.wakeup)
+		}
+	})
+}
+
+// buildRegistry returns nil if the records can be old, or have given no group an operation.
+func (s *session) buildRegistry() *bulkmoverpb.GroupRegistry {
+	registry := &bulkmoverpb.GroupRegistry{
+		ControlIncarnation: s.Store.GetIncarnation(), ControlNodes: sortNodes(s.Store.GetJoinedMembers().GetNodes()),
+		DataGroups: map[uint64]*bulkmoverpb.GroupRegistry_NodeList{},
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for id, target := range s.groups {
+		if target.record.GetLastId() > 0 {
+			registry.DataGroups[id] = &bulkmoverpb.GroupRegistry_NodeList{Nodes: listVoters(target.record)}
+		}
+	}
+	if !s.areRecordsConfirmed() || len(registry.DataGroups) == 0 {
+		return nil
+	}
+	return registry
+}
+
+func includesRegistry(stored, expected *bulkmoverpb.GroupRegistry) bool {
+	for id := range expected.DataGroups {
+		if stored.GetDataGroups()[id] == nil {
+			return false
+		}
+	}
+	return stored.GetControlIncarnation() == expected.ControlIncarnation &&
+		hasSameNodes(stored.GetControlNodes(), expected.ControlNodes)
+}
+
+// isOwnRegistry is false for the registry of a group from an earlier cluster with the same cluster ID.
+func (s *session) isOwnRegistry(registry *bulkmoverpb.GroupRegistry) bool {
+	return registry != nil && registry.ControlIncarnation == s.Store.GetIncarnation()
+}
+
+// addUnknownGroups stores a record for each group of registry that has none. Its last_id is 0, so any operation in its
+// report proves that the records are old.
+func (s *session) addUnknownGroups(registry *bulkmoverpb.GroupRegistry) error {
+	listUnknownGroups := func() (records []*clusterpb.GroupRecord) {
+		for id, list := range registry.GetDataGroups() {
+			if s.groups[id] == nil && !s.removedGroupIDs[id] && validateNodes(list.GetNodes()) == nil {
+				records = append(records, &clusterpb.GroupRecord{Id: id, Nodes: list.Nodes, RegisteredNodes: list.Nodes, LastId: new(uint64)})
+			}
+		}
+		return records
+	}
+	s.mutex.RLock()
+	unknownCount := len(listUnknownGroups())
+	s.mutex.RUnlock()
+	if unknownCount == 0 || !s.isOwnRegistry(registry) {
+		return nil
+	}
+	return s.runTransaction(func(changes *changeSet) error {
+		for _, record := range listUnknownGroups() {
+			s.Logger.Error("the control group's disks are older than a data group", "unknown_group", record.Id)
+			changes.groups[record.Id] = record
+		}
+		return nil
+	})
+}
+
+// AnnounceGroup lets the polls find the group of status. Only a poll changes its recorded membership.
+func (w RecorderServer) AnnounceGroup(ctx context.Context, status *bulkmoverpb.GroupStatus) (*bulkmoverpb.Empty, error) {
+	current, err := w.Service.getSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	registry := status.Inventory.GetRegistry()
+	if err := current.addUnknownGroups(registry); err != nil {
+		return nil, err
+	}
+	current.recorder.recordIndirectStatus(status)
+	// Commands follow the polls, so they must not be led to an abandoned history.
+	recorded := current.recorder.getLogHistory(status.Id)
+	isOwnGroup := recorded.Incarnation == 0 && current.isOwnRegistry(registry) ||
+		status.Incarnation == recorded.Incarnation && status.RestoreCount >= recorded.RestoreCount
+	current.mutex.RLock()
+	defer current.mutex.RUnlock()
+	if err := current.checkDataGroup(status.Id); err != nil {
+		return nil, err
+	}
+	if target := current.groups[status.Id]; isOwnGroup && !target.getLatestPoll().isAnswered {
+		unknownNodes := slices.DeleteFunc(listMembers(status),
+			func(node *bulkmoverpb.NodeAddress) bool { return containsNode(target.record.Nodes, node.Id) })
+		target.caller.SetAddresses(slices.Concat(listCallAddresses(target.record), listPeerAddresses(target.id, unknownNodes)))
+	}
+	return &bulkmoverpb.Empty{}, nil
+}
+
+// findOtherControlGroup returns the control nodes of registry that are no members of this control group, and follow a
+// leader. This group then runs on copies from before their membership change, and must not issue operations beside them.
+func (s *session) findOtherControlGroup(registry *bulkmoverpb.GroupRegistry) []*bulkmoverpb.NodeAddress {
+	members := s.Store.GetMembers().GetNodes()
+	return slices.DeleteFunc(slices.Clone(registry.GetControlNodes()), func(node *bulkmoverpb.NodeAddress) bool {
+		ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+		defer cancel()
+		return containsNode(members, node.Id) || s.fetchReplicaStatus(ctx, controlGroupID, node).GetLeaderNodeId() == 0
+	})
+}
