@@ -45,11 +45,21 @@ func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupIn
 		edited := changes.editGroup(target.record)
 		if edited.UnknownOperationId = unknownID; unknownID == 0 {
 			edited.ReportedStartId, edited.IsDeclaredLost = max(edited.ReportedStartId, startID), false
+			s.resumeStartedMoves(changes, inventory)
 		} else {
 			s.Logger.Error(describeOldRecords(edited))
 		}
 		return nil
 	})
+}
+
+// resumeStartedMoves tracks each queued move that the source with inventory has already started. It requires mutex.
+func (s *session) resumeStartedMoves(changes *changeSet, inventory *bulkmoverpb.GroupInventory) {
+	for _, id := range inventory.GetOutgoingMoveIds() {
+		if record := s.moves[id]; isQueued(record) {
+			markRunning(changes.editMove(record))
+		}
+	}
 }
 
 // findUnknownOperation returns the ID of an operation in inventory that the records have not sent to the group of
@@ -96,10 +106,21 @@ func (s *session) waitForOldRecords(ctx context.Context) (string, error) {
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if groupIDs := s.listUnreportedGroups(); len(groupIDs) > 0 && s.oldRecordsProof == "" {
-		return "", bulkmoverpb.NewUnavailable("the directory is unconfirmed until %s", s.describeAwaitedReports(groupIDs))
+	if s.oldRecordsProof != "" {
+		return s.oldRecordsProof, nil
 	}
-	return s.oldRecordsProof, nil
+	return "", s.checkRecordsConfirmed()
+}
+
+// checkRecordsConfirmed returns a refusal unless areRecordsConfirmed holds. It requires mutex.
+func (s *session) checkRecordsConfirmed() error {
+	if s.oldRecordsProof != "" {
+		return bulkmoverpb.NewInvalid("%s", s.oldRecordsProof)
+	}
+	if groupIDs := s.listUnreportedGroups(); len(groupIDs) > 0 {
+		return bulkmoverpb.NewUnavailable("the directory is unconfirmed until %s", s.describeAwaitedReports(groupIDs))
+	}
+	return nil
 }
 
 // checkRecordsCurrent refuses a request that must not rely on old records.

@@ -88,8 +88,7 @@ func (s *session) revokeMove(tracker *moveTracker, record *clusterpb.MoveRecord,
 func (s *session) cancelCommittedMove(tracker *moveTracker, record *clusterpb.MoveRecord, attempt uint64) error {
 	if !record.IsRevocationStarted {
 		report, err := s.fetchDestinationReport(tracker, record.Move.Partition)
-		if incoming := report.GetPartition().GetIncoming(); err != nil ||
-			incoming.GetId() == tracker.id && incoming.PreparedAttempt >= max(attempt, 1) {
+		if err != nil || isPreparedFor(report, tracker.id, attempt) {
 			return s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) { edited.AbortReason = "" })
 		}
 	}

@@ -253,6 +253,8 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 		record, err := current.findMove(id)
 		switch {
 		case isQueued(record):
+			// The source can have started a move that old records show as queued.
+			err = current.checkRecordsConfirmed()
 			markAborted(changes.editMove(record), CancelReason)
 		case isRunning(record) && record.AbortReason == "":
 			changes.editMove(record).AbortReason = CancelReason

@@ -46,9 +46,10 @@ func (o outages) describeMove(move *bulkmoverpb.Move) string {
 	return ""
 }
 
-// watchOutages derives session.outages from the polls, and admits the moves that each change makes admissible.
+// watchOutages derives session.outages from the polls, and admits the moves that each change makes admissible, or the
+// confirmation of the records.
 func (s *session) watchOutages() {
-	silenceStartTimes := map[uint64]time.Time{}
+	silenceStartTimes, wasConfirmed := map[uint64]time.Time{}, false
 	for notify.Sleep(s.ctx, outageCheckInterval) == nil {
 		silenceStartTimes = s.findSilentGroups(silenceStartTimes)
 		latest := maps.Clone(silenceStartTimes)
@@ -56,8 +57,9 @@ func (s *session) watchOutages() {
 			return time.Since(startTime) < minOutageDuration
 		})
 		s.mutex.Lock()
-		isChanged := !maps.Equal(s.outages, latest)
-		s.outages = latest
+		isConfirmed := s.areRecordsConfirmed()
+		isChanged := !maps.Equal(s.outages, latest) || isConfirmed != wasConfirmed
+		s.outages, wasConfirmed = latest, isConfirmed
 		s.mutex.Unlock()
 		if isChanged {
 			s.changed.Broadcast()

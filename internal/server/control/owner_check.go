@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -47,23 +48,18 @@ type ownerSurvey struct {
 	unfencedCounts map[*group]uint64
 	// isComplete is whether every group that is not declared lost has answered.
 	isComplete bool
-	// uncheckedGroups has the groups that have not answered, or whose leader has yet to check its disk.
-	uncheckedGroups []*group
+	// checkedTerms has the result of getCheckedTerm for each group; 0 if it has not answered.
+	checkedTerms map[*group]uint64
 }
 
 func (s *session) runOwnerChecks() {
-	var checkedStartID uint64
-	// Such a move can have completed while no control leader recorded the progress of its source.
-	hasUncheckedMove := s.wasMoveRunningAtLoad()
+	var comparedTerms map[*group]uint64
 	for notify.Sleep(s.ctx, groupPollInterval) == nil {
 		var err error
-		if startID := s.Store.GetUnprovenStartID(); s.findOldRecords() != "" {
+		if s.findOldRecords() != "" {
 			err = s.checkOwners()
-		} else if startID != checkedStartID || hasUncheckedMove {
-			var isFinal bool
-			if isFinal, err = s.checkServingOwners(); isFinal {
-				checkedStartID, hasUncheckedMove = startID, false
-			}
+		} else if s.hasUncomparedLeader(comparedTerms) {
+			comparedTerms, err = s.checkServingOwners()
 		}
 		if err != nil && s.ctx.Err() == nil {
 			s.Logger.Warn("cannot resolve the owners of the partitions", "error", err)
@@ -71,11 +67,14 @@ func (s *session) runOwnerChecks() {
 	}
 }
 
-func (s *session) wasMoveRunningAtLoad() bool {
+// hasUncomparedLeader reports whether a group answers that has missed the comparison, or has had an election since. Every
+// rollback is followed by an election.
+func (s *session) hasUncomparedLeader(comparedTerms map[*group]uint64) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for _, record := range s.moves {
-		if isRunning(record) || record.Move.EndedUnixMs >= s.loadTime.UnixMilli() {
+	for id, target := range s.groups {
+		if poll := target.getLatestPoll(); id != controlGroupID && poll.isAnswered &&
+			getCheckedTerm(poll.status) > comparedTerms[target] {
 			return true
 		}
 	}
@@ -83,31 +82,49 @@ func (s *session) wasMoveRunningAtLoad() bool {
 }
 
 // checkServingOwners finds a source that was rolled back, unnoticed by the records, into a move that its destination
-// has activated. No group has an unknown operation then. isFinal is true once every group has been compared.
-func (s *session) checkServingOwners() (isFinal bool, err error) {
-	first, second := s.surveyOwners(), s.surveyOwners()
-	isFinal = len(second.uncheckedGroups) == 0
+// has activated. No group has an unknown operation then. comparedTerms has the leader's term of each group that took
+// part, and is empty if the comparison must be repeated.
+func (s *session) checkServingOwners() (comparedTerms map[*group]uint64, err error) {
+	first := s.surveyOwners()
+	maps.DeleteFunc(first.claims, func(_ string, claims []ownerClaim) bool { return len(claims) < 2 })
+	if len(first.claims) == 0 {
+		return first.checkedTerms, nil
+	}
+	second := s.surveyOwners()
 	for name, claims := range second.claims {
-		isFinal = isFinal && len(claims) == 1
 		claims = slices.DeleteFunc(claims, func(claim ownerClaim) bool {
-			return claim.isRestoring || slices.Contains(second.uncheckedGroups, claim.owner) ||
-				!slices.Contains(first.claims[name], claim)
+			return claim.isRestoring || second.checkedTerms[claim.owner] == 0 || !slices.Contains(first.claims[name], claim)
 		})
 		if len(claims) < 2 {
 			continue
 		}
-		winner := slices.MaxFunc(claims, compareClaims)
-		if err := s.runTransaction(func(changes *changeSet) error {
-			if s.entries[name].GetGroup() != winner.owner.id && !s.removedGroupIDs[winner.owner.id] {
-				changes.editGroup(winner.owner.record).UnknownOperationId = winner.operationID
-			}
-			return nil
-		}); err != nil {
-			return false, err
+		if err := s.recordOwner(name, slices.MaxFunc(claims, compareClaims)); err != nil {
+			return nil, err
 		}
 		err = errors.Join(err, s.quarantineSupersededCopies(name, claims))
 	}
-	return isFinal, err
+	return nil, err
+}
+
+// recordOwner completes the move that has made winner the owner of partition name, which its rolled-back source can have
+// reported as aborted. If the records have no such move, or have gone on from its abort, they count as old.
+func (s *session) recordOwner(name string, winner ownerClaim) error {
+	return s.runTransaction(func(changes *changeSet) error {
+		entry, id := s.entries[name], winner.operationID
+		switch record := s.moves[id]; {
+		case entry.GetGroup() == winner.owner.id || s.removedGroupIDs[winner.owner.id]:
+		case entry != nil && record.GetMove().GetPartition() == name && record.Move.DestinationGroup == winner.owner.id &&
+			max(entry.OperationId, entry.CompletedMoveId, s.openMoveIDByPartition[name]) <= id && !record.IsAbortPending:
+			edited := changes.editMove(record)
+			move := edited.Move
+			move.Progress.State, move.EndedUnixMs = bulkmoverpb.MoveState_MOVE_STATE_COMPLETED, time.Now().UnixMilli()
+			edited.AbortReason, move.Progress.AbortReason, move.Progress.CopiedBytes = "", "", move.Progress.TotalBytes
+			s.assignToDestination(changes, move, winner.epoch)
+		default:
+			changes.editGroup(winner.owner.record).UnknownOperationId = id
+		}
+		return nil
+	})
 }
 
 func compareClaims(a, b ownerClaim) int {
@@ -150,12 +167,12 @@ func (s *session) surveyOwners() ownerSurvey {
 		})
 	}
 	calls.Wait()
-	survey := ownerSurvey{claims: map[string][]ownerClaim{}, unfencedCounts: map[*group]uint64{}, isComplete: true}
+	survey := ownerSurvey{
+		claims: map[string][]ownerClaim{}, unfencedCounts: map[*group]uint64{}, checkedTerms: map[*group]uint64{}, isComplete: true,
+	}
 	for index, target := range groups {
 		status, record := statuses[index], s.getGroupRecord(target)
-		if status == nil || !hasCheckedLeader(status) {
-			survey.uncheckedGroups = append(survey.uncheckedGroups, target)
-		}
+		survey.checkedTerms[target] = getCheckedTerm(status)
 		if status == nil {
 			survey.isComplete = survey.isComplete && record.IsDeclaredLost
 			continue

@@ -80,10 +80,16 @@ func (w *progressRecorder) raiseCommittedIndex(groupID, index uint64) {
 
 // hasCheckedLeader reports whether the leader that sent status has checked its disk against the record. Until then
 // it could be running on an old disk, and its report would overwrite the evidence.
-func hasCheckedLeader(status *bulkmoverpb.GroupStatus) bool {
-	return slices.ContainsFunc(status.Nodes, func(node *bulkmoverpb.NodeStatus) bool {
-		return node.Id == status.LeaderNodeId && node.SyncedTerm > 0
-	})
+func hasCheckedLeader(status *bulkmoverpb.GroupStatus) bool { return getCheckedTerm(status) > 0 }
+
+// getCheckedTerm returns the term of the leader that sent status, which reports 0 until it has checked its disk.
+func getCheckedTerm(status *bulkmoverpb.GroupStatus) uint64 {
+	for _, node := range status.GetNodes() {
+		if node.Id == status.LeaderNodeId {
+			return node.SyncedTerm
+		}
+	}
+	return 0
 }
 
 // recordStatus merges the answer to a poll into its group's record.

@@ -39,6 +39,9 @@ func selectAdmissibleMoves(moves []*clusterpb.MoveRecord, limits Config, unavail
 
 // admitMoves adds to changes the start of each move that is admissible after them. It requires mutex.
 func (s *session) admitMoves(changes *changeSet) {
+	if !s.areRecordsConfirmed() {
+		return
+	}
 	moves := make([]*clusterpb.MoveRecord, 0, len(s.openMoveIDs)+1)
 	for _, id := range s.openMoveIDs {
 		if edited := changes.moves[id]; edited != nil {
@@ -53,15 +56,16 @@ func (s *session) admitMoves(changes *changeSet) {
 		}
 	}
 	for _, record := range selectAdmissibleMoves(moves, s.Config, s.outages) {
-		s.markRunning(changes.editMove(record))
+		edited := changes.editMove(record)
+		markRunning(edited)
+		edited.SourceHistory = s.recorder.getLogHistory(edited.Move.SourceGroup)
+		edited.DestinationHistory = s.recorder.getLogHistory(edited.Move.DestinationGroup)
 	}
 }
 
-func (s *session) markRunning(record *clusterpb.MoveRecord) {
+func markRunning(record *clusterpb.MoveRecord) {
 	move := record.Move
 	move.Progress.State, move.StartedUnixMs = bulkmoverpb.MoveState_MOVE_STATE_COPYING, time.Now().UnixMilli()
-	record.SourceHistory = s.recorder.getLogHistory(move.SourceGroup)
-	record.DestinationHistory = s.recorder.getLogHistory(move.DestinationGroup)
 }
 
 // evictEndedMoves adds to changes the deletion of the oldest moves over MaxEndedMoves. It requires mutex.

@@ -207,7 +207,7 @@ func (s *session) proposeFence(target *group, fence *clusterpb.FenceStaleEpochs)
 func (s *session) newStaleEpochFence(groupID, restoreCount uint64) *clusterpb.FenceStaleEpochs {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if s.oldRecordsProof != "" || len(s.listUnreportedGroups()) > 0 {
+	if !s.areRecordsConfirmed() {
 		return nil
 	}
 	fence := &clusterpb.FenceStaleEpochs{

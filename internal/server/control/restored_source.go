@@ -58,7 +58,7 @@ func (s *session) checkMoveAfterRestore(tracker *moveTracker, record *clusterpb.
 	}
 	var err error
 	if canContinue {
-		if canContinue, err = s.canContinueMove(tracker, record.Move.Partition); err != nil {
+		if canContinue, err = s.canContinueMove(tracker, record); err != nil {
 			return cmp.Or(s.completeIfActivated(tracker, record), err)
 		}
 	}
@@ -75,9 +75,10 @@ func (s *session) checkMoveAfterRestore(tracker *moveTracker, record *clusterpb.
 	return err
 }
 
-// canContinueMove reports whether the move of partition name cannot have committed, and its copy is not known to have a
+// canContinueMove reports whether the move of record cannot have committed, and its copy is not known to have a
 // write that the source lacks. The comparison of digests before a commit finds every other difference.
-func (s *session) canContinueMove(tracker *moveTracker, name string) (bool, error) {
+func (s *session) canContinueMove(tracker *moveTracker, record *clusterpb.MoveRecord) (bool, error) {
+	name := record.Move.Partition
 	destination, err := s.fetchCurrentReport(s.ctx, tracker.destination, name)
 	if err != nil {
 		return false, err
@@ -89,10 +90,16 @@ func (s *session) canContinueMove(tracker *moveTracker, name string) (bool, erro
 	if destination.Partition.GetHighestId() < tracker.id {
 		return true, nil
 	}
-	// A source commits only a move that its destination has prepared.
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	outgoing, err := s.fetchOutgoingMove(ctx, tracker.source, record)
+	if err != nil {
+		return false, err
+	}
+	// A source commits only an attempt that its destination has prepared, and that it has not unfrozen.
 	incoming, checkpoint := destination.Partition.Incoming, destination.State.GetMove()
 	return destination.Partition.State == catalog.Incoming && incoming.Id == tracker.id && !incoming.IsRevoked &&
-		incoming.PreparedAttempt == 0 &&
+		(incoming.PreparedAttempt == 0 || incoming.PreparedAttempt == outgoing.Move.GetUnfrozenAttempt()) &&
 		max(checkpoint.GetChangesThrough(), checkpoint.GetMaxExportIndex()) <= source.Store.GetLastIndex(), nil
 }
 

@@ -170,7 +170,7 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 	case outgoing.GetSpec().GetRevision() > spec.Revision:
 		return s.adoptSpec(outgoing.Spec)
 	case outgoing.GetSpec().GetRevision() == spec.Revision:
-		return nil
+		return s.revokeIfCopyIsLost(tracker, record, outgoing)
 	}
 	err = tracker.source.proposeCommand(s.ctx, newPutMoveCommand(spec))
 	if isRejected(err) && outgoing == nil {

@@ -28,7 +28,7 @@ func TestGroupThatEveryOtherDiskPredatesAnnouncesItself(t *testing.T) {
 	restoredIDs := slices.Concat(listInitialMembers(controlGroup), listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))
 	added, err := c.StartGroup()
 	c.requireNoError(err)
-	c.waitUntilRecorded(listInitialMembers(added)[0], c.getLeader(added))
+	c.waitUntilRecorded(c.getLeader(added))
 	c.newRecordSet("later", added)
 	c.waitUntil(func() error {
 		registry := c.getGroupStatus(added).Inventory.Registry

@@ -1,0 +1,94 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// startWitnessedMove begins a move of p to group 2, once the logs of both groups are recorded.
+func (c *testCluster) startWitnessedMove() *bulkmoverpb.Move {
+	c.waitForAnsweredPoll(1)
+	c.waitForAnsweredPoll(2)
+	waitUntil(c.t, "the progress is stored", func() bool { return len(c.waitForSession().session.Load().recorder.listUnsavedProgress()) == 0 })
+	move := c.startMove("p", 2, nil)
+	c.beginMove(move)
+	return move
+}
+
+func (c *testCluster) fetchProgress(request *clusterpb.GetGroupProgressRequest) *clusterpb.GroupProgress {
+	progress, err := RecorderServer{Service: c.waitForSession()}.GetGroupProgress(c.t.Context(), request)
+	requireNoError(c.t, err)
+	return progress
+}
+
+func TestUnprovenSourceIsCheckedAgainstItsDestination(t *testing.T) {
+	t.Parallel()
+	for name, hasLeader := range map[string]bool{"its leader": true, "its waiting logs": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startRestorableCluster(t)
+			move := c.startWitnessedMove()
+			c.groups[1].setLeader(0)
+			c.groups[2].setLeader(0)
+			c.groups[1].runLocked(func() { c.groups[1].index += 100 })
+			freezeIndex := c.prepareMove(move)
+			request := &clusterpb.GetGroupProgressRequest{Group: 1, IsLogUnproven: true}
+			waitUntil(t, "a new leader waits for group 2", func() bool {
+				c.log.changeLeader()
+				return c.fetchProgress(request).AwaitedGroup == 2
+			})
+			if hasLeader {
+				c.resumeGroup(2)
+			}
+			waitUntil(t, "the record has the freeze", func() bool {
+				for _, node := range c.groups[2].nodes[:2] {
+					report := &clusterpb.GetGroupProgressRequest{Group: 2, NodeId: node.Id, FenceReason: "unproven", LogEnd: &clusterpb.LogPosition{}}
+					if c.groups[2].runLocked(func() { report.WitnessedIndexes = c.groups[2].catalog.GetWitnessedIndexes() }); !hasLeader {
+						c.fetchProgress(report)
+					}
+				}
+				progress := c.fetchProgress(request)
+				return progress.AwaitedGroup == 0 && progress.CommittedIndex >= freezeIndex
+			})
+		})
+	}
+}
+
+func TestWitnessedIndexDoesNotOutlastARestore(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startWitnessedMove()
+	current := c.waitForSession().session.Load()
+	record, _ := current.getMoveSpec(move.Id)
+	const index = 1000
+	current.recordWitnessedIndex(record, 1, index)
+	requireEqual(t, "the committed index", current.recorder.getProgress(1).CommittedIndex, index)
+	c.restoreGroup(1, func() {})
+	current.recordWitnessedIndex(record, 1, index)
+	requireEqual(t, "whether the restored group needs the index", current.recorder.getProgress(1).CommittedIndex >= index, false)
+}
+
+func TestDestinationThatReturnsEndsARollbackUnderTheSameControlLeader(t *testing.T) {
+	t.Parallel()
+	for name, isAborted := range map[string]bool{"running move": false, "aborted move": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startRestorableCluster(t)
+			move := c.startWitnessedMove()
+			restoreSource := c.backUpCatalog(1)
+			c.groups[1].setLeader(0)
+			c.groups[2].setLeader(0)
+			c.commitMove(move)
+			restoreSource()
+			c.resumeGroup(1)
+			if isAborted {
+				mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
+			}
+			c.resumeGroup(2)
+			c.waitForConflict(1, "stopped serving 1 of")
+			c.requireQuarantined("p", 1, 2)
+			c.waitForState(move.Id, stateCompleted)
+			c.requireRoute("p", 2, 2)
+			c.createPartition("later", 1)
+		})
+	}
+}

@@ -1,0 +1,40 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+func TestMoveContinuesIfItsRestoredSourceHasEndedTheLatestCutoverAttempt(t *testing.T) {
+	t.Parallel()
+	for name, isLaterAttemptLost := range map[string]bool{"current disks": false, "lost commit": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startRestorableCluster(t)
+			move := c.startMove("p", 2, nil)
+			unfreeze := &clusterpb.Unfreeze{MoveId: move.Id, Attempt: c.prepareMove(move)}
+			c.applyCommand(1, &clusterpb.Command{Kind: &clusterpb.Command_Unfreeze{Unfreeze: unfreeze}})
+			restoreSource := c.backUpCatalog(1)
+			if isLaterAttemptLost {
+				c.commitAtSource(move)
+			}
+			c.restoreGroup(1, restoreSource)
+			waitUntil(t, "the suspension has ended", func() bool { return c.groups[1].isServing("p") })
+			if isLaterAttemptLost {
+				c.requireSourceIsOnlyOwner(move)
+			} else {
+				c.completeMove(move)
+				c.requireRoute("p", 2, 2)
+			}
+		})
+	}
+}
+
+func TestCommitThatARestoredDestinationCannotActivateIsReverted(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startWitnessedMove()
+	restoreDestination := c.backUpCatalog(2)
+	c.commitAtSource(move)
+	c.restoreGroup(2, restoreDestination)
+	c.requireSourceIsOnlyOwner(move)
+}
