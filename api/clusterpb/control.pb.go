@@ -395,8 +395,10 @@ type GroupRecord struct {
 	// For a removed group: the partitions whose creation or drop it has not confirmed. It could return and serve them,
 	// so their names cannot be used.
 	ReservedNames []string `protobuf:"bytes,11,rep,name=reserved_names,json=reservedNames,proto3" json:"reserved_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Whether each of the group's entries has its served_operation_id, if it needs one. False in the records of earlier releases.
+	HasCheckedEntries bool `protobuf:"varint,12,opt,name=has_checked_entries,json=hasCheckedEntries,proto3" json:"has_checked_entries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -506,6 +508,13 @@ func (x *GroupRecord) GetReservedNames() []string {
 	return nil
 }
 
+func (x *GroupRecord) GetHasCheckedEntries() bool {
+	if x != nil {
+		return x.HasCheckedEntries
+	}
+	return false
+}
+
 // DirectoryEntry names the group that owns a partition.
 type DirectoryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -519,6 +528,8 @@ type DirectoryEntry struct {
 	CompletedMoveId uint64 `protobuf:"varint,6,opt,name=completed_move_id,json=completedMoveId,proto3" json:"completed_move_id,omitempty"`
 	// In STATE_DROPPING, the ID of the creation, which operation_id is otherwise.
 	DroppedCreationId uint64 `protobuf:"varint,7,opt,name=dropped_creation_id,json=droppedCreationId,proto3" json:"dropped_creation_id,omitempty"`
+	// The ID of the creation or move of the served store, if an earlier release left that below operation_id; otherwise 0.
+	ServedOperationId uint64 `protobuf:"varint,8,opt,name=served_operation_id,json=servedOperationId,proto3" json:"served_operation_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -598,6 +609,13 @@ func (x *DirectoryEntry) GetCompletedMoveId() uint64 {
 func (x *DirectoryEntry) GetDroppedCreationId() uint64 {
 	if x != nil {
 		return x.DroppedCreationId
+	}
+	return 0
+}
+
+func (x *DirectoryEntry) GetServedOperationId() uint64 {
+	if x != nil {
+		return x.ServedOperationId
 	}
 	return 0
 }
@@ -803,7 +821,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\xc4\x03\n" +
+	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"\xf4\x03\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\x12D\n" +
@@ -817,9 +835,10 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x11reported_start_id\x18\t \x01(\x04R\x0freportedStartId\x12(\n" +
 	"\x10is_declared_lost\x18\n" +
 	" \x01(\bR\x0eisDeclaredLost\x12%\n" +
-	"\x0ereserved_names\x18\v \x03(\tR\rreservedNamesB\n" +
+	"\x0ereserved_names\x18\v \x03(\tR\rreservedNames\x12.\n" +
+	"\x13has_checked_entries\x18\f \x01(\bR\x11hasCheckedEntriesB\n" +
 	"\n" +
-	"\b_last_id\"\xd4\x02\n" +
+	"\b_last_id\"\x84\x03\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -827,7 +846,8 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2*.bulkmover.cluster.v1.DirectoryEntry.StateR\x05state\x12!\n" +
 	"\foperation_id\x18\x05 \x01(\x04R\voperationId\x12*\n" +
 	"\x11completed_move_id\x18\x06 \x01(\x04R\x0fcompletedMoveId\x12.\n" +
-	"\x13dropped_creation_id\x18\a \x01(\x04R\x11droppedCreationId\"A\n" +
+	"\x13dropped_creation_id\x18\a \x01(\x04R\x11droppedCreationId\x12.\n" +
+	"\x13served_operation_id\x18\b \x01(\x04R\x11servedOperationId\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +

@@ -74,6 +74,7 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 		if err == nil && !isRegistered {
 			changes.groups[id] = &clusterpb.GroupRecord{
 				Id: id, Nodes: nodes, RegisteredNodes: nodes, LastId: new(uint64), ReportedStartId: s.Store.GetUnprovenStartID(),
+				HasCheckedEntries: true,
 			}
 		}
 		return err

@@ -155,10 +155,10 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
-	startID := s.Store.GetUnprovenStartID()
+	startID, startTime, record := s.Store.GetUnprovenStartID(), time.Now(), s.getGroupRecord(target)
 	status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{
 		Control:              s.Store.GetJoinedMembers(),
-		ListsOwnedPartitions: target.id != controlGroupID && !hasReported(s.getGroupRecord(target), startID),
+		ListsOwnedPartitions: target.id != controlGroupID && (!hasReported(record, startID) || !record.HasCheckedEntries),
 	})
 	if err != nil {
 		return nil, err
@@ -168,7 +168,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	if target.id == controlGroupID {
 		return status, nil
 	}
-	record := s.getGroupRecord(target)
+	record = s.getGroupRecord(target)
 	if err := checkIncarnation(status, record, s.recorder.getProgress(target.id)); err != nil {
 		// The caller would keep asking the node that has answered.
 		target.caller.SetAddresses(nil)
@@ -182,6 +182,9 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 		}
 	}
 	if err := s.compareInventory(target, status.Inventory, startID); err != nil {
+		return nil, err
+	}
+	if err := s.checkUpgradedEntries(target, status, startTime); err != nil {
 		return nil, err
 	}
 	clear(status.Inventory.GetOwnedPartitions())

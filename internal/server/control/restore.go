@@ -216,7 +216,7 @@ func (s *session) newStaleEpochFence(groupID, restoreCount uint64) *clusterpb.Fe
 	}
 	for name, entry := range s.entries {
 		if entry.Group == groupID {
-			fence.Epochs[name], fence.CreationIds[name] = entry.Epoch, entry.OperationId
+			fence.Epochs[name], fence.CreationIds[name] = entry.Epoch, s.getMinStoreOperationID(entry)
 		}
 	}
 	for _, record := range s.listMovesOfGroup(groupID) {
