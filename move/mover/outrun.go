@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// Each written byte is sent at most once, so a backlog shrinks while the writes are slower than the sending, whatever
 	// its lag in log entries does. This share leaves a margin for the errors of both rates.
 	minOutrunWriteShare = 0.95
+	// A mover observes the write rate for this long before it aborts, because a burst follows each election.
+	minWriteRateSeconds = 10
 )
 
 // catchUpProgress describes the present period.
@@ -78,8 +81,8 @@ func (m *Mover) abortIfOutrun(hasBacklog bool, lag uint64) {
 		*progress = catchUpProgress{}
 	case progress.recordLag(m.calls.Now, hasBacklog, float64(lag), source.State.Summary.GetLogicalBytes()):
 		elapsed := m.calls.Now.Sub(progress.startedAt)
-		sentBytesPerSecond := float64(progress.sentBytes) / elapsed.Seconds()
-		if writtenBytesPerSecond < minOutrunWriteShare*sentBytesPerSecond {
+		sentBytesPerSecond := float64(progress.sentBytes+m.sumChangeBytesInFlight()) / elapsed.Seconds()
+		if progress.writeSeconds < minWriteRateSeconds || writtenBytesPerSecond < minOutrunWriteShare*sentBytesPerSecond {
 			return
 		}
 		m.abortMove("the move cannot catch up: for %s it has sent changes at %s, and the partition is written at %s; "+
@@ -87,6 +90,17 @@ func (m *Mover) abortIfOutrun(hasBacklog bool, lag uint64) {
 			textformat.FormatByteRate(sentBytesPerSecond),
 			textformat.FormatByteRate(writtenBytesPerSecond))
 	}
+}
+
+// sumChangeBytesInFlight returns the logical bytes of the exported batches that sentBytes lacks. One batch can take
+// much of a period, and an estimate of the sending rate that is too high only delays an abort.
+func (m *Mover) sumChangeBytesInFlight() (logicalBytes uint64) {
+	for _, batch := range m.session.ListChanges() {
+		if batch.Phase != transfer.Exporting {
+			logicalBytes += batch.GetLogicalBytes()
+		}
+	}
+	return logicalBytes
 }
 
 // publishCatchUp leaves the period with the source's replicas. Writes that outrun a move often overload its source

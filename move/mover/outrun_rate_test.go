@@ -5,18 +5,14 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 func TestRisingLagAbortsAMoveOnlyAtAComparableWriteRate(t *testing.T) {
 	const sentBytesPerSecond = 200_000
 	for writtenBytesPerSecond, isAbortExpected := range map[uint64]bool{150: false, sentBytesPerSecond: true} {
-		m := New(transfer.NewCalls(time.Unix(1, 0)), Config{}, &clusterpb.OutgoingMove{
-			Spec: &clusterpb.MoveSpec{Id: 1, Destination: &clusterpb.GroupAddress{Id: 2}},
-		})
-		m.sources.Replicas = []*transfer.WatchedReplica{{IsLive: true, Report: &clusterpb.StoreReport{
+		m := newCatchingUpMover(time.Unix(1, 0), &clusterpb.StoreReport{
 			State: &clusterpb.StoreState{}, WrittenBytesPerSecond: writtenBytesPerSecond,
-		}}}
+		})
 		for second := range uint64(200) {
 			m.calls.Now = m.calls.Now.Add(time.Second)
 			m.copy.catchUp.sentBytes += sentBytesPerSecond

@@ -5,17 +5,13 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // The writes vary around 85% of the sending rate, and the lag falls by a tenth in each minute.
 func TestMoveThatGainsSlowlyDoesNotAbort(t *testing.T) {
 	const sentBytesPerSecond, durationSeconds = 1_000_000, 600
-	m := New(transfer.NewCalls(time.Unix(1, 0)), Config{}, &clusterpb.OutgoingMove{
-		Spec: &clusterpb.MoveSpec{Id: 1, Destination: &clusterpb.GroupAddress{Id: 2}},
-	})
 	report := &clusterpb.StoreReport{State: &clusterpb.StoreState{}}
-	m.sources.Replicas = []*transfer.WatchedReplica{{IsLive: true, Report: report}}
+	m := newCatchingUpMover(time.Unix(1, 0), report)
 	for second := range uint64(durationSeconds) {
 		m.calls.Now = m.calls.Now.Add(time.Second)
 		m.copy.catchUp.sentBytes += sentBytesPerSecond

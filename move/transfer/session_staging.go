@@ -60,13 +60,13 @@ func (i *Item) isStagedByMajority() bool {
 	return 2*stagedCount > len(i.stages)
 }
 
-// GetLogicalBytes returns the size of an exported item's keys and values. The file of a change batch also holds
-// write results, so its size counts if it is larger.
+// GetLogicalBytes returns the size of an exported item's keys and values. Like the partition's write rate, which it
+// is compared with, it omits write results. A change batch that has nothing else counts with the size of its file.
 func (i *Item) GetLogicalBytes() uint64 {
 	if i.IsChunk() {
 		return i.Transfer.Chunks[0].Summary.GetLogicalBytes()
 	}
-	return max(i.Transfer.Changes.LogicalBytes, i.Transfer.Changes.GetFile().GetSize())
+	return cmp.Or(i.Transfer.Changes.LogicalBytes, i.Transfer.Changes.GetFile().GetSize())
 }
 
 // ListDownloaders returns the receivers that are still staging item.

@@ -17,13 +17,17 @@ const (
 
 // startOverwrites writes uniformly drawn large records of the first partition until stop is called.
 func (s *simulation) startOverwrites() (stop func()) {
+	return s.startOverwritesAtInterval(getDuration(overwriteRecordBytes, overwriteBytesPerSecond))
+}
+
+func (s *simulation) startOverwritesAtInterval(meanInterval time.Duration) (stop func()) {
 	model, isStopped := s.models[0], false
 	var issue func()
 	issue = func() {
 		if isStopped {
 			return
 		}
-		s.schedule(s.drawDuration(0, 2*getDuration(overwriteRecordBytes, overwriteBytesPerSecond)), issue)
+		s.schedule(s.drawDuration(0, 2*meanInterval), issue)
 		if leader := model.owner.getLeader(); leader != nil {
 			s.sendWrite(leader, model, []record{{key: 2 * s.random.IntN(model.keyCount/2), value: s.allocateID()}})
 		}
