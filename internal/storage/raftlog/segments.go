@@ -236,7 +236,7 @@ func (s *segmentSet) writeAt(data []byte, offset uint64) error {
 		if uint64(len(data)) > sizeBytes {
 			sizeBytes = s.limits.maxSegmentBytes
 		}
-		if err := s.addSegment(sizeBytes, s.createEmptyFile); err != nil {
+		if err := s.addEmptySegment(sizeBytes); err != nil {
 			return err
 		}
 	}
@@ -246,6 +246,22 @@ func (s *segmentSet) writeAt(data []byte, offset uint64) error {
 			_, err = file.WriteAt(data[from-offset:to-offset], int64(from-current.start))
 		}
 		return err
+	})
+}
+
+// addEmptySegment appends a segment whose blocks are allocated but not written, so that it stays writable on a full disk.
+func (s *segmentSet) addEmptySegment(sizeBytes uint64) error {
+	return s.addSegment(sizeBytes, func(path string) error {
+		file, err := s.fs.Create(path, writeCategory)
+		if err != nil {
+			return err
+		}
+		// A disk without room for sizeBytes can still take the pending records. Preallocate keeps the file's length,
+		// and a file system may free blocks beyond that, so the last block is written.
+		if file.Preallocate(0, int64(sizeBytes)) == nil {
+			_, err = file.WriteAt(zeros[:blockBytes], int64(sizeBytes-blockBytes))
+		}
+		return errors.Join(err, file.Close())
 	})
 }
 
