@@ -57,6 +57,8 @@ type scrubState struct {
 	tables  []pebble.SSTableInfo
 	window  []byte
 	savedAt time.Time
+	// relistedCursor is the cursor at which a compaction last made the pass list its tables again.
+	relistedCursor []byte
 }
 
 // GetScrubProgress returns the progress of the scrub, which the caller must not modify.
@@ -140,7 +142,7 @@ func (s *Store) beginScrubPass(progress *ScrubProgress) error {
 		return err
 	}
 	progress.Running = ScrubPass{StartIndex: state.AppliedIndex, MoveChangesThrough: state.Move.GetChangesThrough()}
-	progress.Cursor, progress.EndKey, s.scrub.tables = nil, nil, nil
+	progress.Cursor, progress.EndKey, s.scrub.tables, s.scrub.relistedCursor = nil, nil, nil, nil
 	for _, table := range tables {
 		if bytes.Compare(table.Largest.UserKey, progress.EndKey) > 0 {
 			progress.EndKey = table.Largest.UserKey
@@ -216,6 +218,16 @@ func (s *Store) readFirstUnreadTable(ctx context.Context, progress *ScrubProgres
 func (s *Store) recordScrubFailures(progress *ScrubProgress, failures map[uint64]error) error {
 	s.scrub.tables = nil
 	tables, err := s.markLiveFailures(failures)
+	switch {
+	case err != nil:
+		s.scrub.relistedCursor = nil
+	case bytes.Equal(progress.Cursor, s.scrub.relistedCursor):
+		// Each list starts with the tables that end at the cursor. The pass has read such a table twice, and would
+		// repeat that for as long as compactions replace the next one meanwhile.
+		progress.Cursor = getNextKey(progress.Cursor)
+	default:
+		s.scrub.relistedCursor = progress.Cursor
+	}
 	for _, table := range tables {
 		// A table that replaces this one can end below the cursor.
 		if bytes.Compare(table.Smallest.UserKey, progress.Cursor) < 0 {
