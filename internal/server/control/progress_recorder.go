@@ -96,8 +96,13 @@ func getCheckedTerm(status *bulkmoverpb.GroupStatus) uint64 {
 func (w *progressRecorder) recordStatus(status *bulkmoverpb.GroupStatus) {
 	w.editProgress(status.Id, func(progress *clusterpb.GroupProgress) {
 		switch {
-		case !hasCheckedLeader(status) || status.Incarnation == 0 ||
-			slices.Contains(progress.SupersededIncarnations, status.Incarnation):
+		case status.Incarnation == 0 || slices.Contains(progress.SupersededIncarnations, status.Incarnation):
+			return
+		case !hasCheckedLeader(status):
+			// Such a leader acknowledges writes too, and its check does not use the committed index.
+			if progress.MembersIndex > 0 && status.Incarnation == progress.Incarnation && status.RestoreCount == progress.RestoreCount {
+				progress.CommittedIndex = max(progress.CommittedIndex, status.CommittedIndex)
+			}
 			return
 		case status.Incarnation != progress.Incarnation || status.RestoreCount > progress.RestoreCount:
 			resetProgress(progress, status.Incarnation, status.RestoreCount)

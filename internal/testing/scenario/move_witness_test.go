@@ -1,11 +1,14 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 // finishMoveWithoutControl releases the cutover of move id at its source, and waits for its delivery.
@@ -84,4 +87,48 @@ func TestMoveContinuesAfterTheRestoreOfItsDestination(t *testing.T) {
 			moved.checkRecords(sourceGroup)
 		})
 	}
+}
+
+// rollBackLatestWrite changes a key of records from "old" to "new", and leaves the source group's hosts rebooted, with
+// disks from before that change.
+func (c *testCluster) rollBackLatestWrite(records *recordSet, afterWrite func()) {
+	records.putRecord("key", "old")
+	restoreGroup := c.backUpGroup(sourceGroup)
+	records.putRecord("key", "new")
+	afterWrite()
+	restoreGroup()
+	c.applyToNodes(c.rebootHost, listInitialMembers(sourceGroup)...)
+}
+
+func TestRollbackOfAGroupThatOnlyOtherGroupsReachedIsFenced(t *testing.T) {
+	c := startCluster(t)
+	records, nodeIDs := c.newRecordSet("resident", sourceGroup), listInitialMembers(sourceGroup)
+	c.waitUntilRecorded(nodeIDs...)
+	for _, id := range nodeIDs {
+		c.isolateNode(id, listInitialMembers(controlGroup))
+	}
+	c.rollBackLatestWrite(records, func() {
+		index := c.getGroupStatus(sourceGroup).CommittedIndex
+		c.waitUntil(func() error {
+			progress, err := clustergrpc.NewProgressRecorderClient(c.getConnection(c.getLeader(controlGroup))).
+				GetGroupProgress(c.newContext(), &clusterpb.GetGroupProgressRequest{Group: sourceGroup})
+			return checkCondition(progress.GetCommittedIndex() >= index, "the record is %v (error: %v); expected index %d", progress, err, index)
+		})
+		c.waitUntilStored()
+	})
+	c.setFaults(faultinject.Faults{}, nodeIDs...)
+	c.applyToNodes(c.StartNode, nodeIDs...)
+	c.waitUntilFenced("a disk of the group is old", nodeIDs...)
+}
+
+// See journal/bug-rollback-during-control-outage-gives-two-owners.md.
+func TestKnownIssueRollbackOfWritesThatNoOtherGroupHasSeenIsServed(t *testing.T) {
+	c := startCluster(t)
+	records := c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "first")
+	c.applyToNodes(c.KillNode, listInitialMembers(controlGroup)...)
+	c.rollBackLatestWrite(records, func() {})
+	c.applyToNodes(c.StartNode, slices.Concat(listInitialMembers(controlGroup), listInitialMembers(sourceGroup))...)
+	value := c.waitForDirectRead(sourceGroup, records.partition)
+	knownissue.ExpectFailure(t, checkCondition(value == "new", `a read returned %q after "new" was acknowledged`, value))
 }
