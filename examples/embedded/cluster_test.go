@@ -55,25 +55,27 @@ type testNode struct {
 
 // testCluster is groups of node processes, and their client.
 type testCluster struct {
-	t          *testing.T
-	binaryPath string
-	nodes      []*testNode
-	client     *http.Client
+	t               *testing.T
+	binaryPath      string
+	markerDirectory string
+	nodes           []*testNode
+	client          *http.Client
 	// preferredPosition is that of the node that has answered last.
 	preferredPosition atomic.Int64
 }
 
-// findFreePorts returns the first of portCount consecutive free ports. They are below Linux's ephemeral range, so
-// that no outgoing connection takes one while its node is killed.
+// findFreePorts returns the first of portCount consecutive free ports. Those of a killed node appear free, so each cluster
+// has a random loopback IP address of its own, which no other test and no outgoing connection uses.
 func findFreePorts(t *testing.T, portCount int) netip.AddrPort {
+	address := netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(254)), byte(rand.IntN(256)), byte(rand.IntN(256))})
 	for range 100 {
 		firstPort, isFree := uint16(10000+rand.IntN(10000)), true
 		for offset := range uint16(portCount) {
-			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+offset))
+			listener, err := net.Listen("tcp", netip.AddrPortFrom(address, firstPort+offset).String())
 			isFree = isFree && err == nil && listener.Close() == nil
 		}
 		if isFree {
-			return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), firstPort)
+			return netip.AddrPortFrom(address, firstPort)
 		}
 	}
 	t.Fatalf("found no %d consecutive free ports", portCount)
@@ -94,12 +96,13 @@ func startCluster(t *testing.T, command string, groupCount int, getArguments fun
 		c.nodes = append(c.nodes, node)
 		members[node.group] = append(members[node.group], fmt.Sprintf("%d=%s", node.ID, address))
 	}
+	c.markerDirectory = directory
 	t.Cleanup(c.stopNodes)
 	for _, node := range c.nodes {
 		nodeDirectory := filepath.Join(directory, fmt.Sprint("node", node.ID))
 		node.logPath = nodeDirectory + ".log"
 		node.arguments = append(getArguments(node.group), fmt.Sprint("-id=", node.ID), "-directory="+nodeDirectory,
-			"-members="+strings.Join(members[node.group], ","))
+			"-members="+strings.Join(members[node.group], ","), "-marker-directory="+c.markerDirectory)
 		requireNoError(t, c.startNode(node))
 	}
 	return c

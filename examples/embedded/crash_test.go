@@ -48,5 +48,5 @@ func TestPanicsOfBadgerAndBoltAreFollowedByRecoverySteps(t *testing.T) {
 	requireNoError(t, err)
 	clear(content[2*os.Getpagesize():])
 	requireNoError(t, os.WriteFile(logPath, content, 0o600))
-	cluster.requireExitWithText(node, "a copy of the leader's")
+	cluster.requireExitWithText(node, "move this node's directory away")
 }

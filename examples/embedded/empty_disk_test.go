@@ -1,12 +1,15 @@
 package embedded_test
 
 import (
+	"net/http"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/move/movetest"
+
+	"example.com/embedded/kv"
 )
 
 func (n *testNode) getDirectory() string { return strings.TrimSuffix(n.logPath, ".log") }
@@ -22,30 +25,19 @@ func (c *testCluster) EraseMember(index int) error {
 	return os.RemoveAll(c.nodes[index].getDirectory())
 }
 
-func TestNodeWithAnEmptyDiskRefusesToRunUntilItHasTheLeadersCopy(t *testing.T) {
+func TestNodeWithAnEmptyDiskCatchesUpAndLosesNoWrite(t *testing.T) {
 	cluster := &movingCluster{testCluster: startCluster(t, "movingkv", 1, func(uint64) []string { return nil })}
 	movetest.TestEmptyDisk(t, cluster, cluster)
 
 	ctx, erased := newContext(t), cluster.nodes[1]
-	process := erased.process
-	defer time.AfterFunc(testTimeout, func() { _ = process.Process.Kill() }).Stop()
-	err := process.Wait()
-	erased.process = nil
-	if output, _ := os.ReadFile(erased.logPath); !strings.Contains(string(output), "a copy of the leader's") {
-		t.Fatalf("the erased node ended with %v, and did not print the steps to take", err)
+	for _, err := cluster.sendOnce(ctx, erased, http.MethodGet, "/leader", nil); err != nil; time.Sleep(retryInterval) {
+		requireNoError(t, ctx.Err())
+		_, err = cluster.sendOnce(ctx, erased, http.MethodGet, "/leader", nil)
 	}
-
-	restartLeader, err := cluster.KillLeader(ctx, 1)
-	requireNoError(t, err)
-	leader, follower := cluster.nodes[0], cluster.nodes[2]
-	if follower.process == nil {
-		leader, follower = follower, leader
-	}
-	replaceDirectory(t, leader.getDirectory(), erased.getDirectory())
-	cluster.killNode(follower)
-	requireNoError(t, restartLeader())
-	requireNoError(t, cluster.startNode(erased))
+	// A majority has this write, and so all that the erased node requires of a leader.
+	requireNoError(t, cluster.writeRecords(ctx, "kept", kv.Record{Key: []byte("later")}))
+	cluster.killNode(cluster.nodes[2])
 	if _, isFound, err := cluster.Get(ctx, "kept", []byte("key")); err != nil || !isFound {
-		t.Fatalf("with the replaced node in the majority, Get returned %t and %v", isFound, err)
+		t.Fatalf("with the erased node in the majority, Get returned %t and %v", isFound, err)
 	}
 }

@@ -88,7 +88,7 @@ func TestRestoredNodeElectsNoLeaderThatLacksAWrite(t *testing.T) {
 func TestRestoredNodeWaitsForEveryMemberAfterAReboot(t *testing.T) {
 	fixture := newOldDiskFixture(t)
 	fixture.restoreBackup(fixture.restored)
-	requireNoError(t, os.RemoveAll(fixture.restored.GetMarkerPath()))
+	fixture.deleteMarkers(fixture.restored, volatileMarker, persistentMarker, birthMarker)
 	fixture.startNodes(fixture.lagging, fixture.restored)
 	fixture.requireNoAnswer(fixture.restored, "cannot prove that its log is current")
 	// A second start must not take the first one for a proof.
@@ -104,12 +104,12 @@ func TestRestoredGroupServesOnlyAfterItsMarkersAreDeleted(t *testing.T) {
 	fixture.restoreBackup(fixture.restored)
 	fixture.restoreBackup(fixture.intact)
 	// This node learns of the write only from its peer's marker.
-	requireNoError(t, os.RemoveAll(fixture.restored.GetMarkerPath()))
+	fixture.deleteMarkers(fixture.restored, volatileMarker, persistentMarker)
 	fixture.startNodes(fixture.nodes...)
 	fixture.requireNoAnswer(fixture.restored, fixture.restored.GetMarkerPath())
 	for _, node := range fixture.nodes {
 		fixture.killNode(node)
-		requireNoError(t, os.RemoveAll(node.GetMarkerPath()))
+		fixture.deleteMarkers(node, volatileMarker, persistentMarker, birthMarker)
 	}
 	fixture.startNodes(fixture.nodes...)
 	fixture.requireValue("old")
@@ -118,7 +118,7 @@ func TestRestoredGroupServesOnlyAfterItsMarkersAreDeleted(t *testing.T) {
 func TestRebootedGroupServesOnceALostMemberHasACopy(t *testing.T) {
 	fixture := newOldDiskFixture(t)
 	for _, node := range fixture.nodes {
-		requireNoError(t, os.RemoveAll(node.GetMarkerPath()))
+		fixture.deleteMarkers(node, volatileMarker, persistentMarker)
 	}
 	// Two of the three logs then lack the write.
 	replaceDirectory(t, fixture.lagging.getDirectory(), fixture.restored.getDirectory())

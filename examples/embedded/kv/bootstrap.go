@@ -1,10 +1,12 @@
 package kv
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -17,11 +19,16 @@ import (
 // A node without a log is either new or has lost its disk. The members' terms tell the cases apart: no member starts
 // Raft, and so passes bootstrapTerm, until every member has a log.
 //
-// A node with a log learns what it can have acknowledged from its syncMarker or, without one, from all other members.
+// A node with a log learns what it can have acknowledged from its syncMarker or, without one, from all other members. It is
+// unproven until then. A node that has lost its disk learns that from all other members once they are proven.
 const (
 	// bootstrapTerm is the term that raft.BootstrapCluster stores. A node without a log has term 0.
 	bootstrapTerm    = 1
 	termPollInterval = 100 * time.Millisecond
+	// pollsPerMessage spaces the log messages of a node that waits.
+	pollsPerMessage = 100
+	// peerProofTimeout bounds waitForPeerProofs, so that a peer which cannot reach a third member delays no majority.
+	peerProofTimeout = 30 * time.Second
 )
 
 // currentTermKey is where hashicorp/raft stores its term.
@@ -30,92 +37,151 @@ var currentTermKey = []byte("CurrentTerm")
 // formGroup returns nil once the node may start Raft, and sets the transport's vote floor. It calls bootstrap if the
 // whole group is new.
 func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotStore, bootstrap func() error) error {
-	stored, err := n.readStoredState(snapshots)
+	stored, snapshot, err := n.readStoredState(snapshots)
 	if err != nil {
-		return err
+		return fmt.Errorf("read the snapshot and the log: %w. %s", err, replacementSteps)
 	}
-	if stored.Term <= bootstrapTerm && n.Database.MaxVersion() > 0 {
-		return fmt.Errorf("this node has records, but has lost its log. %s", replacementSteps)
+	if stored.Term <= bootstrapTerm && (snapshot.Index > 0 || n.Database.MaxVersion() > 0) {
+		return fmt.Errorf("this node has records or a snapshot, but has lost its log. %s", replacementSteps)
 	}
 	marker := n.Log.marker
 	earlier, err := marker.openFile(n.Config)
 	if err != nil {
 		return err
 	}
-	if stored.Term > 0 && earlier != nil { // A new group ignores the marker of a deleted one.
-		err = marker.raiseState(*earlier)
+	persistent, err := marker.openPersistentFile(n.Config)
+	if err != nil {
+		return err
+	}
+	isCopy, err := isLogCopied(n.Config)
+	if stored.Term > 0 { // A new group ignores the markers of a deleted one.
+		err = errors.Join(err, marker.raiseState(*cmp.Or(earlier, &persistent)))
 	}
 	if err := errors.Join(err, marker.raiseState(stored)); err != nil {
 		return err
 	}
+	isRebooted := stored.Term > 0 && earlier == nil
+	transport.isUnproven.Store(isRebooted || stored.Term == 0)
+	transport.isCopy.Store(isRebooted && isCopy)
+	transport.readSuffix = func(previous logPosition) ([]*raft.Log, error) { return n.Log.readSuffix(previous, snapshot) }
 	go transport.dispatchCalls()
 
-	if stored.Term == 0 {
-		if peerTerm := n.waitForPeerTerms(transport, 0); peerTerm > bootstrapTerm {
-			return fmt.Errorf("this node has no log, but its group has reached term %d. %s", peerTerm, replacementSteps)
+	if isRebooted {
+		if err = n.adoptPeerStates(transport); err == nil {
+			stored.Last, err = n.copySuffixes(transport, stored.Last)
 		}
-	} else if earlier == nil {
-		if err := n.adoptPeerStates(transport); err != nil {
-			return err
-		}
+	} else if stored.Term == 0 && n.waitForPeerTerms(transport, 0) > bootstrapTerm {
+		err = n.adoptProvenPeerStates(transport)
 	}
-	if err = marker.setCompletePosition(transport.estimatedFloor); err == nil && stored.Term == 0 {
+	if err == nil {
+		err = errors.Join(marker.setCompletePosition(transport.estimatedFloor), writeBirthMarker(n.Config))
+	}
+	if err == nil && stored.Term == 0 {
 		err = bootstrap()
-	} else if err == nil {
-		err = n.restrictVotes(transport, stored.Last)
 	}
-	if err == nil && marker.getState().Term <= bootstrapTerm {
+	if err != nil {
+		return err
+	}
+	transport.isCopy.Store(false)
+	transport.isUnproven.Store(false)
+	if marker.getState().Term <= bootstrapTerm {
 		n.waitForPeerTerms(transport, bootstrapTerm)
+		return nil
+	}
+	if err = n.restrictVotes(transport, stored.Last); err == nil && isRebooted {
+		n.waitForPeerProofs(transport)
 	}
 	return err
 }
 
-// readStoredState returns the node's term, and the end of its log or snapshot.
-func (n *Node) readStoredState(snapshots raft.SnapshotStore) (state syncedState, err error) {
+// readStoredState returns the node's term with the end of its log or snapshot, and the position of that snapshot. It
+// verifies nothing else, because a node with other damage can still answer its peers.
+func (n *Node) readStoredState(snapshots raft.SnapshotStore) (state syncedState, snapshot logPosition, err error) {
 	if state.Term, err = n.Log.GetUint64(currentTermKey); err != nil && !errors.Is(err, raftboltdb.ErrKeyNotFound) {
-		return state, err
+		return state, snapshot, err
 	}
-	if state.Last, err = n.verifyLog(snapshots); err != nil {
-		return state, fmt.Errorf("read the snapshot and the log: %w. %s", err, replacementSteps)
-	}
-	return state, nil
-}
-
-// verifyLog reads the snapshot and every later entry, and returns their end. A node that Raft cannot start must report
-// no state, because its peers would wait for a leader with its log.
-func (n *Node) verifyLog(snapshots raft.SnapshotStore) (last logPosition, err error) {
 	newestFirst, err := snapshots.List()
 	if err != nil {
-		return last, err
+		return state, snapshot, err
 	}
 	if len(newestFirst) > 0 {
-		snapshot, content, err := snapshots.Open(newestFirst[0].ID) // It verifies the checksum.
-		if err != nil {
-			return last, err
-		}
-		defer content.Close()
-		last = logPosition{snapshot.Term, snapshot.Index}
+		snapshot = logPosition{newestFirst[0].Term, newestFirst[0].Index}
 	}
 	lastIndex, err := n.Log.LastIndex()
-	for err == nil && last.Index < lastIndex {
+	if state.Last = snapshot; err == nil && snapshot.Index < lastIndex {
 		var entry raft.Log
-		err = n.Log.GetLog(last.Index+1, &entry)
-		last = logPosition{entry.Term, entry.Index}
+		err = n.Log.GetLog(lastIndex, &entry)
+		state.Last = logPosition{entry.Term, entry.Index}
 	}
-	return last, err
+	return state, snapshot, err
 }
 
 // adoptPeerStates raises the marker to the state of every other member. Whatever this node has acknowledged, the
-// member that asked for it had stored it first.
-func (n *Node) adoptPeerStates(transport *guardedTransport) (err error) {
+// member that asked for it had stored it first. That shows nothing while the logs of a majority are copies.
+func (n *Node) adoptPeerStates(transport *guardedTransport) error {
 	const reason = "after a reboot or an upgrade, this node cannot prove that its log is current until all members " +
-		"answer. If a member's disk is lost or damaged, and no disk is an old copy, stop this node, give that member a copy of " +
-		"its directory, and start both"
-	n.pollPeers(transport, reason, func(state syncedState) (isAccepted, isFinal bool) {
-		err = n.Log.marker.raiseState(state)
-		return state.Term >= bootstrapTerm, err != nil
+		"answer. If a member's log is lost or damaged, and no disk is an old copy, stop it. Then stop this node, give that " +
+		"member a copy of its directory, and start both"
+	for pollCount := 0; ; pollCount++ {
+		highest, copyCount := n.collectPeerStates(transport, reason, func(state peerState) bool { return state.Term >= bootstrapTerm })
+		if transport.isCopy.Load() {
+			copyCount++
+		}
+		if 2*copyCount <= len(n.Config.Members) {
+			return n.Log.marker.raiseState(highest)
+		}
+		if pollCount%pollsPerMessage == 0 {
+			log.Printf("the directories of %d of %d members are copies, which may lack acknowledged writes. If you accept the loss "+
+				"of any later writes, stop all members, %s", copyCount, len(n.Config.Members), n.formatAcceptanceSteps())
+		}
+		time.Sleep(termPollInterval)
+	}
+}
+
+// adoptProvenPeerStates is adoptPeerStates for a node that has lost its log. An unproven peer can be an old copy, which
+// lacks the writes that only it and this node had.
+func (n *Node) adoptProvenPeerStates(transport *guardedTransport) error {
+	const reason = "this node has no log, so it rejoins its group only once all other members run with theirs. If one " +
+		"waits too, follow the steps in its log. If a majority has lost its logs, and you accept the loss of writes, stop " +
+		"all members, give those a copy of a remaining member's directory, and start them"
+	highest, _ := n.collectPeerStates(transport, reason, func(state peerState) bool {
+		return state.Term >= bootstrapTerm && !state.IsUnproven
 	})
-	return err
+	return n.Log.marker.raiseState(highest)
+}
+
+// collectPeerStates waits for a state of each other member for which isUsable holds. It returns their maximum, and the
+// number of copies among them.
+func (n *Node) collectPeerStates(
+	transport *guardedTransport, reason string, isUsable func(peerState) bool,
+) (highest syncedState, copyCount int) {
+	n.pollPeers(transport, reason, func(state peerState) (isAccepted, isFinal bool) {
+		if !isUsable(state) {
+			return false, false
+		}
+		if highest.raiseTo(state.syncedState); state.IsCopy {
+			copyCount++
+		}
+		return true, false
+	})
+	return highest, copyCount
+}
+
+// waitForPeerProofs returns once no peer needs this node's state and entries. Damage to its snapshot or database ends
+// the process only afterwards.
+func (n *Node) waitForPeerProofs(transport *guardedTransport) {
+	deadline := time.Now().Add(peerProofTimeout)
+	for _, member := range n.Config.Members {
+		for ; member.ID != n.Config.Self.ID && time.Now().Before(deadline); time.Sleep(termPollInterval) {
+			if state, err := transport.requestState(member.GetRaftServer(), logPosition{}); err != nil || !state.IsUnproven {
+				break
+			}
+		}
+	}
+}
+
+func (n *Node) formatAcceptanceSteps() string {
+	return fmt.Sprintf("delete each one's three markers (here %s), and start them", strings.Join(n.Config.ListMarkerPaths(), " "))
 }
 
 // restrictVotes makes the node vote as if its log, which ends at last, held everything that the marker covers.
@@ -125,7 +191,7 @@ func (n *Node) restrictVotes(transport *guardedTransport, last logPosition) erro
 		message := fmt.Sprintf("this node's log ends at %+v and may be an old copy, so it supports only a leader whose "+
 			"log reaches %+v. Start all members. If no leader is elected, restart them all with this release. If that fails "+
 			"too, and you accept the loss of the later writes, stop them all, give each that cannot start a copy of this node's "+
-			"directory, delete each one's marker (here %s), and start them", last, transport.voteFloor, n.Config.Self.GetMarkerPath())
+			"directory, %s", last, transport.voteFloor, n.formatAcceptanceSteps())
 		if len(n.Config.Members) == 1 { // It would elect itself without a call.
 			return errors.New(message)
 		}
@@ -137,7 +203,7 @@ func (n *Node) restrictVotes(transport *guardedTransport, last logPosition) erro
 // waitForPeerTerms returns the highest term of the peers, once one is above bootstrapTerm or each is at least minTerm.
 func (n *Node) waitForPeerTerms(transport *guardedTransport, minTerm uint64) (maxTerm uint64) {
 	const reason = "a new group forms only with all of its members"
-	n.pollPeers(transport, reason, func(state syncedState) (isAccepted, isFinal bool) {
+	n.pollPeers(transport, reason, func(state peerState) (isAccepted, isFinal bool) {
 		maxTerm = max(maxTerm, state.Term)
 		return state.Term >= minTerm, state.Term > bootstrapTerm
 	})
@@ -145,7 +211,7 @@ func (n *Node) waitForPeerTerms(transport *guardedTransport, minTerm uint64) (ma
 }
 
 // pollPeers asks the other members for their states, until checkState has accepted each or calls one final.
-func (n *Node) pollPeers(transport *guardedTransport, reason string, checkState func(syncedState) (isAccepted, isFinal bool)) {
+func (n *Node) pollPeers(transport *guardedTransport, reason string, checkState func(peerState) (isAccepted, isFinal bool)) {
 	acceptedIDs := []uint64{n.Config.Self.ID}
 	for pollCount := 0; ; pollCount++ {
 		var missingIDs []uint64
@@ -153,7 +219,7 @@ func (n *Node) pollPeers(transport *guardedTransport, reason string, checkState 
 			if slices.Contains(acceptedIDs, member.ID) {
 				continue
 			}
-			if state, err := transport.requestState(member.GetRaftServer()); err == nil {
+			if state, err := transport.requestState(member.GetRaftServer(), logPosition{}); err == nil {
 				if isAccepted, isFinal := checkState(state); isFinal {
 					return
 				} else if isAccepted {
@@ -166,7 +232,7 @@ func (n *Node) pollPeers(transport *guardedTransport, reason string, checkState 
 		if len(missingIDs) == 0 {
 			return
 		}
-		if pollCount%100 == 0 {
+		if pollCount%pollsPerMessage == 0 {
 			log.Printf("waiting for the nodes %d: %s", missingIDs, reason)
 		}
 		time.Sleep(termPollInterval)

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -42,23 +41,4 @@ func TestPeerOfTheEarlierReleaseRaisesTheVoteFloor(t *testing.T) {
 			t.Errorf("at index %d, isRefused is %t and the marker has %d bytes", index, isRefused, len(marker))
 		}
 	}
-}
-
-// Its peers would otherwise wait for a leader with a log that only this node has.
-func TestNodeThatRaftCannotStartReportsNoState(t *testing.T) {
-	node := openTestNode(t, t.TempDir())
-	snapshots, err := raft.NewFileSnapshotStore(node.Config.Directory, 1, io.Discard)
-	requireNoError(t, err)
-	requireNoError(t, node.Log.StoreLog(&raft.Log{Index: 5, Term: 2}))
-	_, err = node.readStoredState(snapshots)
-	requireRecoverySteps(t, err, replacementSteps)
-
-	sink, err := snapshots.Create(raft.SnapshotVersionMax, 4, 2, raft.Configuration{}, 1, nil)
-	requireNoError(t, err)
-	requireNoError(t, sink.Close())
-	_, err = node.readStoredState(snapshots)
-	requireNoError(t, err)
-	requireNoError(t, os.Truncate(filepath.Join(node.Config.Directory, "snapshots", sink.ID(), "state.bin"), 1))
-	_, err = node.readStoredState(snapshots)
-	requireRecoverySteps(t, err, replacementSteps)
 }

@@ -1,15 +1,19 @@
 package kv
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 )
+
+const defaultMarkerDirectory = "/var/tmp"
 
 // Member is one node of a group. It serves HTTP at Address, and Raft at the next port.
 type Member struct {
@@ -47,9 +51,23 @@ type Config struct {
 	Self      Member
 	Members   []Member
 	Directory string
+	// MarkerDirectory holds the persistent marker. A restore of Directory must leave it unchanged.
+	MarkerDirectory string
 	// SnapshotEntries is the number of log entries between snapshots, and the number that a snapshot leaves in the log.
 	SnapshotEntries uint64
 	ElectionTimeout time.Duration
+}
+
+func (c Config) getPersistentMarkerPath() string {
+	return filepath.Join(cmp.Or(c.MarkerDirectory, defaultMarkerDirectory), filepath.Base(c.Self.GetMarkerPath())+".persistent")
+}
+
+func (c Config) getBirthMarkerPath() string { return filepath.Join(c.Directory, logFileName+".birth") }
+
+// ListMarkerPaths returns the files that can show the node's log to be an old copy. An operator who accepts the loss of
+// later writes deletes them.
+func (c Config) ListMarkerPaths() []string {
+	return []string{c.Self.GetMarkerPath(), c.getPersistentMarkerPath(), c.getBirthMarkerPath()}
 }
 
 // ParseConfig adds the node's flags to flags, and parses arguments.
@@ -57,6 +75,8 @@ func ParseConfig(flags *flag.FlagSet, arguments []string) (config Config, err er
 	id := flags.Uint64("id", 0, "this node's ID, unique among all groups")
 	members := flags.String("members", "", "the group, as ID=IP:PORT,...; a node also uses the ports after PORT")
 	flags.StringVar(&config.Directory, "directory", "", "the data directory")
+	flags.StringVar(&config.MarkerDirectory, "marker-directory", defaultMarkerDirectory,
+		"a directory that survives a reboot, and is not restored together with -directory")
 	flags.Uint64Var(&config.SnapshotEntries, "snapshot-entries", 8192, "the log entries between snapshots")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "the Raft election timeout")
 	if err := flags.Parse(arguments); err != nil {

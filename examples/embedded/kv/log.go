@@ -15,8 +15,8 @@ import (
 )
 
 // replacementSteps gives a member a log that holds everything that it can have acknowledged.
-const replacementSteps = "Run all other members until a write succeeds. Then stop their leader, replace this node's " +
-	"directory by a copy of the leader's, and start both. If they elect no leader, follow the steps in their logs"
+const replacementSteps = "Run all other members until a write succeeds. Then move this node's directory away, and start " +
+	"the node, which copies the log and the records. If the others elect no leader, follow the steps in their logs"
 
 // LogStore adds a checksum to each entry, because Bolt has none. It uses the entry's Extensions for that.
 type LogStore struct {

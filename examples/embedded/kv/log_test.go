@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -17,9 +18,12 @@ import (
 
 // openTestNode opens the only member of a group. Port 65535 wraps around, so that Raft listens on any free port.
 func openTestNode(t *testing.T, directory string) *Node {
-	self := Member{ID: 1, Address: netip.MustParseAddrPort("127.0.0.1:65535")}
+	// The address names the marker, which concurrent runs must not share.
+	address := netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(254)), byte(rand.IntN(256)), byte(rand.IntN(256))})
+	self := Member{ID: 1, Address: netip.AddrPortFrom(address, 65535)}
 	node, err := OpenNode(Config{
 		Self: self, Members: []Member{self}, Directory: directory, SnapshotEntries: 100, ElectionTimeout: time.Hour,
+		MarkerDirectory: t.TempDir(),
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() {

@@ -20,6 +20,7 @@ import (
 
 const (
 	raftPortOffset = 1
+	logFileName    = "log"
 	// requestTimeout bounds a client's request, and the wait for space in Raft's queue.
 	requestTimeout = 10 * time.Second
 )
@@ -31,16 +32,20 @@ type Node struct {
 	Log      LogStore
 	// Raft is nil until StartRaft returns.
 	Raft *raft.Raft
+	// joinGroup sets these.
+	transport *guardedTransport
+	snapshots raft.SnapshotStore
 }
 
-// OpenNode opens the node's database and log. Both are safe against a crash, so a node stops by exiting.
+// OpenNode opens the node's database and log. Both are safe against a crash, so a node stops by exiting. After a
+// reboot it waits for every other member.
 func OpenNode(config Config) (*Node, error) {
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
 	// The log comes first, because its lock keeps a second process from the database's files.
 	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, Timeout: time.Second}
-	path := filepath.Join(config.Directory, "log")
+	path := filepath.Join(config.Directory, logFileName)
 	if err := checkMetaPages(path); err != nil { // Opening the log would overwrite a damaged one.
 		return nil, fmt.Errorf("the log is damaged: %w. %s", err, replacementSteps)
 	}
@@ -58,15 +63,22 @@ func OpenNode(config Config) (*Node, error) {
 	if err := log.initializeElectionState(); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	var database *badger.DB
+	node := &Node{Config: config, Log: log}
+	// A damaged database ends the process, so the peers get this node's state first. A node without a log must instead
+	// check that its database is empty first.
+	if term, _ := log.GetUint64(currentTermKey); term > bootstrapTerm && len(config.Members) > 1 {
+		if err := node.joinGroup(); err != nil {
+			return nil, errors.Join(err, log.Close())
+		}
+	}
 	err = addRecoverySteps(restorationSteps, func() (err error) {
-		database, err = OpenDatabase(filepath.Join(config.Directory, "data"))
+		node.Database, err = OpenDatabase(filepath.Join(config.Directory, "data"))
 		return err
 	})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	return &Node{Config: config, Database: database, Log: log}, nil
+	return node, nil
 }
 
 // GetRaftServer returns Raft's name and address for m.
@@ -75,17 +87,21 @@ func (m Member) GetRaftServer() raft.Server {
 	return raft.Server{ID: raft.ServerID(id), Address: raft.ServerAddress(address)}
 }
 
-// StartRaft restores machine from the latest snapshot, and starts to apply the log to it. In a new group, and
-// after a reboot, it first waits for every other member.
-func (n *Node) StartRaft(machine raft.FSM) error {
-	self, config := n.Config.Self.GetRaftServer(), raft.DefaultConfig()
-	config.LocalID, config.BatchApplyCh = self.ID, true
+func (n *Node) newRaftConfig() *raft.Config {
+	config := raft.DefaultConfig()
+	config.LocalID, config.BatchApplyCh = n.Config.Self.GetRaftServer().ID, true
 	config.Logger = hclog.New(&hclog.LoggerOptions{Name: "raft", Level: hclog.Info})
 	config.ElectionTimeout, config.HeartbeatTimeout = n.Config.ElectionTimeout, n.Config.ElectionTimeout
 	config.LeaderLeaseTimeout, config.CommitTimeout = n.Config.ElectionTimeout, 10*time.Millisecond
 	config.SnapshotThreshold, config.TrailingLogs = n.Config.SnapshotEntries, n.Config.SnapshotEntries
 	config.SnapshotInterval = time.Second
-	snapshots, err := raft.NewFileSnapshotStoreWithLogger(n.Config.Directory, 1, config.Logger)
+	return config
+}
+
+// joinGroup starts to answer the other members, and returns nil once the node may start Raft.
+func (n *Node) joinGroup() error {
+	self, config := n.Config.Self.GetRaftServer(), n.newRaftConfig()
+	files, err := raft.NewFileSnapshotStoreWithLogger(n.Config.Directory, 1, config.Logger)
 	if err != nil {
 		return err
 	}
@@ -100,13 +116,24 @@ func (n *Node) StartRaft(machine raft.FSM) error {
 	for _, member := range n.Config.Members {
 		group.Servers = append(group.Servers, member.GetRaftServer())
 	}
+	snapshots := checkedSnapshotStore{files, group}
 	bootstrap := func() error { return raft.BootstrapCluster(config, n.Log, n.Log, snapshots, transport, group) }
-	if err := n.formGroup(transport, snapshots, bootstrap); err != nil {
-		return err
+	n.transport, n.snapshots = transport, snapshots
+	return n.formGroup(transport, snapshots, bootstrap)
+}
+
+// StartRaft restores machine from the latest snapshot, and starts to apply the log to it. A node without a log first
+// waits for every other member.
+func (n *Node) StartRaft(machine raft.FSM) error {
+	if n.transport == nil {
+		if err := n.joinGroup(); err != nil {
+			return err
+		}
 	}
 	return addRecoverySteps(replacementSteps, func() (err error) {
-		n.Raft, err = raft.NewRaft(config, logCleaningMachine{machine, n.Log, snapshots}, n.Log, n.Log, snapshots, transport)
-		transport.isRaftRunning.Store(err == nil)
+		cleaningMachine := logCleaningMachine{machine, n.Log, n.snapshots}
+		n.Raft, err = raft.NewRaft(n.newRaftConfig(), cleaningMachine, n.Log, n.Log, n.snapshots, n.transport)
+		n.transport.isRaftRunning.Store(err == nil)
 		return err
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 )
 
 // logPosition identifies a log entry.
@@ -32,6 +31,10 @@ type syncedState struct {
 	Last logPosition
 }
 
+func (s *syncedState) raiseTo(reached syncedState) {
+	s.Term, s.Last = max(s.Term, reached.Term), getLaterPosition(s.Last, reached.Last)
+}
+
 // markerContent is the content of a syncMarker's file.
 type markerContent struct {
 	// DirectoryChecksum shows that another directory has been used at the node's address since.
@@ -42,10 +45,10 @@ type markerContent struct {
 // syncMarker keeps a node's syncedState in a file that survives the process, but neither a reboot nor a backup. The
 // state is raised after each sync of the log and before its acknowledgement, and is never lowered.
 type syncMarker struct {
-	mutex   sync.Mutex
-	content markerContent
-	file    *os.File
-	// Once content reaches completePosition, it covers all earlier runs of the node. Only then is it written to file.
+	mutex                sync.Mutex
+	content              markerContent
+	file, persistentFile *os.File
+	// Once content reaches completePosition, it covers all earlier runs of the node. Only then is it written.
 	completePosition *logPosition
 }
 
@@ -56,7 +59,7 @@ func (m *syncMarker) openFile(config Config) (*syncedState, error) {
 		return nil, err
 	}
 	m.content.DirectoryChecksum = crc32.ChecksumIEEE([]byte(directory))
-	if m.file, err = os.OpenFile(config.Self.GetMarkerPath(), os.O_CREATE|os.O_RDWR|syscall.O_NOFOLLOW, 0o600); err != nil {
+	if m.file, err = openMarkerFile(config.Self.GetMarkerPath()); err != nil {
 		return nil, err
 	}
 	var stored markerContent
@@ -76,8 +79,7 @@ func (m *syncMarker) getState() syncedState {
 func (m *syncMarker) raiseState(reached syncedState) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	state := &m.content.State
-	state.Term, state.Last = max(state.Term, reached.Term), getLaterPosition(state.Last, reached.Last)
+	m.content.State.raiseTo(reached)
 	return m.writeFile()
 }
 
@@ -92,5 +94,12 @@ func (m *syncMarker) writeFile() error {
 	if m.completePosition == nil || m.content.State.Last.isBefore(*m.completePosition) {
 		return nil
 	}
-	return binary.Write(io.NewOffsetWriter(m.file, 0), binary.BigEndian, m.content)
+	encoded, err := binary.Append(nil, binary.BigEndian, m.content)
+	if err == nil {
+		_, err = m.file.WriteAt(encoded, 0)
+	}
+	if err == nil {
+		_, err = m.persistentFile.WriteAt(appendChecksum(encoded), 0)
+	}
+	return err
 }

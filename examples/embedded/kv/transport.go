@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"sync/atomic"
 
@@ -22,6 +23,24 @@ type guardedTransport struct {
 	// voteFloor is constant once Raft starts.
 	voteFloor     logPosition
 	isRaftRunning atomic.Bool
+	// These supply the node's startupState.
+	isUnproven, isCopy atomic.Bool
+	readSuffix         func(previous logPosition) ([]*raft.Log, error)
+}
+
+// startupState is what a member reports until it starts Raft. It is zero afterwards.
+type startupState struct {
+	// IsUnproven is true while the member needs its peers to learn what it can have acknowledged.
+	IsUnproven bool
+	// IsCopy is true if the log of an unproven member is known to be a copy.
+	IsCopy bool
+	// Suffix holds entries that follow the position in the request.
+	Suffix []*raft.Log
+}
+
+type peerState struct {
+	syncedState
+	startupState
 }
 
 // Consumer implements raft.Transport.
@@ -47,21 +66,42 @@ func (t *guardedTransport) isBelowVoteFloor(command any) bool {
 	return false
 }
 
-// requestState returns a peer's syncedState. Raft's transport has no call for that, so the request is an append of term
-// 0, and the response has the state in its header's ID. Raft itself, as in an earlier release, rejects that request
-// without any effect. It supplies its term and last index, which raise estimatedFloor.
-func (t *guardedTransport) requestState(peer raft.Server) (state syncedState, err error) {
-	request := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}}
+// requestState returns a peer's state, with a Suffix after previous unless that is zero. Raft's transport has no call
+// for that, so the request is an append of term 0, and the response has the state in its header. Raft itself, as in an
+// earlier release, rejects that request without any effect. It supplies its term and last index, which raise
+// estimatedFloor.
+func (t *guardedTransport) requestState(peer raft.Server, previous logPosition) (state peerState, err error) {
+	request := &raft.AppendEntriesRequest{
+		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, PrevLogTerm: previous.Term, PrevLogEntry: previous.Index,
+	}
 	var response raft.AppendEntriesResponse
 	if err := t.AppendEntries(peer.ID, peer.Address, request, &response); err != nil {
 		return state, err
 	}
 	if !response.Success {
 		t.estimatedFloor = getLaterPosition(t.estimatedFloor, logPosition{response.Term, response.LastLog})
-		return syncedState{Term: response.Term}, nil
+		return peerState{syncedState: syncedState{Term: response.Term}}, nil
 	}
-	_, err = binary.Decode(response.ID, binary.BigEndian, &state)
+	if _, err = binary.Decode(response.ID, binary.BigEndian, &state.syncedState); err == nil && len(response.Addr) > 0 {
+		err = json.Unmarshal(response.Addr, &state.startupState)
+	}
 	return state, err
+}
+
+// encodeState returns the header of a response to requestState.
+func (t *guardedTransport) encodeState(previous logPosition) (header raft.RPCHeader, err error) {
+	// The marker is read last, because it is complete before the flags are cleared.
+	state := startupState{IsUnproven: t.isUnproven.Load(), IsCopy: t.isCopy.Load()}
+	if previous.Index > 0 && !t.isRaftRunning.Load() {
+		state.Suffix, err = t.readSuffix(previous)
+	}
+	if err == nil {
+		header.Addr, err = json.Marshal(state)
+	}
+	if err == nil {
+		header.ID, err = binary.Append(nil, binary.BigEndian, t.marker.getState())
+	}
+	return header, err
 }
 
 // dispatchCalls answers requestState, and passes the permitted calls on to Raft. It never returns.
@@ -69,12 +109,16 @@ func (t *guardedTransport) dispatchCalls() {
 	for call := range t.NetworkTransport.Consumer() {
 		switch request, isAppend := call.Command.(*raft.AppendEntriesRequest); {
 		case isAppend && request.Term == 0:
-			encoded, err := binary.Append(nil, binary.BigEndian, t.marker.getState())
-			call.Respond(&raft.AppendEntriesResponse{RPCHeader: raft.RPCHeader{ID: encoded}, Success: true}, err)
+			header, err := t.encodeState(logPosition{request.PrevLogTerm, request.PrevLogEntry})
+			call.Respond(&raft.AppendEntriesResponse{RPCHeader: header, Success: true}, err)
 		case !t.isRaftRunning.Load():
 			call.Respond(nil, errors.New("this node has not started Raft"))
 		case t.isBelowVoteFloor(call.Command):
 			call.Respond(nil, errBelowVoteFloor)
+		case isAppend:
+			// hashicorp/raft would also commit the entries after the request's last one, which can be a deposed leader's.
+			request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+			t.calls <- call
 		default:
 			t.calls <- call
 		}

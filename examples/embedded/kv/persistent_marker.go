@@ -1,0 +1,81 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A majority whose disks are all old copies agrees with itself, so after a reboot no peer can expose it. Two markers
+// survive a reboot. Each can show that a log is old, and neither proves that it is current:
+//   - The persistent marker repeats the syncMarker on a disk, outside the node's directory. It exposes any restore of
+//     that directory on the same machine. It is not synced, so a power loss can lower it.
+//   - The birth marker, inside the directory, holds the log file's creation time. It exposes a copy of the files, on any
+//     machine.
+
+func openMarkerFile(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_CREATE|os.O_RDWR|syscall.O_NOFOLLOW, 0o600)
+}
+
+func appendChecksum(content []byte) []byte {
+	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+}
+
+// openPersistentFile returns the state in the persistent marker. That is zero if the marker is missing, damaged or of
+// another directory. openFile must precede it.
+func (m *syncMarker) openPersistentFile(config Config) (_ syncedState, err error) {
+	if m.persistentFile, err = openMarkerFile(config.getPersistentMarkerPath()); err != nil {
+		return syncedState{}, fmt.Errorf("-marker-directory: %w", err)
+	}
+	var stored markerContent
+	contentBytes := binary.Size(stored)
+	encoded, err := io.ReadAll(io.LimitReader(m.persistentFile, int64(contentBytes+crc32.Size)))
+	if err != nil || len(encoded) < contentBytes || !bytes.Equal(encoded, appendChecksum(bytes.Clone(encoded[:contentBytes]))) {
+		return syncedState{}, err
+	}
+	if _, err := binary.Decode(encoded, binary.BigEndian, &stored); err != nil || stored.DirectoryChecksum != m.content.DirectoryChecksum {
+		return syncedState{}, err
+	}
+	return stored.State, nil
+}
+
+// readLogBirthTime returns the encoded creation time of the log. It is zero on a file system that stores none.
+func readLogBirthTime(config Config) ([]byte, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, filepath.Join(config.Directory, logFileName), 0, unix.STATX_BTIME, &status); err != nil {
+		return nil, fmt.Errorf("read the log's creation time: %w", err)
+	}
+	return binary.Append(nil, binary.BigEndian, status.Btime)
+}
+
+// isLogCopied reports whether the log is another file than at the latest writeBirthMarker.
+func isLogCopied(config Config) (bool, error) {
+	recorded, err := os.ReadFile(config.getBirthMarkerPath())
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	actual, statusError := readLogBirthTime(config)
+	return len(recorded) > 0 && !bytes.Equal(recorded, actual), errors.Join(err, statusError)
+}
+
+// writeBirthMarker overwrites the marker in place, so that a crash leaves its earlier or its new content.
+func writeBirthMarker(config Config) error {
+	birthTime, err := readLogBirthTime(config)
+	if err != nil {
+		return err
+	}
+	file, err := openMarkerFile(config.getBirthMarkerPath())
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(birthTime)
+	return errors.Join(err, file.Sync(), file.Close())
+}

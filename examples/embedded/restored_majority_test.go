@@ -1,0 +1,59 @@
+package embedded_test
+
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/embedded/kv"
+)
+
+// These are the indexes of kv.Config.ListMarkerPaths. A reboot deletes the first marker, and a new machine also lacks
+// the second. Without the third, a copy of a directory is equivalent to a restored block snapshot.
+const (
+	volatileMarker = iota
+	persistentMarker
+	birthMarker
+)
+
+func (c *testCluster) deleteMarkers(node *testNode, markerIndexes ...int) {
+	config := kv.Config{Self: node.Member, Directory: node.getDirectory(), MarkerDirectory: c.markerDirectory}
+	for _, index := range markerIndexes {
+		requireNoError(c.t, os.RemoveAll(config.ListMarkerPaths()[index]))
+	}
+}
+
+func TestRestoredMajorityIsDetectedAfterAReboot(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name         string
+		lostMarker   int
+		expectedText string
+	}{
+		{"BlockSnapshotOnTheSameMachine", birthMarker, "may be an old copy"},
+		{"FileCopyOnAnotherMachine", persistentMarker, "2 of 3 members are copies"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			var status unix.Statx_t
+			requireNoError(t, unix.Statx(unix.AT_FDCWD, t.TempDir(), 0, unix.STATX_BTIME, &status))
+			if test.lostMarker == persistentMarker && status.Mask&unix.STATX_BTIME == 0 {
+				t.Skip("the file system stores no creation times")
+			}
+			fixture := newOldDiskFixture(t)
+			for _, node := range []*testNode{fixture.restored, fixture.intact} {
+				fixture.restoreBackup(node)
+				fixture.deleteMarkers(node, volatileMarker, test.lostMarker)
+			}
+			fixture.startNodes(fixture.nodes...)
+			fixture.requireNoAnswer(fixture.restored, test.expectedText)
+			for _, node := range fixture.nodes {
+				fixture.killNode(node)
+				fixture.deleteMarkers(node, volatileMarker, persistentMarker, birthMarker)
+			}
+			fixture.startNodes(fixture.nodes...)
+			fixture.requireValue("old")
+		})
+	}
+}
