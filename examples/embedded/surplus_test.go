@@ -53,10 +53,7 @@ func TestPartitionWithReappearedKeysIsRepairedAndMovedOnceAccepted(t *testing.T)
 	requireNoError(t, err)
 	requireNoError(t, cluster.writeRecords(ctx, "users", kv.Record{Key: []byte("live")}))
 	for _, node := range sources {
-		for cluster.killNode(node); !hasRawRecord(t, node, storePrefix+"rlive"); cluster.killNode(node) {
-			requireNoError(t, errors.Join(ctx.Err(), cluster.startNode(node)))
-			time.Sleep(5 * time.Second)
-		}
+		cluster.killNodeAfterApply(node, storePrefix+"rlive")
 		writeRawRecords(t, node, kv.Record{Key: []byte(storePrefix + "rreappeared")},
 			kv.Record{Key: []byte(storePrefix + "x"), Value: encoded})
 		requireNoError(t, cluster.startNode(node))

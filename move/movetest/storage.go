@@ -28,6 +28,7 @@ type StorageHost struct {
 // storageChecks maps the name of each subtest to its check.
 var storageChecks = map[string]func(*fixture){
 	"StoresAreSeparate":        checkStoresAreSeparate,
+	"SupersededStoresAreKept":  checkSupersededStoresAreKept,
 	"WritesMaintainTheSummary": checkWritesMaintainTheSummary,
 	"FailedMutationsAreAtomic": checkFailedMutationsAreAtomic,
 	"ViewsAreSnapshots":        checkViewsAreSnapshots,
