@@ -21,8 +21,7 @@ import (
 )
 
 // Badger commits a compaction even if it has failed to read an input table or to write an output table. This file ends
-// the process before a read can return a result from such a compaction. The next start finds or replaces the lost
-// records: movingkv compares each store with its digest, and plainkv rebuilds its database from its snapshot and log.
+// the process before a read can return a result from such a compaction. The next start undoes it: see undoFileName.
 //
 // Badger has no callback for compactions. It does enclose each in a tracing span, and log its counts of entries.
 
@@ -101,16 +100,23 @@ func (s *tableSet) countChanges() (removedCount uint64, addedCounts []uint64) {
 // End exits unless the compaction has read every table that it has removed, and added every table that it has built.
 func (c *compaction) End(...trace.SpanEndOption) {
 	defer exitAfterPanic()
-	if removedCount, addedCounts := c.tablesBefore.Load().countChanges(); removedCount > 0 {
+	if tablesBefore := c.tablesBefore.Load(); tablesBefore != nil {
+		removedCount, addedCounts := tablesBefore.countChanges()
+		if removedCount == 0 { // Badger has deleted the outputs, which the manifest may list.
+			exitAfterFailedWrite("a compaction has failed to commit")
+		}
 		if c.readCount != removedCount && c.readCount != countDistinctEntries(c.inputs) {
 			exitWithDamage(fmt.Sprintf("a compaction has read %d of %d entries", c.readCount, removedCount))
 		}
 		for _, outputCount := range c.outputCounts {
 			index := slices.Index(addedCounts, outputCount)
 			if index < 0 {
-				exitWithDamage(fmt.Sprintf("a compaction has failed to write a table of %d entries", outputCount))
+				exitAfterFailedWrite(fmt.Sprintf("a compaction has failed to write a table of %d entries", outputCount))
 			}
 			addedCounts = slices.Delete(addedCounts, index, index+1)
+		}
+		if err := removeUndoFile(tablesBefore.database.Opts().Dir); err != nil {
+			exitAfterFailedWrite(fmt.Sprintf("finish a compaction: %v", err))
 		}
 	}
 	runningCompaction.Store(nil)
@@ -157,7 +163,12 @@ func (l *compactionLogger) Debugf(format string, arguments ...any) {
 			exitWithDamage("it has started a compaction, but does not open")
 		}
 		running := getRunningCompaction()
-		running.inputsOnce.Do(func() { running.inputs = retainInputTables(l.database) })
+		running.inputsOnce.Do(func() {
+			running.inputs = retainInputTables(l.database)
+			if err := writeUndoFile(l.database.Opts().Dir); err != nil {
+				exitAfterFailedWrite(fmt.Sprintf("copy the manifest before a compaction: %v", err))
+			}
+		})
 		running.tablesBefore.Store(listTables(l.database))
 		// With a damaged index, the part can have read one block twice and another not at all.
 		for _, input := range running.inputs {

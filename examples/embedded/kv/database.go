@@ -32,6 +32,12 @@ func exitWithDamage(cause string) {
 	log.Fatalf("the database is damaged: %s. %s", cause, restorationSteps)
 }
 
+// exitAfterFailedWrite ends a process whose database is intact at its next start.
+func exitAfterFailedWrite(cause string) {
+	log.Fatalf("%s. No record is lost. If the disk is full, free space and inodes, and start the node again. If the disk "+
+		"is faulty: %s", cause, restorationSteps)
+}
+
 // exitAfterPanic is deferred around reads of tables. Badger panics at some damage. net/http would recover from that,
 // and the node would keep leading.
 func exitAfterPanic() {
@@ -78,6 +84,9 @@ func OpenDatabase(directory string) (*badger.DB, error) {
 		WithMemTableSize(memtableBytes).WithValueThreshold(valueThresholdBytes).WithBlockCacheSize(blockCacheBytes).
 		WithChecksumVerificationMode(options.OnTableAndBlockRead).WithVerifyValueChecksum(true).
 		WithLoggingLevel(badger.WARNING)
+	if err := undoUnverifiedCompaction(settings); err != nil {
+		return nil, fmt.Errorf("undo a compaction: %w", err)
+	}
 	logger := &compactionLogger{Logger: settings.Logger, opened: make(chan struct{})}
 	database, err := badger.Open(settings.WithLogger(logger))
 	if err != nil {
