@@ -22,8 +22,7 @@ At the span's end, the entries read must equal those of the removed tables, and 
 steps. A read that starts between the commit and that check waits for it. The indexes of the input tables are verified before the commit. A scan
 checks the index entry of every block that it has passed, and `plainkv` writes its snapshot with such a scan.
 
-The exit comes after the commit, so the next start matters: `movingkv` [compares each store with its digest](bug-example-damaged-manifest.md), and
-`plainkv` rebuilds its database. Rejected from Badger's source:
+The exit comes after the commit, which [the next start undoes](bug-example-compaction-on-full-disk.md). Rejected from Badger's source:
 
 - The block cache's metrics cannot count failed reads, because a compaction adds no block to the cache.
 - `DB.VerifyChecksum` before the read-back's flush would not cover background compactions.

@@ -26,9 +26,7 @@ position which no log has. A model-run test then lost a write in 5 of 5 rolling 
 directory elected one of them. That position now limits the node's votes. It is neither stored nor passed on, so a restart ends one that no log
 reaches (`kv.TestPeerOfTheEarlierReleaseRaisesTheVoteFloor`).
 
-The same test found that a node with a damaged snapshot reported its log's end and then exited. Its rebooted peers required that entry of every
-candidate, and no printed step helped. A node now verifies its snapshot and log before it answers (`kv.TestNodeThatRaftCannotStartReportsNoState`).
-Its peers still wait for an operator, because they cannot tell its last entry from one that they have lost. The reproduction now follows their steps.
+The same test found that [one damaged node stopped its rebooted peers](bug-example-power-loss-with-damaged-node.md).
 
 ## Test
 
@@ -36,7 +34,5 @@ Its peers still wait for an operator, because they cannot tell its last entry fr
 
 ## Cost
 
-One write to memory for each append. After a reboot or the upgrade, a node needs every other member or an operator. A restore of a majority goes
-unnoticed if every marker that covers the later writes is gone too.
-
-`TestKnownIssueRestoredMajorityIsServedAfterItsReboot` shows that open case.
+One write to memory for each append. After a reboot or the upgrade, a node needs every other member or an operator.
+[A restored majority](bug-example-restored-majority.md) needs further markers.

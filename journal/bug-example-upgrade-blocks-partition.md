@@ -36,5 +36,4 @@ The reappeared keys themselves cannot be found from the digest, so the operator 
 
 A model-run test found that a leader without a surplus proposed nothing, so the next leader served the reappeared keys. It now proposes too
 (`TestAcceptanceByALeaderWithoutSurplusReplacesAStoreWithOne`).
-If both followers differ from the leader, they serve nothing, and each repair waits for two intact peers. Deleting one's database did not help, because
-its log rebuilds the same store. A copy of the leader's directory does, and both reproductions now take that step.
+Two followers that differ from the leader [waited for each other](bug-example-two-repairs-wait.md).
