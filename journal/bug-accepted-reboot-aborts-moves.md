@@ -21,8 +21,12 @@ misses one that is in flight. A new move that takes over the copied ranges would
 **Tests.** `TestMoveSurvivesAcceptedRebootOfItsSource`, `TestAcceptedSourceServesWhileTheDestinationOfItsMoveIsDown`, and
 control/restored_source_test.go.
 
-**Cost.** A move that has ever attempted a cutover is still aborted, unless the destination has activated it. The moving partition
-itself waits for its destination. The catalog and the move's record have new fields.
+**Later fix.** A move that had ever attempted a cutover was still aborted. The source now records the latest attempt that it has unfrozen. If that is
+the one that the destination has prepared, no commit was lost (`TestMoveContinuesIfItsRestoredSourceHasEndedTheLatestCutoverAttempt`).
 
-**Open.** `TestKnownIssueRestoreOfCurrentDisksAbortsAMoveAfterACutoverAttempt` shows the abort.
-`TestKnownIssueCancellationKeepsAPartitionSuspendedWhileItsDestinationIsDown` shows the wait, which `move cancel` does not end.
+**Cost.** The moving partition waits for its destination. The catalog and the move's record have new fields.
+
+**Open.** A move is aborted, with its partition intact, if the disks end inside a prepared cutover attempt, because an activation can be in flight.
+`TestKnownIssueCancellationKeepsAPartitionSuspendedWhileItsDestinationIsDown` shows the wait, which `move cancel` does not end. It cannot safely end. A source
+commits without the control group, so current disks look the same as copies from before a commit whose destination has taken writes and then failed.
+Serving the first would serve old values in the second. Asking the control group before each commit would tell them apart, but running moves are promised to continue without it.

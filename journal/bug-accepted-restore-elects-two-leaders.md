@@ -21,4 +21,5 @@ checks that the earlier members can still be restored.
 **Cost.** A fenced node replays its log once.
 
 **The control group** had the same fault. Its list is the membership that the accepting node knows, and a replaced node redirects the command
-(`TestBackupsOfReplacedControlNodesTakeNoPartInARestore`). Backups that reach no later member cannot know that they were replaced.
+(`TestBackupsOfReplacedControlNodesTakeNoPartInARestore`). Backups that reach no later member learn of those from the
+[data groups](bug-old-control-records.md#records-that-predate-a-group-or-its-nodes).

@@ -32,9 +32,32 @@ operation ID in their logs, and a majority of them counts as the group's report.
 **Tests.** control/unproven_start_test.go, `TestRebootedControlGroupCreatesNothingUntilEveryGroupHasReported`, `TestClusterRecoversFromRebootOfEveryHost`.
 
 **Cost.** After a power loss of the control group, or an upgrade from a release without sync markers, one data group that stays down blocks creations, drops and new moves
-until the operator names it. A group that was added after the backup is unknown to the records, so nothing waits for it.
-That stays open (`TestKnownIssueRecordsOlderThanAGroupDoNotWaitForIt`): while such a group is down, no running node need know of it. Letting a running one announce
-itself as proof was rejected, because a forgotten group of an earlier cluster with the same ID would then disable a healthy directory permanently.
+until the operator names it.
 
-Records that predate the replacement of every node of a group have none of its addresses. That is open too
-(`TestKnownIssueRecordsOlderThanEveryNodeOfAGroupCannotFindIt`).
+## Records that predate a group or its nodes
+
+Nothing waited for a group that was added after the backup, so a second partition of one of its names could be created. Records that predated the
+replacement of every node of a group could not find it. Copies of replaced control nodes could be accepted beside their successors.
+
+**Fix** (control/registry.go). Each data group's catalog stores a registry: the groups that have been given an operation, and the control nodes. The control leader
+updates every group that answers before it sends a new group its first operation, and the others when they return. Unconfirmed records already wait for every
+group that they know, and now add each unknown group in any registry, with a `last_id` of 0. The existing rules do the rest: the records wait for that group,
+its report proves them old, and `--lost-groups` waives it. The logs of waiting nodes bring their registry too.
+
+A leader that has had no poll for 3 s also announces itself. That covers a backup of every other group, and gives the polls the addresses of replaced nodes.
+An earlier attempt rejected announcements, because a forgotten group of an earlier cluster with the same ID would disable a healthy directory. The registry has
+the control group's incarnation, which tells those apart.
+
+A report does not count while a control node in its registry is no member and follows a leader.
+
+**Rejected.** A statement of the groups in `accept-restore 0`: a restore across a reboot starts without that command. Sending every group an operation ID
+for each new group: the records would count as old even if that group is lost, and IDs fence moves.
+
+**Tests.** control/registry_test.go, `TestGroupThatEveryOtherDiskPredatesAnnouncesItself`, `TestRestoredControlGroupFindsAGroupWhoseNodesWereAllReplaced`.
+
+**Cost.** One catalog command and one peer call. The first operation on a group waits for one proposal in every group, up to 3 s. After an unproven start,
+creations, drops, moves and lookup misses wait 2 s for announcements.
+
+**What remains.** If every group that the records know was rolled back with them, or was down whenever the later group ran, only that group knows of itself.
+While it is down or cut off, this is the [rollback of every disk](bug-rollback-of-every-disk.md). Once it announces itself, one of two partitions with the same name is quarantined.
+Likewise, successors of the control nodes that are down during the restore, and start later, are found out only by the first operation of either control group.
