@@ -8,14 +8,15 @@ Both followers differed from the accepted leader. Neither repair started, and th
 
 ## Cause
 
-The example could replace a store only in place, which the library permits only after two peers have verified theirs. Any two wrong stores had that effect.
+The example could replace a store only in place, which the library permitted only after two peers had verified theirs. Any two wrong stores had that effect.
 
 ## Fix
 
 Deleting one follower's database did not help, because its log rebuilt the same store. A manual copy of the leader's directory did.
 
-The example now implements `move.SupersedingStorage`. Each store ID has two key ranges, and one key selects the current one, so superseding a store is one
-write. Letting one verified peer suffice was rejected, because it deletes a copy before its replacement exists.
+The library now [fills a store with another ID](bug-full-repair-deletes-first.md), so a repair needs only one peer. Two key ranges for each store
+in the example worked too, and were removed because they helped no other host. Letting one verified peer permit the deletion was rejected, because
+that deletes a copy before its replacement exists.
 
 ## Test
 

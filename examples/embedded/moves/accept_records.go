@@ -48,7 +48,7 @@ func (s *store) buildAcceptance() ([]kv.Record, error) {
 		return nil, err
 	}
 	defer snapshot.Close()
-	surplus, _, err := readSurplus(snapshot.transaction, s.keySpace)
+	surplus, _, err := readSurplus(snapshot.transaction, s.id)
 	if err != nil {
 		return nil, err
 	}
@@ -62,12 +62,12 @@ func (s *store) buildAcceptance() ([]kv.Record, error) {
 // applyAcceptance makes the library replace a store whose surplus is not the leader's.
 func (m mutation) applyAcceptance(records []kv.Record) error {
 	replaced, accepted := &clusterpb.Summary{}, &clusterpb.Summary{}
-	surplus, _, err := readSurplus(m.snapshot, m.keySpace)
+	surplus, _, err := readSurplus(m.snapshot, m.id)
 	err = errors.Join(err, proto.Unmarshal(records[0].Value, replaced), proto.Unmarshal(records[1].Value, accepted))
 	if err != nil || !m.next.Summary.HasSameRecords(replaced) && !accepted.HasSameRecords(replaced) {
 		return err
 	}
-	if _, err := m.transaction.Get(m.getPrefix(surplusTag)); errors.Is(err, badger.ErrKeyNotFound) {
+	if _, err := m.transaction.Get(newPrefix(m.id, surplusTag)); errors.Is(err, badger.ErrKeyNotFound) {
 		surplus.Reset() // The snapshot still has a surplus that an earlier acceptance of this mutation has deleted.
 	} else if err != nil {
 		return err
@@ -75,5 +75,5 @@ func (m mutation) applyAcceptance(records []kv.Record) error {
 	leaderSurplus := subtractSummary(accepted, replaced)
 	m.next.Summary.Add(leaderSurplus)
 	m.next.HasWrongRecords = m.next.HasWrongRecords || !surplus.HasSameRecords(leaderSurplus)
-	return m.transaction.Delete(m.getPrefix(surplusTag))
+	return m.transaction.Delete(newPrefix(m.id, surplusTag))
 }

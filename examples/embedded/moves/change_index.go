@@ -36,7 +36,7 @@ func (m mutation) recordChanges(records []kv.Record) error {
 	}
 	m.next.ChangeIndexAddedBytes += uint64(len(encoded))
 	change := kv.Record{Key: encodeIndex(m.next.AppliedIndex), Value: encoded}
-	return kv.WriteRecord(m.transaction, m.getPrefix(changeTag), change)
+	return kv.WriteRecord(m.transaction, newPrefix(m.id, changeTag), change)
 }
 
 // trimChangeIndex raises the floor of a change index that is over its limit.
@@ -48,7 +48,7 @@ func (m mutation) trimChangeIndex() error {
 	if state.ChangeIndexAddedBytes-state.ChangeIndexTrimmedBytes <= limitBytes {
 		return nil
 	}
-	prefix, start := m.getPrefix(changeTag), encodeIndex(state.ChangeIndexFloor+1)
+	prefix, start := newPrefix(m.id, changeTag), encodeIndex(state.ChangeIndexFloor+1)
 	return kv.VisitItems(m.transaction, prefix, start, nil, func(key []byte, item *badger.Item) (bool, error) {
 		state.ChangeIndexFloor = binary.BigEndian.Uint64(key)
 		err := kv.VisitValue(item, func(value []byte) { state.ChangeIndexTrimmedBytes += uint64(len(value)) })
@@ -61,7 +61,7 @@ func (s *store) deleteTrimmedChanges(from, through uint64) {
 	if from == through {
 		return
 	}
-	prefix, start, end := s.getPrefix(changeTag), encodeIndex(from+1), encodeIndex(through+1)
+	prefix, start, end := newPrefix(s.id, changeTag), encodeIndex(from+1), encodeIndex(through+1)
 	if err := deleteKeys(context.Background(), s.database, s.flushMutex, prefix, start, end, pacing.Unlimited{}); err != nil {
 		slog.Error("deleting trimmed changes failed", "store", s.id, "error", err)
 	}
@@ -69,7 +69,7 @@ func (s *store) deleteTrimmedChanges(from, through uint64) {
 
 // scanChanges is a storemachine.ChangeScanner.
 func (v *view) scanChanges(from, through uint64, visit func(index uint64, key []byte, valueBytes int) bool) error {
-	prefix, start, end := v.getPrefix(changeTag), encodeIndex(from+1), encodeIndex(through+1)
+	prefix, start, end := newPrefix(v.id, changeTag), encodeIndex(from+1), encodeIndex(through+1)
 	return kv.VisitItems(v.transaction, prefix, start, end, func(index []byte, item *badger.Item) (bool, error) {
 		var encoded []byte
 		if err := kv.VisitValue(item, func(value []byte) { encoded = bytes.Clone(value) }); err != nil {

@@ -52,7 +52,7 @@ func (v *view) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*cluster
 	if err != nil || actual.HasSameRecords(v.state.Summary) {
 		return actual, err
 	}
-	surplus, _, err := readSurplus(v.transaction, v.keySpace)
+	surplus, _, err := readSurplus(v.transaction, v.id)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (v *view) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*cluster
 // loadOrStoreSurplus returns the store's accepted surplus. At the first check of a store of format version 1, that
 // becomes difference if its key count is positive, and zero otherwise.
 func (s storage) loadOrStoreSurplus(snapshot *view, difference *clusterpb.Summary) (*clusterpb.Summary, error) {
-	surplus, isStored, err := readSurplus(snapshot.transaction, snapshot.keySpace)
+	surplus, isStored, err := readSurplus(snapshot.transaction, snapshot.id)
 	if err != nil || isStored || snapshot.state.FormatVersion > 1 {
 		return surplus, err
 	}
@@ -76,14 +76,14 @@ func (s storage) loadOrStoreSurplus(snapshot *view, difference *clusterpb.Summar
 		return nil, err
 	}
 	storeSurplus := func(transaction *badger.Txn) error {
-		return transaction.Set(snapshot.getPrefix(surplusTag), encoded)
+		return transaction.Set(newPrefix(snapshot.id, surplusTag), encoded)
 	}
 	return surplus, updateDatabase(s.database, s.flushMutex, storeSurplus)
 }
 
-func readSurplus(transaction *badger.Txn, space keySpace) (surplus *clusterpb.Summary, isStored bool, err error) {
+func readSurplus(transaction *badger.Txn, storeID uint64) (surplus *clusterpb.Summary, isStored bool, err error) {
 	surplus = &clusterpb.Summary{}
-	stored, err := kv.ReadRecord(transaction, space.getPrefix(surplusTag), nil)
+	stored, err := kv.ReadRecord(transaction, newPrefix(storeID, surplusTag), nil)
 	return surplus, !stored.IsDeleted, errors.Join(err, proto.Unmarshal(stored.Value, surplus))
 }
 

@@ -27,7 +27,7 @@ const (
 
 // view implements move.View.
 type view struct {
-	keySpace
+	id          uint64
 	transaction *badger.Txn
 	state       *clusterpb.StoreState
 }
@@ -36,9 +36,9 @@ func (s *store) OpenView() (move.View, error) { return s.openView() }
 
 // openView reads the state from the snapshot, because store.state may be one mutation behind that.
 func (s *store) openView() (*view, error) {
-	opened := &view{keySpace: s.keySpace, transaction: s.database.NewTransaction(false)}
+	opened := &view{id: s.id, transaction: s.database.NewTransaction(false)}
 	opened.state = &clusterpb.StoreState{Summary: &clusterpb.Summary{}}
-	record, err := kv.ReadRecord(opened.transaction, s.getPrefix(stateTag), nil)
+	record, err := kv.ReadRecord(opened.transaction, newPrefix(s.id, stateTag), nil)
 	err = errors.Join(markDamage(err), proto.UnmarshalOptions{Merge: true}.Unmarshal(record.Value, opened.state))
 	if version := opened.state.FormatVersion; version > formatVersion {
 		err = fmt.Errorf("store %d has format version %d; this binary reads %d", s.id, version, formatVersion)
@@ -58,7 +58,7 @@ func (s *store) SplitRange(
 ) ([]*clusterpb.KeyRange, error) {
 	transaction := s.database.NewTransaction(false)
 	defer transaction.Discard()
-	prefix, start, end := s.getPrefix(recordTag), keyRange.GetStart(), keyRange.GetEnd()
+	prefix, start, end := newPrefix(s.id, recordTag), keyRange.GetStart(), keyRange.GetEnd()
 	ranges, rangeBytes := []*clusterpb.KeyRange{{Start: start, End: end}}, uint64(0)
 	keyCount, startedAt := 0, time.Now()
 	err := kv.VisitItems(transaction, prefix, start, end, func(key []byte, item *badger.Item) (bool, error) {
@@ -100,7 +100,7 @@ func (w *fileWriter) finishFile(err error) (*clusterpb.File, *move.Buffer) {
 func (v *view) visitRecords(
 	ctx context.Context, keyRange *clusterpb.KeyRange, pacer pacing.Pacer, visit func(kv.Record) bool,
 ) error {
-	prefix, shouldContinue := v.getPrefix(recordTag), true
+	prefix, shouldContinue := newPrefix(v.id, recordTag), true
 	visitItem := func(key []byte, item *badger.Item) (bool, error) {
 		if err := pacer.Wait(ctx, int(item.EstimatedSize())); err != nil {
 			return false, err
@@ -143,7 +143,7 @@ func (v *view) ExportChanges(
 		defer func() { batch.File, buffer = file.finishFile(err) }()
 		batch.LogicalBytes = 0
 		for _, key := range keys {
-			record, err := kv.ReadRecord(v.transaction, v.getPrefix(recordTag), []byte(key))
+			record, err := kv.ReadRecord(v.transaction, newPrefix(v.id, recordTag), []byte(key))
 			if err != nil {
 				return markDamage(err)
 			}

@@ -24,7 +24,7 @@ func TestSplitRangeReadsABoundedNumberOfSmallRecords(t *testing.T) {
 	if err := batch.Flush(); err != nil {
 		t.Fatal(err)
 	}
-	ranges, err := (&store{database: database, keySpace: keySpace{id: 1}}).SplitRange(&clusterpb.KeyRange{}, transfer.ChunkBytes, 64)
+	ranges, err := (&store{database: database, id: 1}).SplitRange(&clusterpb.KeyRange{}, transfer.ChunkBytes, 64)
 	if err != nil || len(ranges[len(ranges)-1].End) == 0 {
 		t.Errorf("SplitRange returned %v and %v; expected it to stop before the last of %d keys", ranges, err, keyCount)
 	}

@@ -45,7 +45,7 @@ func (s *store) writeChunk(chunk *clusterpb.Chunk, getPath move.PathFunc) error 
 		return err
 	}
 	// An interrupted transfer may have left an older chunk's records in the range.
-	prefix, start, end := s.getPrefix(recordTag), chunk.Range.GetStart(), chunk.Range.GetEnd()
+	prefix, start, end := newPrefix(s.id, recordTag), chunk.Range.GetStart(), chunk.Range.GetEnd()
 	if err := deleteKeys(context.Background(), s.database, s.flushMutex, prefix, start, end, pacing.Unlimited{}); err != nil {
 		return err
 	}

@@ -16,8 +16,19 @@ import (
 	"example.com/embedded/kv"
 )
 
-// storage implements move.Storage and move.SupersedingStorage. Each store is a keySpace of one database, in which every
-// commit is durable.
+// Each key in the database starts with a store's ID, as 8 big-endian bytes, and one of these tags.
+const (
+	changeTag  = 'c' // A log index follows.
+	recordTag  = 'r' // The client's key follows.
+	stateTag   = 's'
+	surplusTag = 'x' // See checkRecords.
+)
+
+func newPrefix(storeID uint64, tag ...byte) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, storeID), tag...)
+}
+
+// storage implements move.Storage. Each store is a key prefix of one database, in which every commit is durable.
 type storage struct {
 	member.Disk
 	database *badger.DB
@@ -32,11 +43,7 @@ func newStorage(database *badger.DB, newReadPacer func() pacing.Pacer) storage {
 }
 
 func (s storage) OpenStore(id uint64) (move.Store, error) {
-	current, _, err := s.readKeySpaces(id)
-	if err != nil {
-		return nil, err
-	}
-	opened := &store{database: s.database, flushMutex: s.flushMutex, keySpace: current}
+	opened := &store{database: s.database, flushMutex: s.flushMutex, id: id}
 	opened.readBack = &member.ReadBack{
 		Store: opened, PrepareFiles: s.prepareFiles, NewPacer: s.newReadPacer, Logger: slog.With("store", id),
 	}
@@ -50,7 +57,15 @@ func (s storage) OpenStore(id uint64) (move.Store, error) {
 		return opened, s.checkRecords(snapshot)
 	}
 	// Any key of a store without a state remains from an interrupted removal or first chunk.
-	return opened, s.clearKeySpace(context.Background(), current, pacing.Unlimited{})
+	return opened, s.RemoveStore(context.Background(), id, pacing.Unlimited{})
+}
+
+// RemoveStore deletes the state first, so a crash leaves a store that opens as empty.
+func (s storage) RemoveStore(ctx context.Context, id uint64, pacer pacing.Pacer) error {
+	if err := deleteKeys(ctx, s.database, s.flushMutex, newPrefix(id, stateTag), nil, nil, pacer); err != nil {
+		return err
+	}
+	return deleteKeys(ctx, s.database, s.flushMutex, newPrefix(id), nil, nil, pacer)
 }
 
 // deleteKeys deletes the keys in [start, end) after prefix, in as many transactions as that needs. Badger's DropPrefix

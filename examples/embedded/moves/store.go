@@ -24,10 +24,10 @@ const formatVersion = 2
 
 // store implements move.Store. It is one copy of one partition.
 type store struct {
-	keySpace
 	database   *badger.DB
 	flushMutex *sync.RWMutex
 	readBack   *member.ReadBack
+	id         uint64
 	// state is that of the latest committed mutation.
 	state          atomic.Pointer[clusterpb.StoreState]
 	retainsChanges atomic.Bool
@@ -66,7 +66,7 @@ func (s *store) runMutation(next *clusterpb.StoreState, mutate func(mutation) er
 		if err != nil {
 			return err
 		}
-		return transaction.Set(s.getPrefix(stateTag), encoded)
+		return transaction.Set(newPrefix(s.id, stateTag), encoded)
 	})
 	if err == nil {
 		s.state.Store(next)
@@ -77,7 +77,7 @@ func (s *store) runMutation(next *clusterpb.StoreState, mutate func(mutation) er
 
 // writeRecords applies records, and updates the digest and the change index.
 func (m mutation) writeRecords(records []kv.Record) error {
-	prefix := m.getPrefix(recordTag)
+	prefix := newPrefix(m.id, recordTag)
 	var unreadKeys [][]byte
 	for _, record := range records {
 		if _, isWritten := m.writtenHashes[string(record.Key)]; !isWritten {
@@ -119,7 +119,7 @@ func markDamage(err error) error {
 // readPartition serves a client's read.
 func (s *store) readPartition(read kv.ReadFunc) error {
 	return s.database.View(func(transaction *badger.Txn) error {
-		return markDamage(read(transaction, s.getPrefix(recordTag)))
+		return markDamage(read(transaction, newPrefix(s.id, recordTag)))
 	})
 }
 
