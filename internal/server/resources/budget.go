@@ -68,6 +68,7 @@ type Budget struct {
 	// GarbageBytes bounds the growth of the Go heap between two collections.
 	GarbageBytes int64
 	// ReadCount bounds the blocks that are being read from tables, and separately the scans in progress.
+	// Writes can have half as many iterators.
 	// The size of a block is unknown until it is read, and it can hold the largest value.
 	ReadCount int
 	// CompactionCount bounds the concurrent compactions, each of which holds about six copies of its largest value.

@@ -62,6 +62,9 @@ type Engine struct {
 	fileCache          *pebble.FileCache
 	descriptors        *descriptorPool
 	blockReads         *fifo.Semaphore
+	// writeIterators has a unit for each iterator that reads previous records for writes. An iterator holds a block of
+	// each level, which can be as large as a value. Writes never wait for a unit: without one they use point reads.
+	writeIterators *semaphore.Weighted
 	// storeSlots has a unit for each store that is open or opening. Pebble panics if it runs out of descriptors.
 	storeSlots    *semaphore.Weighted
 	storeLimit    int
@@ -112,10 +115,11 @@ func NewEngine(config EngineConfig) *Engine {
 		},
 		fileCache: pebble.NewFileCache(min(coreCount, 8),
 			cmp.Or(config.CachedTableCount, defaultCachedTableCount)),
-		descriptors: &descriptorPool{limit: cmp.Or(config.OpenTableCount, defaultOpenTableCount)},
-		blockReads:  newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
-		storeSlots:  semaphore.NewWeighted(int64(cmp.Or(config.StoreCount, math.MaxInt))),
-		storeLimit:  config.StoreCount,
+		descriptors:    &descriptorPool{limit: cmp.Or(config.OpenTableCount, defaultOpenTableCount)},
+		blockReads:     newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
+		writeIterators: semaphore.NewWeighted(int64(cmp.Or(config.ReadCount, defaultReadCount)+1) / 2),
+		storeSlots:     semaphore.NewWeighted(int64(cmp.Or(config.StoreCount, math.MaxInt))),
+		storeLimit:     config.StoreCount,
 		compactions: newCompactionLimiter(min(max(coreCount/2, 2), 8,
 			cmp.Or(config.CompactionCount, math.MaxInt)), compactionPacer),
 		stores:             make(map[*Store]struct{}),

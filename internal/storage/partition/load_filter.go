@@ -118,13 +118,14 @@ func (s *Store) advanceLoadFilter(keyCount int, wastedBytes uint64) {
 	if l.next == nil && l.wastedBytes > summary.LogicalBytes+summary.KeyCount*skippedRecordOverheadBytes {
 		l.beginBuildLocked(s.engine, int64(summary.KeyCount)*filterBytesPerKey)
 	}
-	if l.next == nil {
+	if l.next == nil || !s.engine.writeIterators.TryAcquire(1) {
 		l.mutex.Unlock()
 		return
 	}
 	// The scan runs beside the batch's commit. It keeps the mutex, so the batch's addKeys waits for it.
 	go func() {
 		defer l.mutex.Unlock()
+		defer s.engine.writeIterators.Release(1)
 		if err := l.continueBuildLocked(s, keyCount*buildBytesPerKey); err != nil {
 			s.logger.Debug("building the key filter failed", "error", err)
 			l.discardLocked()

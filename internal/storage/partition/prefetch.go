@@ -97,6 +97,10 @@ func (s *Store) readRecordsInParallel(records []*trackedRecord, maxWorkerCount i
 // readSortedRecords scans where records are dense, and uses point reads elsewhere. One batch can have several dense
 // runs, because it combines the writes of concurrent clients. The result is the cost, as the bytes of an equal scan.
 func (s *Store) readSortedRecords(records []*trackedRecord) (costBytes int, _ error) {
+	if len(records) <= minAbsentRunKeys || !s.engine.writeIterators.TryAcquire(1) {
+		return len(records) * scanBytesPerKey, s.readRecords(records, false)
+	}
+	defer s.engine.writeIterators.Release(1)
 	for len(records) > 0 {
 		if len(records) >= minScanKeys {
 			remaining, skippedBytes, err := s.scanDenseRecords(records)
@@ -109,7 +113,7 @@ func (s *Store) readSortedRecords(records []*trackedRecord) (costBytes int, _ er
 			}
 		}
 		sparseCount := min(len(records), sparseRunKeys)
-		if err := s.readRecords(records[:sparseCount]); err != nil {
+		if err := s.readRecords(records[:sparseCount], true); err != nil {
 			return 0, err
 		}
 		records, costBytes = records[sparseCount:], costBytes+sparseCount*scanBytesPerKey
@@ -173,7 +177,7 @@ func (r *trackedRecord) setStoredValue(hasher *digest.Hasher, value []byte) {
 // A point read is best for a key that exists, because it stops at the first level that has it. For an absent key it
 // opens a table in every level, and reads a block of the bottom one. An iterator keeps its tables open, and also uses
 // the bottom level's filters, so it takes over after a run of absent keys, as in a load.
-func (s *Store) readRecords(records []*trackedRecord) error {
+func (s *Store) readRecords(records []*trackedRecord, canUseIterator bool) error {
 	hasher := hasherPool.Get().(*digest.Hasher)
 	defer hasherPool.Put(hasher)
 	var dataKey []byte
@@ -182,7 +186,7 @@ func (s *Store) readRecords(records []*trackedRecord) error {
 	for _, record := range records {
 		dataKey = appendDataKey(dataKey[:0], record.key)
 		var err error
-		if absentCount == minAbsentRunKeys && iterator == nil {
+		if canUseIterator && absentCount == minAbsentRunKeys && iterator == nil {
 			options := newDataBounds(nil, nil)
 			options.UseL6Filters = true
 			if iterator, err = s.database.NewIter(options); err != nil {
@@ -190,7 +194,7 @@ func (s *Store) readRecords(records []*trackedRecord) error {
 			}
 			defer iterator.Close() // Its error repeats that of the last seek.
 		}
-		if absentCount < minAbsentRunKeys {
+		if iterator == nil || absentCount < minAbsentRunKeys {
 			// The write that follows adds the key to the cache.
 			err = s.records.visitValue(s.database, dataKey, false,
 				func(value []byte) { record.setStoredValue(hasher, value) })

@@ -61,7 +61,7 @@ func (r *Restore) isReplayedConditionMet(write IndexedWrite, hasOtherMutations b
 		return true, nil
 	case !r.containsWrite(condition.Key, write.Index):
 		records := []*trackedRecord{{key: condition.Key, expectedValues: [][]byte{condition.ExpectedValue}}}
-		err := r.store.readRecords(records)
+		err := r.store.readRecords(records, false)
 		return records[0].meetsCondition(condition), err
 	case hasOtherMutations:
 		return false, fmt.Errorf("the write at index %d changes another key than its condition's, whose value is lost",
