@@ -21,6 +21,9 @@ only for that:
 - `log.birth` holds the creation time of the log's file. It exposes copied files on any machine. While the logs of a majority are such copies, they wait
   for the operator.
 
+A model-run test found two routes that need no reboot. A backup that was restored to another path discarded the marker, so the persistent one now
+applies to any path. A start with empty directories formed a new group and replaced the markers, so a new group now begins after the replaced term.
+
 Rejected:
 
 - Trusting the persistent marker as a proof: one restored machine image would then lose writes.
@@ -29,11 +32,13 @@ Rejected:
 
 ## Test
 
-`TestRestoredMajorityIsDetectedAfterAReboot` in examples/embedded has one case for each marker. Both read the earlier value before the fix.
+`TestRestoredMajorityIsDetectedAfterAReboot` in examples/embedded has one case for each marker. Both read the earlier value before the fix, as did
+`TestRestoreToAnotherPathIsDetected` and `TestRestoreAfterAStartWithEmptyDirectoriesIsDetected`.
 
 ## Cost
 
 One more unsynced write for each append. Moving the directories of a majority to other machines at once needs the operator's acceptance.
+So can a return to a group after another group has used its addresses.
 
 ## Still open
 

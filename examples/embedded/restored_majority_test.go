@@ -2,6 +2,8 @@ package embedded_test
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -56,4 +58,34 @@ func TestRestoredMajorityIsDetectedAfterAReboot(t *testing.T) {
 			fixture.requireValue("old")
 		})
 	}
+}
+
+func TestRestoreToAnotherPathIsDetected(t *testing.T) {
+	t.Parallel()
+	fixture := newOldDiskFixture(t)
+	for _, node := range []*testNode{fixture.restored, fixture.intact} {
+		// The log keeps its creation time, as in a block snapshot.
+		logPath, backup := filepath.Join(node.getDirectory(), "log"), node.getDirectory()+".backup"
+		requireNoError(t, exec.Command("cp", filepath.Join(backup, "log"), logPath).Run())
+		requireNoError(t, os.Rename(logPath, filepath.Join(backup, "log")))
+		node.arguments = append(node.arguments, "-directory="+backup)
+	}
+	fixture.startNodes(fixture.nodes...)
+	fixture.requireNoAnswer(fixture.restored, "may be an old copy")
+}
+
+func TestRestoreAfterAStartWithEmptyDirectoriesIsDetected(t *testing.T) {
+	t.Parallel()
+	fixture := newOldDiskFixture(t)
+	for _, node := range fixture.nodes {
+		requireNoError(t, os.RemoveAll(node.getDirectory()))
+	}
+	fixture.startNodes(fixture.nodes...)
+	requireNoError(t, fixture.CreatePartition(newContext(t), "other", 1))
+	for _, node := range fixture.nodes {
+		fixture.killNode(node)
+		fixture.restoreBackup(node)
+	}
+	fixture.startNodes(fixture.nodes...)
+	fixture.requireNoAnswer(fixture.restored, "")
 }

@@ -54,7 +54,7 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 		return err
 	}
 	isCopy, err := isLogCopied(n.Config)
-	if stored.Term > 0 { // A new group ignores the markers of a deleted one.
+	if stored.Term > 0 { // A new group needs no entry of a deleted one.
 		err = errors.Join(err, marker.raiseState(*cmp.Or(earlier, &persistent)))
 	}
 	if err := errors.Join(err, marker.raiseState(stored)); err != nil {
@@ -86,7 +86,8 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	transport.isUnproven.Store(false)
 	if marker.getState().Term <= bootstrapTerm {
 		n.waitForPeerTerms(transport, bootstrapTerm)
-		return nil
+		// The new group skips the terms of a deleted one, so that the markers expose a backup of that.
+		return n.Log.abstainThroughTerm(max(bootstrapTerm, persistent.Term))
 	}
 	if err = n.restrictVotes(transport, stored.Last); err == nil && isRebooted {
 		n.waitForPeerProofs(transport)

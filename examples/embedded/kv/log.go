@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
@@ -26,6 +27,8 @@ type LogStore struct {
 	// electionStateMutex serializes the calls of setValues.
 	electionStateMutex *sync.Mutex
 	marker             *syncMarker
+	// isEndDeleted is true from a deletion of the last entry until the next append.
+	isEndDeleted *atomic.Bool
 }
 
 func computeChecksum(entry *raft.Log) []byte {
@@ -36,18 +39,26 @@ func computeChecksum(entry *raft.Log) []byte {
 // StoreLog implements raft.LogStore.
 func (s LogStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
-// StoreLogs implements raft.LogStore.
+// StoreLogs implements raft.LogStore. After an error, Raft keeps the last index from before the call and before a
+// preceding DeleteRange. If that is not the log's, the process ends.
 func (s LogStore) StoreLogs(entries []*raft.Log) error {
 	stored := make([]*raft.Log, len(entries))
 	for index, entry := range entries {
 		stored[index] = new(*entry)
 		stored[index].Extensions = computeChecksum(entry)
 	}
-	if err := s.BoltStore.StoreLogs(stored); err != nil || len(entries) == 0 {
+	err := s.BoltStore.StoreLogs(stored)
+	if len(entries) == 0 || err != nil && !s.isEndDeleted.Load() {
 		return err
 	}
-	last := entries[len(entries)-1]
-	return errors.Join(s.recordEnd(last.Index), s.marker.raiseState(syncedState{Last: logPosition{last.Term, last.Index}}))
+	if last := entries[len(entries)-1]; err == nil {
+		err = errors.Join(s.recordEnd(last.Index), s.marker.raiseState(syncedState{Last: logPosition{last.Term, last.Index}}))
+	}
+	if err != nil {
+		log.Fatalf("append to the log: %v. If a disk is full, free space and start the node again", err)
+	}
+	s.isEndDeleted.Store(false)
+	return nil
 }
 
 // GetLog implements raft.LogStore. It ends the process if the entry is damaged.
@@ -88,6 +99,7 @@ type logCleaningMachine struct {
 	raft.FSM
 	log       LogStore
 	snapshots raft.SnapshotStore
+	transport *guardedTransport
 }
 
 func (m logCleaningMachine) Restore(content io.ReadCloser) error {
@@ -95,8 +107,15 @@ func (m logCleaningMachine) Restore(content io.ReadCloser) error {
 	if len(newestFirst) > 0 {
 		err = m.log.discardUnconfirmedEntries(newestFirst[0])
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = m.FSM.Restore(content)
 	}
-	return m.FSM.Restore(content)
+	if err != nil {
+		// Raft would continue with a state machine that can have lost its records, and take its next snapshot from that.
+		log.Fatalf("restore a snapshot: %v. If the disk is full, free space and start the node again. Otherwise: %s", err, replacementSteps)
+	}
+	if len(newestFirst) > 0 {
+		m.transport.restoredPosition.Store(&logPosition{newestFirst[0].Term, newestFirst[0].Index})
+	}
+	return nil
 }

@@ -21,6 +21,7 @@ func (s LogStore) recordEnd(index uint64) error {
 func (s LogStore) DeleteRange(first, last uint64) error {
 	lastIndex, err := s.LastIndex()
 	if err == nil && last >= lastIndex {
+		s.isEndDeleted.Store(true)
 		err = errors.Join(s.recordEnd(0), s.endFile.Sync())
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dgraph-io/badger/v4"
@@ -32,6 +33,9 @@ type Node struct {
 	Log      LogStore
 	// Raft is nil until StartRaft returns.
 	Raft *raft.Raft
+	// StateMachine.Restore holds restoreMutex, and increments restoreCount.
+	restoreMutex sync.RWMutex
+	restoreCount atomic.Uint64
 	// joinGroup sets these.
 	transport *guardedTransport
 	snapshots raft.SnapshotStore
@@ -53,7 +57,7 @@ func OpenNode(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open and lock the log in %s: %w", config.Directory, err)
 	}
-	log := LogStore{BoltStore: entries, electionStateMutex: &sync.Mutex{}, marker: &syncMarker{}}
+	log := LogStore{BoltStore: entries, electionStateMutex: &sync.Mutex{}, marker: &syncMarker{}, isEndDeleted: &atomic.Bool{}}
 	if log.endFile, err = os.OpenFile(path+".end", os.O_CREATE|os.O_RDWR, 0o600); err != nil {
 		return nil, errors.Join(err, entries.Close())
 	}
@@ -131,7 +135,7 @@ func (n *Node) StartRaft(machine raft.FSM) error {
 		}
 	}
 	return addRecoverySteps(replacementSteps, func() (err error) {
-		cleaningMachine := logCleaningMachine{machine, n.Log, n.snapshots}
+		cleaningMachine := logCleaningMachine{machine, n.Log, n.snapshots, n.transport}
 		n.Raft, err = raft.NewRaft(n.newRaftConfig(), cleaningMachine, n.Log, n.Log, n.snapshots, n.transport)
 		n.transport.isRaftRunning.Store(err == nil)
 		return err

@@ -29,8 +29,8 @@ func appendChecksum(content []byte) []byte {
 	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 }
 
-// openPersistentFile returns the state in the persistent marker. That is zero if the marker is missing, damaged or of
-// another directory. openFile must precede it.
+// openPersistentFile returns the state in the persistent marker. That is zero if the marker is missing or damaged.
+// openFile must precede it.
 func (m *syncMarker) openPersistentFile(config Config) (_ syncedState, err error) {
 	if m.persistentFile, err = openMarkerFile(config.getPersistentMarkerPath()); err != nil {
 		return syncedState{}, fmt.Errorf("-marker-directory: %w", err)
@@ -41,8 +41,14 @@ func (m *syncMarker) openPersistentFile(config Config) (_ syncedState, err error
 	if err != nil || len(encoded) < contentBytes || !bytes.Equal(encoded, appendChecksum(bytes.Clone(encoded[:contentBytes]))) {
 		return syncedState{}, err
 	}
-	if _, err := binary.Decode(encoded, binary.BigEndian, &stored); err != nil || stored.DirectoryChecksum != m.content.DirectoryChecksum {
+	if _, err := binary.Decode(encoded, binary.BigEndian, &stored); err != nil {
 		return syncedState{}, err
+	}
+	// A backup can be restored to another path. But an earlier release can have formed a new group there, which has not
+	// replaced the marker.
+	_, err = os.Stat(config.getBirthMarkerPath())
+	if errors.Is(err, os.ErrNotExist) && stored.DirectoryChecksum != m.content.DirectoryChecksum {
+		return syncedState{}, nil
 	}
 	return stored.State, nil
 }

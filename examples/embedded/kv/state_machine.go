@@ -25,10 +25,21 @@ func (m StateMachine) Write(ctx context.Context, write Write) error {
 
 // Read implements Partitions.
 func (m StateMachine) Read(ctx context.Context, partition string, read ReadFunc) error {
+	restoreCount := m.Node.restoreCount.Load()
 	if err := m.Node.ConfirmLeader(ctx); err != nil {
 		return err
 	}
-	return m.Node.Database.View(func(transaction *badger.Txn) error { return read(transaction, []byte(partition+"/")) })
+	return m.viewRecords(restoreCount, func(transaction *badger.Txn) error { return read(transaction, []byte(partition+"/")) })
+}
+
+// viewRecords calls read, unless a Restore has replaced the records since Node.restoreCount was restoreCount.
+func (m StateMachine) viewRecords(restoreCount uint64, read func(*badger.Txn) error) error {
+	m.Node.restoreMutex.RLock()
+	defer m.Node.restoreMutex.RUnlock()
+	if m.Node.restoreCount.Load() != restoreCount {
+		return errors.New("a received snapshot has replaced the records")
+	}
+	return m.Node.Database.View(read)
 }
 
 // Apply implements raft.FSM. A node that cannot apply an entry exits, because it must not skip one.
@@ -49,8 +60,9 @@ func (m StateMachine) Apply(entry *raft.Log) any {
 // Snapshot implements raft.FSM. The snapshot can include later writes, which is harmless: replaying the log over it
 // ends in the same state, and a read waits for that replay.
 func (m StateMachine) Snapshot() (raft.FSMSnapshot, error) {
+	restoreCount := m.Node.restoreCount.Load()
 	return SnapshotFunc(func(output io.Writer) error {
-		return m.Node.Database.View(func(transaction *badger.Txn) error { return writeBackup(transaction, output) })
+		return m.viewRecords(restoreCount, func(transaction *badger.Txn) error { return writeBackup(transaction, output) })
 	}), nil
 }
 
@@ -74,6 +86,9 @@ func writeBackup(transaction *badger.Txn, output io.Writer) error {
 // Restore implements raft.FSM.
 func (m StateMachine) Restore(snapshot io.ReadCloser) error {
 	const maxPendingWrites = 16
+	m.Node.restoreMutex.Lock()
+	defer m.Node.restoreMutex.Unlock()
+	m.Node.restoreCount.Add(1)
 	if err := m.Node.Database.DropAll(); err != nil {
 		return err
 	}

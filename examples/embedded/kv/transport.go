@@ -23,6 +23,8 @@ type guardedTransport struct {
 	// voteFloor is constant once Raft starts.
 	voteFloor     logPosition
 	isRaftRunning atomic.Bool
+	// restoredPosition is that of the snapshot that was restored last, or nil.
+	restoredPosition atomic.Pointer[logPosition]
 	// These supply the node's startupState.
 	isUnproven, isCopy atomic.Bool
 	readSuffix         func(previous logPosition) ([]*raft.Log, error)
@@ -104,6 +106,16 @@ func (t *guardedTransport) encodeState(previous logPosition) (header raft.RPCHea
 	return header, err
 }
 
+// adjustAppend avoids two defects of hashicorp/raft's follower.
+func (t *guardedTransport) adjustAppend(request *raft.AppendEntriesRequest) {
+	// It would also commit the entries after the request's last one, which can be a deposed leader's.
+	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+	// It compares the previous entry with its snapshot only while no entry follows that. Index 0 skips the comparison.
+	if restored := t.restoredPosition.Load(); restored != nil && *restored == (logPosition{request.PrevLogTerm, request.PrevLogEntry}) {
+		request.PrevLogTerm, request.PrevLogEntry = 0, 0
+	}
+}
+
 // dispatchCalls answers requestState, and passes the permitted calls on to Raft. It never returns.
 func (t *guardedTransport) dispatchCalls() {
 	for call := range t.NetworkTransport.Consumer() {
@@ -116,8 +128,7 @@ func (t *guardedTransport) dispatchCalls() {
 		case t.isBelowVoteFloor(call.Command):
 			call.Respond(nil, errBelowVoteFloor)
 		case isAppend:
-			// hashicorp/raft would also commit the entries after the request's last one, which can be a deposed leader's.
-			request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+			t.adjustAppend(request)
 			t.calls <- call
 		default:
 			t.calls <- call
