@@ -11,7 +11,6 @@ import (
 func (c *testCluster) startWitnessedMove() *bulkmoverpb.Move {
 	c.waitForAnsweredPoll(1)
 	c.waitForAnsweredPoll(2)
-	waitUntil(c.t, "the progress is stored", func() bool { return len(c.waitForSession().session.Load().recorder.listUnsavedProgress()) == 0 })
 	move := c.startMove("p", 2, nil)
 	c.beginMove(move)
 	return move

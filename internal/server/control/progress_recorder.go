@@ -188,6 +188,20 @@ func (w *progressRecorder) listUnsavedProgress() (records []*clusterpb.GroupProg
 	return records
 }
 
+// getUnsavedHistories returns the records of the groups whose present history has no durable report yet. They are stored
+// with a move, whose witnessed indexes would otherwise count for nothing after a change of the control leader.
+func (w *progressRecorder) getUnsavedHistories() map[uint64]*clusterpb.GroupProgress {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	records := maps.Clone(w.progress)
+	maps.DeleteFunc(records, func(groupID uint64, progress *clusterpb.GroupProgress) bool {
+		saved := w.saved[groupID]
+		return saved == progress || saved.GetMembersIndex() > 0 && saved.Incarnation == progress.Incarnation &&
+			saved.RestoreCount == progress.RestoreCount
+	})
+	return records
+}
+
 // runProgressSaves stores the changed records until the session ends. Unlike a transaction, a failed save does not
 // end the session: each record is a lower bound, so it is correct whether or not the write applies.
 func (s *session) runProgressSaves() {

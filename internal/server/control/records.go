@@ -36,8 +36,8 @@ type changeSet struct {
 	groupChanges []*clusterpb.GroupChange
 	// minSequenceNumbers changes session.minSequenceNumbers; 0 is a deletion.
 	minSequenceNumbers map[string]uint64
-	// loadedProgress is filled only by decodeRecord. The recorder stores its records outside transactions.
-	loadedProgress map[uint64]*clusterpb.GroupProgress
+	// progress has records of the recorder, which stores most of them outside transactions.
+	progress map[uint64]*clusterpb.GroupProgress
 	// intent is the handle of the creation or drop that the change begins; nil if none.
 	intent *partitionIntent
 }
@@ -50,7 +50,7 @@ func newChangeSet(lastID uint64) *changeSet {
 		moves:   map[uint64]*clusterpb.MoveRecord{},
 
 		minSequenceNumbers: map[string]uint64{},
-		loadedProgress:     map[uint64]*clusterpb.GroupProgress{},
+		progress:           map[uint64]*clusterpb.GroupProgress{},
 	}
 }
 
@@ -99,6 +99,9 @@ func (c *changeSet) encodeMutations() ([]*bulkmoverpb.Mutation, error) {
 	}
 	for id, group := range c.groups {
 		records[formatGroupKey(id)] = &clusterpb.ControlRecord{Kind: &clusterpb.ControlRecord_Group{Group: group}}
+	}
+	for id, progress := range c.progress {
+		records[formatProgressKey(id)] = &clusterpb.ControlRecord{Kind: &clusterpb.ControlRecord_GroupProgress{GroupProgress: progress}}
 	}
 	for name, entry := range c.entries {
 		records[formatEntryKey(name)] = nil
@@ -158,7 +161,7 @@ func (c *changeSet) decodeRecord(key, value []byte) error {
 		expectedKey, c.groups[kind.Group.Id] = formatGroupKey(kind.Group.Id), kind.Group
 	case *clusterpb.ControlRecord_GroupProgress:
 		groupID := kind.GroupProgress.Group
-		expectedKey, c.loadedProgress[groupID] = formatProgressKey(groupID), kind.GroupProgress
+		expectedKey, c.progress[groupID] = formatProgressKey(groupID), kind.GroupProgress
 	case *clusterpb.ControlRecord_Entry:
 		expectedKey, c.entries[kind.Entry.Name] = formatEntryKey(kind.Entry.Name), kind.Entry
 	case *clusterpb.ControlRecord_Move:

@@ -139,7 +139,7 @@ func (s *session) loadRecords() error {
 		s.announcementDeadline = time.Now().Add(announcementPeriod)
 	}
 	records.groups[controlGroupID] = s.getControlRecord()
-	s.loadTime, s.recorder = time.Now(), newProgressRecorder(records.loadedProgress)
+	s.loadTime, s.recorder = time.Now(), newProgressRecorder(records.progress)
 	s.hasPredecessor = records.lastID > 0
 	s.workers.Go(s.runProgressSaves)
 	s.applyChanges(records)
@@ -174,6 +174,9 @@ func (s *session) runTransaction(build func(changes *changeSet) error) error {
 	s.mutex.RUnlock()
 	if err != nil || changes.isEmpty() {
 		return err
+	}
+	if len(changes.moves) > 0 {
+		changes.progress = s.recorder.getUnsavedHistories()
 	}
 	mutations, err := changes.encodeMutations()
 	if err != nil {
