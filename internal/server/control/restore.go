@@ -39,6 +39,7 @@ func (a *orderedAction) acceptRestore(
 	if err != nil {
 		return nil, err
 	}
+	previousCount := a.recorder.getProgress(target.id).RestoreCount
 	isNew := a.needsNewRestore(target.id) || a.hasOtherRestoredNodes(ctx, target)
 	if isNew {
 		switch poll := a.refreshGroup(ctx, target, time.Now()); {
@@ -48,18 +49,38 @@ func (a *orderedAction) acceptRestore(
 			isNew = false
 		}
 	}
-	if err := a.commitSequenceNumber(); err != nil {
+	var restoredNodeIDs []uint64
+	if isNew {
+		restoredNodeIDs = a.selectRestoredNodes(ctx, target)
+	}
+	if err := checkNotInterrupted(ctx); err != nil {
 		return nil, err
 	}
-	if isNew {
-		if err := a.beginRestore(target.id, a.selectRestoredNodes(ctx, target)...); err != nil {
-			return nil, err
+	var isRepeated bool
+	err = a.commitChanges(func(*changeSet) error {
+		isRepeated = a.isRepeated()
+		return nil
+	})
+	if err == nil && isNew {
+		if err = a.beginRestore(target.id, previousCount, restoredNodeIDs); isRepeated && isRejected(err) {
+			err = newUnrepeatable("an earlier attempt of the request may have applied, and this one was refused: %s", getMessage(err))
 		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	if err := a.waitForRestore(ctx, target); err != nil {
 		return nil, err
 	}
 	return a.getFreshStatus(ctx, target), nil
+}
+
+// checkNotInterrupted must precede a decision that rests on missing answers, because the end of ctx causes those too.
+func checkNotInterrupted(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return bulkmoverpb.NewUnavailable("the request ended before the nodes could answer: %v", ctx.Err())
+	}
+	return nil
 }
 
 // isRestoreInProgress reports whether a restore is accepted, and the group has not reported its completion.
@@ -125,14 +146,18 @@ func (s *session) newRestorePendingError(groupID uint64) error {
 	return newDeferredByOutage(format, groupID, condition)
 }
 
-// beginRestore durably replaces a group's record by an empty one with the next restore count.
-func (s *session) beginRestore(groupID uint64, restoredNodeIDs ...uint64) error {
+// beginRestore durably replaces a group's record by an empty one with the next restore count. It does nothing if
+// a concurrent call has changed that count from previousCount.
+func (s *session) beginRestore(groupID, previousCount uint64, restoredNodeIDs []uint64) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.ctx.Err() != nil {
 		return s.newEndedRefusal()
 	}
 	progress := proto.CloneOf(s.recorder.getProgress(groupID))
+	if progress.RestoreCount != previousCount {
+		return nil
+	}
 	incarnations, restoreCount := map[uint64]bool{}, progress.RestoreCount
 	for _, report := range s.listFencedMembers(groupID) {
 		incarnations[report.Incarnation], restoreCount = true, max(restoreCount, report.RestoreCount)

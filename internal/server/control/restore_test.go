@@ -286,7 +286,7 @@ func TestRemovedNodeDoesNotJustifyRestore(t *testing.T) {
 	current := c.waitForSession().session.Load()
 	current.recorder.recordFenceReport(
 		&clusterpb.GetGroupProgressRequest{Group: 1, NodeId: 99, Incarnation: 1, FenceReason: "no longer a member"})
-	requireErrorText(t, current.beginRestore(1), "no running node")
+	requireErrorText(t, current.beginRestore(1, 0, nil), "no running node")
 }
 
 func TestRestoreCompletesForGroupThatIsNewerThanTheRecords(t *testing.T) {

@@ -14,10 +14,13 @@ func TestCopyFromAnEarlierCutoverAttemptIsNotActivated(t *testing.T) {
 	restoreDestination := c.backUpCatalog(2)
 	c.applyCommand(1, &clusterpb.Command{Kind: &clusterpb.Command_Unfreeze{Unfreeze: unfreeze}})
 	c.commitAtSource(move)
-	c.restoreGroup(2, restoreDestination)
+	restoreDestination()
 	activation := &clusterpb.Activate{MoveId: move.Id, Partition: "p", Attempt: c.groups[1].getMove(move.Id).Attempt}
 	_, err := c.groups[2].applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: activation}})
 	requireErrorText(t, err, "not prepared")
+	c.restoreGroup(2, restoreDestination)
+	_, err = c.groups[2].applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: activation}})
+	requireEqual(t, "whether the activation is rejected after the restore", isRejected(err), true)
 	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
 	c.requireSourceIsOnlyOwner(move)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
 
@@ -55,11 +56,13 @@ func (s *session) fetchReplicaStatus(ctx context.Context, groupID uint64, node *
 	return status
 }
 
-// fetchMemberLog returns a zero memberLog if node does not answer.
+// fetchMemberLog returns a zero memberLog if node does not answer before ctx ends.
 func (s *session) fetchMemberLog(ctx context.Context, groupID uint64, node *bulkmoverpb.NodeAddress) memberLog {
 	status := s.fetchReplicaStatus(ctx, groupID, node)
-	if status == nil {
-		return memberLog{}
+	for ; status == nil; status = s.fetchReplicaStatus(ctx, groupID, node) {
+		if notify.Sleep(ctx, retryInterval) != nil {
+			return memberLog{}
+		}
 	}
 	members := clusterpb.NewGroupAddress(groupID, status.NewestMembers)
 	return memberLog{status.LastLogTerm, status.LastLogIndex, members.NewRoute().NodeIds}

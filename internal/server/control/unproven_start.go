@@ -119,6 +119,9 @@ func (a *orderedAction) declareGroupsLost(
 			return nil, bulkmoverpb.NewInvalid("group %d has a leader, so it is not lost", id)
 		}
 	}
+	if err := checkNotInterrupted(ctx); err != nil {
+		return nil, err
+	}
 	err := a.commitChanges(func(changes *changeSet) error {
 		for _, id := range request.LostGroups {
 			if err := a.checkDataGroup(id); err != nil {

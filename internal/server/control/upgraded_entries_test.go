@@ -22,6 +22,7 @@ func TestRestoreKeepsAStoreThatAnEarlierReleaseServedUnderALaterID(t *testing.T)
 				changes.editGroup(current.groups[1].record).HasCheckedEntries = false
 				return nil
 			}))
+			c.log.changeLeader()
 			if isPolled {
 				c.resumeGroup(1)
 				c.waitForAnsweredPoll(1)
