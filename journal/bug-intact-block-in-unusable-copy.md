@@ -32,6 +32,16 @@ With separate processes, the record became readable in one run of each of the th
 
 **Cost.** A second scan of the store at 40 MiB/s at most, only while no copy can export a key. Two new fields in the peer protocol.
 
-**Limits.** One digest covers the whole store, so the proof is all or nothing. It fails if a block of the store is intact nowhere, above 512 MiB
-of candidates, or if a union is needed and has over 64 MiB or an outdated record. Nothing is deleted then. A store that has lost both its
-manifest and the manifest's copy supplies nothing: only the manifest orders ingested tables, and says which parts of a table a restore has cut off.
+**Without a manifest.** A store that had lost both its manifest and the manifest's copy supplied nothing, because only the manifest orders ingested
+tables, and says which parts of a table a restore has cut off. A candidate needs no such proof. The exporter now merges the table files by sequence
+number and then by file number, and the receiver's digest refuses a wrong guess (`TestStoreWithoutAnyManifestSuppliesRecords`).
+
+**Size.** The candidates were limited to 512 MiB, and a union, which was built in memory, to 64 MiB. A union is now built chunk by chunk, and the
+candidates may take a quarter of the free disk space (`TestMergedChunksHoldTheNewestVersionOfEachKey`,
+`TestCandidatesAreLimitedOnlyByTheFreeDiskSpace`). No reconstruction of that size was run.
+
+**Limits.** One digest covers the whole store, so the proof is all or nothing. It fails if a candidate that it needs has an outdated record, or if
+a block of the store is intact nowhere (`TestKnownIssueLostBlockPreventsTheReconstructionOfAnother`). Nothing is deleted then, and
+`node export --superseded` prints the old records. The digest is one equation, and a lost block adds a second unknown to it. Subtracting the
+old store's readable records from its own digest would supply that unknown, but only if it has its state, and no lost key was written since.
+That needs a scan of the superseded store on a peer's request, and is not built. Accepting the candidate without a proof can return an overwritten value.

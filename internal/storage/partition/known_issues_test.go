@@ -40,19 +40,6 @@ func TestKnownIssueOverwritesExceedRequiredDiskBytes(t *testing.T) {
 }
 
 // See journal/bug-intact-block-in-unusable-copy.md.
-func TestKnownIssueStoreWithoutAnyManifestSuppliesNoRecords(t *testing.T) {
-	store := newScrubbedSource(t)
-	store.closeDurably()
-	for _, path := range append(store.listFiles(manifestCopyPrefix), store.listFiles(manifestPrefix)...) {
-		requireNoError(t, store.fs.Remove(path))
-	}
-	view, err := store.supersedeStore()()
-	if err == nil {
-		view.Close()
-	}
-	knownissue.ExpectFailure(t, err)
-}
-
 func TestKnownIssueLostBlockPreventsTheReconstructionOfAnother(t *testing.T) {
 	replicas := newReplicas(t, 2)
 	for _, replica := range replicas {

@@ -21,17 +21,19 @@ import (
 // damaged accepts one candidate for each damaged range, if together with its other records they match its digest.
 
 const (
-	// maxCandidateChunkCount bounds the temporary files of one candidate, and maxCandidateBytes the records of all.
-	maxCandidateChunkCount = 1024
-	maxCandidateBytes      = 512 << 20
+	// maxCandidateChunkCount bounds the temporary files of one candidate.
+	maxCandidateChunkCount = 1 << 17
+	// The records of all candidates may take a quarter of the spare disk space, since each is written twice, or this.
+	minCandidateLimitBytes = 512 << 20
+	// maxReadableKeyBytes bounds the memory for the keys of one damaged range that newer tables have overwritten.
+	maxReadableKeyBytes = 512 << 20
 	// maxCombinationCount bounds the search for matching candidates.
 	maxCombinationCount = 1 << 20
 )
 
 var (
 	errNoMatchingCandidates = errors.New("the unverified records of the other copies do not match the store's digest")
-	errCandidatesTooLarge   = fmt.Errorf("the damaged key ranges exceed %d bytes or %d chunks",
-		maxCandidateBytes, maxCandidateChunkCount)
+	errCandidatesTooLarge   = errors.New("the records of the damaged key ranges exceed a quarter of the free disk space")
 )
 
 // CandidateSource adds to restore an unverified chunk that begins at its first missing key.
@@ -49,9 +51,14 @@ type reconstruction struct {
 	blocks []unreadableBlock
 	meter  *pacingMeter
 	// candidates has, for each damaged range, those with different summaries.
-	candidates       [][]candidate
-	candidateBytes   uint64
-	combinationCount int
+	candidates                        [][]candidate
+	candidateBytes, maxCandidateBytes uint64
+	combinationCount                  int
+}
+
+func newReconstruction(view *View, meter *pacingMeter) *reconstruction {
+	limitBytes := max(view.store.engine.spareDiskBytes.Load()/4, minCandidateLimitBytes)
+	return &reconstruction{view: view, meter: meter, maxCandidateBytes: limitBytes}
 }
 
 // ReconstructDamage returns a verified restore for each key range that damaged blocks make unreadable. It reads every
@@ -69,7 +76,7 @@ func (s *Store) ReconstructDamage(
 		return nil, errors.New("the store is incomplete")
 	}
 	pacer = unchangedViewPacer{pacer, view}
-	r := &reconstruction{view: view, meter: &pacingMeter{ctx: ctx, pacer: pacer}}
+	r := newReconstruction(view, &pacingMeter{ctx: ctx, pacer: pacer})
 	defer func() {
 		for _, unused := range slices.Concat(r.candidates...) {
 			if !slices.Contains(restores, unused.restore) {
@@ -138,16 +145,16 @@ func (r *reconstruction) collectCandidates(
 func (r *reconstruction) scanRemainingRecords(
 	keyRange *clusterpb.KeyRange, summary *clusterpb.Summary,
 ) (readableKeys []string, _ error) {
-	maxBytes := summary.LogicalBytes + maxCandidateBytes
+	keyBytes := 0
 	for start := keyRange.Start; ; {
 		bounds, tolerance := newDataBounds(start, keyRange.End), &damageTolerance{omittedBlocks: r.blocks}
 		err := r.view.scanUncached(bounds, tolerance, r.meter, func(dataKey, value []byte) (bool, error) {
 			key := decodeDataKey(dataKey)
 			if digest.HashRecord(key, value).AddTo(summary); r.isReadable(key) {
-				readableKeys = append(readableKeys, string(key))
+				readableKeys, keyBytes = append(readableKeys, string(key)), keyBytes+len(key)+skippedRecordOverheadBytes
 			}
-			if summary.LogicalBytes+uint64(len(readableKeys))*skippedRecordOverheadBytes > maxBytes {
-				return false, errCandidatesTooLarge
+			if keyBytes > maxReadableKeyBytes {
+				return false, fmt.Errorf("the overwritten keys of a damaged key range exceed %d bytes", maxReadableKeyBytes)
 			}
 			return true, r.meter.addBytes(len(value))
 		})
@@ -174,7 +181,7 @@ func (r *reconstruction) buildCandidate(
 ) (*clusterpb.Summary, error) {
 	summary, engine := &clusterpb.Summary{}, r.view.store.engine
 	for len(restore.ListMissingRanges()) > 0 {
-		if len(restore.parts) >= maxCandidateChunkCount || r.candidateBytes+summary.LogicalBytes > maxCandidateBytes {
+		if len(restore.parts) >= maxCandidateChunkCount || r.candidateBytes+summary.LogicalBytes > r.maxCandidateBytes {
 			return nil, errCandidatesTooLarge
 		}
 		if err := addChunk(restore); err != nil {

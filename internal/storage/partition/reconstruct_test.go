@@ -18,7 +18,9 @@ func (s *testStore) newCandidateSource(openView func() (move.View, error)) Candi
 			return err
 		}
 		defer view.Close()
-		view.(move.DamageOmitter).OmitDamage()
+		if current, isCurrent := view.(*View); isCurrent {
+			current.OmitDamage()
+		}
 		chunk, buffer, err := view.ExportChunk(s.t.Context(), restore.ListMissingRanges()[0], 4<<10, unpaced)
 		if err != nil {
 			return err

@@ -20,12 +20,15 @@ func (v supersededView) Close() {
 func (d Directory) OpenSupersededView(id uint64) (move.View, error) {
 	s := newStore(d.Engine, d.getStorePath(id)+SupersededSuffix)
 	s.isReadOnly = true
-	if err := s.openDatabase(); err != nil {
-		return nil, fmt.Errorf("open store %s: %w", s.directory, err)
-	}
 	state := newEmptyState()
 	state.Coverage = keyrange.NewFull()
 	s.state.Store(state)
+	if err := s.openDatabase(); isResourceError(err) {
+		return nil, fmt.Errorf("open store %s: %w", s.directory, err)
+	} else if err != nil {
+		s.logger.Warn("the superseded store cannot be opened; its table files are read instead", "error", err.Error())
+		return tableFilesView{s}, nil
+	}
 	view, err := s.NewExportView()
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
