@@ -164,6 +164,9 @@ func (n *fakeNode) Propose(
 func (n *fakeNode) GetGroupStatus(
 	_ context.Context, request *clusterpb.GetGroupStatusRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
+	if request.RelayedGroup != nil {
+		return nil, status.Error(codes.Unimplemented, "a fake node relays no status")
+	}
 	if action := n.beforeNextStatus.Swap(nil); action != nil {
 		(*action)()
 	}
