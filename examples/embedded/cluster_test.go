@@ -82,13 +82,18 @@ func findFreePorts(t *testing.T, portCount int) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
+func buildCommand(t *testing.T, command string) (binaryPath string) {
+	binaryPath = filepath.Join(t.TempDir(), command)
+	if output, err := exec.Command("go", "build", "-o", binaryPath, "./cmd/"+command).CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%s", command, err, output)
+	}
+	return binaryPath
+}
+
 // startCluster builds command, and starts the groups from 1 to groupCount. getArguments returns a group's own flags.
 func startCluster(t *testing.T, command string, groupCount int, getArguments func(group uint64) []string) *testCluster {
 	directory, transport := t.TempDir(), &http.Transport{MaxIdleConnsPerHost: 32}
-	c := &testCluster{t: t, binaryPath: filepath.Join(directory, command), client: &http.Client{Transport: transport}}
-	if output, err := exec.Command("go", "build", "-o", c.binaryPath, "./cmd/"+command).CombinedOutput(); err != nil {
-		t.Fatalf("build %s: %v\n%s", command, err, output)
-	}
+	c := &testCluster{t: t, binaryPath: buildCommand(t, command), client: &http.Client{Transport: transport}}
 	first, members := findFreePorts(t, groupCount*groupSize*portsPerNode), map[uint64][]string{}
 	for position := range uint64(groupCount * groupSize) {
 		address := netip.AddrPortFrom(first.Addr(), first.Port()+uint16(position*portsPerNode))

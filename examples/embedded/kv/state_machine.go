@@ -17,6 +17,20 @@ import (
 // StateMachine keeps each partition under the key prefix "NAME/". Its partitions stay in their group for ever.
 type StateMachine struct{ Node *Node }
 
+// ClassifyRecords reports whether the database's first key, if it has one, is or is not of a StateMachine. A state machine
+// that starts on another one's database deletes those records.
+func ClassifyRecords(database *badger.DB) (hasPlainKey, hasOtherKey bool, err error) {
+	err = database.View(func(transaction *badger.Txn) error {
+		return VisitItems(transaction, nil, nil, nil, func(key []byte, _ *badger.Item) (bool, error) {
+			name, _, hasSeparator := bytes.Cut(key, []byte("/"))
+			hasPlainKey = hasSeparator && CheckPartitionName(string(name)) == nil
+			hasOtherKey = !hasPlainKey
+			return false, nil
+		})
+	})
+	return hasPlainKey, hasOtherKey, err
+}
+
 // Write implements Partitions.
 func (m StateMachine) Write(ctx context.Context, write Write) error {
 	_, err := m.Node.Propose(ctx, write.Encode())

@@ -3,11 +3,14 @@
 package moves
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"log"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -43,11 +46,18 @@ func Serve(node *kv.Node, groupID uint64, moverConfig mover.Config) (err error) 
 	if h.replayIndex, err = node.Log.LastIndex(); err != nil {
 		return err
 	}
+	stagingDirectory := filepath.Join(node.Config.Directory, "staging")
+	// A store's ID can spell a partition's name, so only a directory that has never had a member is checked.
+	if _, err := os.Stat(stagingDirectory); err != nil {
+		if hasPlainKey, _, err := kv.ClassifyRecords(node.Database); err != nil || hasPlainKey {
+			return cmp.Or(err, fmt.Errorf("%s holds the records of plainkv; write them to a new group", node.Config.Directory))
+		}
+	}
 	newReadPacer := func() pacing.Pacer { return h.member.Budget.NewReadPacer(&clusterpb.ExportRequest{}) }
 	h.member, err = member.Open(member.Config{
 		ClusterID: "embedded", Address: clusterpb.NewPeerAddress(groupID, self.ID, self.GetAddress(peerPortOffset)),
 		Group: group{h}, Storage: newStorage(node.Database, newReadPacer), Mover: moverConfig, Logger: slog.Default(),
-		StagingDirectory: filepath.Join(node.Config.Directory, "staging"),
+		StagingDirectory: stagingDirectory,
 		Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
 		},

@@ -2,7 +2,9 @@
 package main
 
 import (
+	"cmp"
 	"flag"
+	"fmt"
 	"log"
 	"os"
 
@@ -22,6 +24,9 @@ func runNode() error {
 	node, err := kv.OpenNode(config)
 	if err != nil {
 		return err
+	}
+	if _, hasOtherKey, err := kv.ClassifyRecords(node.Database); err != nil || hasOtherKey {
+		return cmp.Or(err, fmt.Errorf("%s holds the records of movingkv", config.Directory))
 	}
 	machine := kv.StateMachine{Node: node}
 	if err := node.StartRaft(machine); err != nil {
