@@ -74,18 +74,24 @@ func TestRestoreToAnotherPathIsDetected(t *testing.T) {
 	fixture.requireNoAnswer(fixture.restored, "may be an old copy")
 }
 
-func TestRestoreAfterAStartWithEmptyDirectoriesIsDetected(t *testing.T) {
+// That is a start before the volumes are mounted. A new group would overwrite the markers, and each disk that returns.
+func TestEmptyDirectoriesReplaceNoGroup(t *testing.T) {
 	t.Parallel()
-	fixture := newOldDiskFixture(t)
+	fixture := newPowerLossFixture(t)
+	for _, node := range fixture.nodes {
+		requireNoError(t, os.Rename(node.getDirectory(), node.getDirectory()+".unmounted"))
+	}
+	// The other two then keep running.
+	fixture.deleteMarkers(fixture.lagging, persistentMarker)
+	fixture.deleteMarkers(fixture.restored, persistentMarker)
+	fixture.startNodes(fixture.lagging, fixture.restored)
+	fixture.requireExitWithText(fixture.intact, "Mount or restore the directories")
+	fixture.killNode(fixture.lagging)
+	fixture.killNode(fixture.restored)
 	for _, node := range fixture.nodes {
 		requireNoError(t, os.RemoveAll(node.getDirectory()))
+		requireNoError(t, os.Rename(node.getDirectory()+".unmounted", node.getDirectory()))
 	}
 	fixture.startNodes(fixture.nodes...)
-	requireNoError(t, fixture.CreatePartition(newContext(t), "other", 1))
-	for _, node := range fixture.nodes {
-		fixture.killNode(node)
-		fixture.restoreBackup(node)
-	}
-	fixture.startNodes(fixture.nodes...)
-	fixture.requireNoAnswer(fixture.restored, "")
+	fixture.requireValue("new")
 }

@@ -54,8 +54,9 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 		return err
 	}
 	isCopy, err := isLogCopied(n.Config)
-	if stored.Term > 0 { // A new group needs no entry of a deleted one.
-		err = errors.Join(err, marker.raiseState(*cmp.Or(earlier, &persistent)))
+	marked := *cmp.Or(earlier, &persistent)
+	if stored.Term > 0 { // A node without a log must report term 0.
+		err = errors.Join(err, marker.raiseState(marked))
 	}
 	if err := errors.Join(err, marker.raiseState(stored)); err != nil {
 		return err
@@ -72,6 +73,9 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 		}
 	} else if stored.Term == 0 && n.waitForPeerTerms(transport, 0) > bootstrapTerm {
 		err = n.adoptProvenPeerStates(transport)
+	} else if stored.Term == 0 && marked.Term > bootstrapTerm {
+		return fmt.Errorf("no member has a log, but this node has reached term %d in %s. Mount or restore the directories. To form "+
+			"a new group instead, stop all members, %s", marked.Term, n.Config.Directory, n.formatAcceptanceSteps())
 	}
 	if err == nil {
 		err = errors.Join(marker.setCompletePosition(transport.estimatedFloor), writeBirthMarker(n.Config))
@@ -86,8 +90,7 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	transport.isUnproven.Store(false)
 	if marker.getState().Term <= bootstrapTerm {
 		n.waitForPeerTerms(transport, bootstrapTerm)
-		// The new group skips the terms of a deleted one, so that the markers expose a backup of that.
-		return n.Log.abstainThroughTerm(max(bootstrapTerm, persistent.Term))
+		return nil
 	}
 	if err = n.restrictVotes(transport, stored.Last); err == nil && isRebooted {
 		n.waitForPeerProofs(transport)
