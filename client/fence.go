@@ -30,6 +30,8 @@ type FencedWriter struct {
 	advanceLock *semaphore.Weighted
 	// holdMs is the hold_ms of the next AdvanceFence.
 	holdMs atomic.Uint32
+	// hasGivenUp is set from the end of a batch that is given up until the writer has advanced the fence.
+	hasGivenUp atomic.Bool
 }
 
 // NewFencedWriter advances the fence of partition and returns a writer for it.
@@ -44,7 +46,7 @@ func (c *Client) NewFencedWriter(ctx context.Context, partition string) (*Fenced
 
 // NewSharedFencedWriter is NewFencedWriter for loaders that write different keys of one partition in parallel. Such a
 // writer uses the fence of other shared writers instead of waiting for them. So a batch that it has given up can still
-// apply after a shared writer's later Batch.
+// apply after another shared writer's later Batch.
 func (c *Client) NewSharedFencedWriter(ctx context.Context, partition string) (*FencedWriter, error) {
 	writer, err := c.NewFencedWriter(ctx, partition)
 	if err == nil {
@@ -64,6 +66,7 @@ func (w *FencedWriter) Batch(ctx context.Context, mutations []*bulkmoverpb.Mutat
 	batch.fenced = &fencedAttempt{writer: w}
 	err := batch.run(ctx)
 	if errors.Is(err, ErrOutcomeUnknown) {
+		w.hasGivenUp.Store(true)
 		w.fence.CompareAndSwap(batch.fenced.fence, nil)
 	}
 	return err
@@ -82,6 +85,10 @@ func (w *FencedWriter) obtainFence(ctx context.Context, startedAt time.Time) (*[
 		return fence, nil
 	}
 	request := &bulkmoverpb.AdvanceFenceRequest{Partition: w.partition, HoldMs: w.holdMs.Load(), IsShared: w.isShared}
+	hasGivenUp := w.hasGivenUp.Load()
+	if hasGivenUp && w.isShared {
+		request.HoldMs = 0 // A shared request for a hold can return the current fence, which that batch carries.
+	}
 	response := &bulkmoverpb.AdvanceFenceResponse{}
 	advance := w.client.newCall(bulkmoverpb.KV_AdvanceFence_FullMethodName, kindIdempotentWrite, w.partition,
 		request, response)
@@ -90,6 +97,7 @@ func (w *FencedWriter) obtainFence(ctx context.Context, startedAt time.Time) (*[
 		return nil, err
 	}
 	w.holdMs.CompareAndSwap(request.HoldMs, 0)
+	w.hasGivenUp.CompareAndSwap(hasGivenUp, false)
 	w.fence.Store(&response.Fence)
 	return &response.Fence, nil
 }
