@@ -118,6 +118,9 @@ func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAns
 // tryAdmission makes one attempt of waitForAdmission. waitReason is empty if the replica is admitted.
 func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err error) {
 	members := r.peers.getMembers()
+	if err := r.forgetLostRestore(members); err != nil {
+		return "", err
+	}
 	// The answers are read first, so that checkLostState sees the acknowledged states that came with them.
 	answers, hasControlCallEnded := r.peers.summarizeAnswers(members), r.control.hasCallEnded.Load()
 	if answers.pendingNodeID != 0 {

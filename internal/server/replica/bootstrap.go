@@ -17,14 +17,16 @@ import (
 // formGroup bootstraps the group if every seed is up, none has ever had a log, the group does not exist on other
 // nodes, and this node has the lowest ID. The others then adopt its choice of replica IDs.
 func (r *Replica) formGroup(ctx context.Context, seeds []*clusterpb.Member) (waitReason string, err error) {
-	if r.getIncarnation() != 0 || r.peers.getMembersIndex() > 0 || catalog.FindMember(seeds, r.config.NodeID) == nil {
+	if r.getIncarnation() != 0 || r.peers.getMembersIndex() > 0 || r.peers.restoreCount > 0 ||
+		catalog.FindMember(seeds, r.config.NodeID) == nil {
 		return "no member of the existing group answers", nil
 	}
 	var initialMembers []*clusterpb.Member
 	for _, seed := range seeds {
 		replicaID := r.peers.getReplicaID()
 		if known := r.peers.getPeer(seed.NodeId); seed.NodeId != r.config.NodeID {
-			if !known.isLive || seed.NodeId < r.config.NodeID || len(known.status.NewestMembers) > 0 {
+			if !known.isLive || seed.NodeId < r.config.NodeID || len(known.status.NewestMembers) > 0 ||
+				known.status.RestoreCount > 0 {
 				return fmt.Sprintf("a new group forms once all of its nodes are up; waiting for node %d",
 					seed.NodeId), nil
 			}

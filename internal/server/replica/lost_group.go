@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -25,6 +26,28 @@ func (p *peerSet) forgetLostGroup() bool {
 	p.metadata.Members, p.metadata.MembersIndex, p.metadata.MembersTerm = p.seeds, 0, 0
 	p.metadata.InitialMembers, p.membersPosition, p.hasForgottenGroup = nil, nil, true
 	return true
+}
+
+// knowsNoGroup reports whether status is that of a node without a log that belongs to no incarnation of its group.
+func knowsNoGroup(status *clusterpb.ReplicaStatus) bool {
+	return status.LastLogIndex == 0 && len(status.InitialMembers) == 0
+}
+
+// forgetLostRestore discards the restore that a node without a log has adopted from a lost group, and then returns
+// ErrReopen. It waits until every member has forgotten that group, so that none passes the restore on again.
+func (r *Replica) forgetLostRestore(members []*clusterpb.Member) error {
+	if r.peers.restoreCount == 0 || !knowsNoGroup(r.GetStatus()) {
+		return nil
+	}
+	for _, member := range members {
+		known := r.peers.getPeer(member.NodeId)
+		if member.NodeId != r.config.NodeID && (!known.isLive || !knowsNoGroup(known.status)) {
+			return nil
+		}
+	}
+	metadata := r.peers.getMetadata()
+	metadata.RestoreCount, metadata.AcceptedRestore, metadata.RestoredNodeIds = 0, nil, nil
+	return cmp.Or(writeMetadata(r.log, metadata), ErrReopen)
 }
 
 // isFromForgottenGroup reports whether the members in status can be those that forgetLostGroup has discarded.

@@ -283,7 +283,9 @@ func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 		metadata.UnprovenStartId = max(metadata.UnprovenStartId, other.UnprovenStartId)
 	})
 	// An accepted restore invalidates all earlier knowledge, so only replicas with equal restore counts share any.
-	p.observeRestoreCount(other.RestoreCount, other.RestoreInProgress, other.RestoredNodeIds...)
+	if !knowsNoGroup(other) {
+		p.observeRestoreCount(other.RestoreCount, other.RestoreInProgress, other.RestoredNodeIds...)
+	}
 	if other.RestoreCount != p.restoreCount {
 		return nil
 	}

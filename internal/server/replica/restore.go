@@ -105,6 +105,9 @@ func (r *Replica) adoptRestore() (err error) {
 	if metadata.Members, metadata.MembersIndex, err = r.readCommittedMembers(); err != nil {
 		return err
 	}
+	if metadata.MembersIndex == 0 {
+		metadata.InitialMembers = nil // Without members, forgetLostGroup could never discard these.
+	}
 	if metadata.MembersTerm, err = r.log.Term(metadata.MembersIndex); err != nil {
 		return err
 	}
