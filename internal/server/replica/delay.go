@@ -52,7 +52,7 @@ func (m *delayMeter) takeSample(now time.Time) (sample leadership.Sample) {
 	sample.SetFault(leadership.LateFlush, unflushed != nil && now.Sub(unflushed.requestedAt) > stalledFlushTimeout)
 	sample.SetFault(leadership.DamagedTable, m.scrubber.GetStatus().DamagedTableCount > 0)
 	sample.SetFault(leadership.LaggingPartition, m.IsCatalogCurrent() && m.hasLaggingPartition())
-	sample.SetFault(leadership.FullDisk, m.disk.Load().freeBytes < minFreeBytesForWrites)
+	sample.SetFault(leadership.FullDisk, m.disk.Load().freeBytes < m.getMinFreeBytes().forWrites)
 	return sample
 }
 

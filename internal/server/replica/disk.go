@@ -27,6 +27,18 @@ const (
 	minFreeBytesForAppends = 32 << 20
 )
 
+// minFreeBytes is the free disk space that a leader needs to accept a write, and a follower to append one.
+type minFreeBytes struct{ forWrites, forAppends uint64 }
+
+// getMinFreeBytes gives the control group far lower limits. Its records are small, and it must still record the drop
+// that frees a disk which a data node has filled.
+func (r *Replica) getMinFreeBytes() minFreeBytes {
+	if r.config.IsControlGroup {
+		return minFreeBytes{forWrites: 2 << 20, forAppends: 1 << 20}
+	}
+	return minFreeBytes{forWrites: minFreeBytesForWrites, forAppends: minFreeBytesForAppends}
+}
+
 type diskSpace struct {
 	freeBytes, marginBytes uint64
 	// reservedBytes is the unused part of the reservations of incoming moves.
@@ -64,7 +76,7 @@ func (r *Replica) measureDisk() error {
 	space.availableBytes = space.freeBytes - min(space.freeBytes, space.marginBytes+space.reservedBytes)
 	space.writeRefusal = r.findWriteRefusal(space.freeBytes, members)
 	r.disk.Store(space)
-	if space.freeBytes >= minFreeBytesForAppends {
+	if space.freeBytes >= r.getMinFreeBytes().forAppends {
 		r.unappendedTerm.Store(0)
 	}
 	r.config.Engine.SetAvailableDiskBytes(space.availableBytes)
@@ -103,11 +115,11 @@ func (r *Replica) checkSpaceForWrites() error { return r.disk.Load().writeRefusa
 // space would wait behind them.
 func (r *Replica) findWriteRefusal(ownFreeBytes uint64, members []*clusterpb.Member) (refusal error) {
 	hasSpace := func(nodeID, freeBytes uint64) bool {
-		if freeBytes < minFreeBytesForWrites {
+		if freeBytes < r.getMinFreeBytes().forWrites {
 			refusal = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-				"node %d has %d bytes of free disk space; writes need %d", nodeID, freeBytes, minFreeBytesForWrites)
+				"node %d has %d bytes of free disk space; writes need %d", nodeID, freeBytes, r.getMinFreeBytes().forWrites)
 		}
-		return freeBytes >= minFreeBytesForWrites
+		return freeBytes >= r.getMinFreeBytes().forWrites
 	}
 	if hasSpace(r.config.NodeID, ownFreeBytes) && catalog.HasMajority(members, func(member *clusterpb.Member) bool {
 		reported := r.peers.getStatus(member).GetNode()
@@ -121,7 +133,7 @@ func (r *Replica) findWriteRefusal(ownFreeBytes uint64, members []*clusterpb.Mem
 // lacksSpaceToAppend reports whether a follower must drop message, which the leader sends again. The follower then
 // lags instead of exiting. Commands without data pass: they are small, and some of them free space.
 func (r *Replica) lacksSpaceToAppend(message *raftpb.Message) bool {
-	if r.disk.Load().freeBytes >= minFreeBytesForAppends {
+	if r.disk.Load().freeBytes >= r.getMinFreeBytes().forAppends {
 		return false
 	}
 	return message.GetType() == raftpb.MsgSnap ||

@@ -20,7 +20,7 @@ const removedStoresInterval = time.Second
 func (r *Replica) runEarlyStoreRemoval(ctx context.Context) error {
 	return notify.RunPeriodically(ctx, removedStoresInterval, func() error {
 		leader := r.GetLeadership()
-		if r.disk.Load().freeBytes >= minFreeBytesForAppends || !r.peers.getPeer(leader.NodeID).isLive ||
+		if r.disk.Load().freeBytes >= r.getMinFreeBytes().forAppends || !r.peers.getPeer(leader.NodeID).isLive ||
 			!r.proof.isProven.Load() {
 			return nil
 		}
