@@ -2721,8 +2721,10 @@ type FenceStaleEpochs struct {
 	SuspendedPartitions []string `protobuf:"bytes,9,rep,name=suspended_partitions,json=suspendedPartitions,proto3" json:"suspended_partitions,omitempty"`
 	// The exceptions to ends_outgoing_moves.
 	ContinuedMoveIds []uint64 `protobuf:"varint,10,rep,packed,name=continued_move_ids,json=continuedMoveIds,proto3" json:"continued_move_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Keeps the copies that QuarantinePartition has left.
+	PreservesQuarantined bool `protobuf:"varint,30,opt,name=preserves_quarantined,json=preservesQuarantined,proto3" json:"preserves_quarantined,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FenceStaleEpochs) Reset() {
@@ -2823,6 +2825,13 @@ func (x *FenceStaleEpochs) GetContinuedMoveIds() []uint64 {
 		return x.ContinuedMoveIds
 	}
 	return nil
+}
+
+func (x *FenceStaleEpochs) GetPreservesQuarantined() bool {
+	if x != nil {
+		return x.PreservesQuarantined
+	}
+	return false
 }
 
 // QuarantinePartition makes a group stop serving a superseded copy of a partition. The store stays.
@@ -3194,7 +3203,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x12ACTION_ADD_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x19\n" +
 	"\x15ACTION_RETIRE_REPLICA\x10\x03\x12\x18\n" +
-	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\x86\x05\n" +
+	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\xbb\x05\n" +
 	"\x10FenceStaleEpochs\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12J\n" +
@@ -3206,7 +3215,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x11removed_group_ids\x18\b \x03(\x04R\x0fremovedGroupIds\x121\n" +
 	"\x14suspended_partitions\x18\t \x03(\tR\x13suspendedPartitions\x12,\n" +
 	"\x12continued_move_ids\x18\n" +
-	" \x03(\x04R\x10continuedMoveIds\x1a9\n" +
+	" \x03(\x04R\x10continuedMoveIds\x123\n" +
+	"\x15preserves_quarantined\x18\x1e \x01(\bR\x14preservesQuarantined\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +

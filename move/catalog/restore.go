@@ -39,7 +39,7 @@ func (c *Catalog) fenceStaleEpochs(command *clusterpb.FenceStaleEpochs) (Effect,
 			slices.Contains(command.IncomingMoveIds, operationID) {
 			continue
 		}
-		if slices.Contains(command.RevokedMoveIds, operationID) {
+		if slices.Contains(command.RevokedMoveIds, operationID) || command.PreservesQuarantined && record.Incoming.GetIsQuarantined() {
 			continue
 		}
 		epoch, isAssigned := getAssignedEpoch(command, name, operationID)

@@ -244,6 +244,7 @@ func (s *session) waitForIntent(ctx context.Context, intent *partitionIntent, op
 // applyEntry requires mutex. A nil entry deletes the name. intent is the handle that a caller waits
 // on, or nil for a loaded entry.
 func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, intent *partitionIntent) {
+	s.entryChangedAt = time.Now()
 	delete(s.intents, s.entries[name].GetOperationId())
 	if entry == nil {
 		delete(s.entries, name)

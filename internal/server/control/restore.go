@@ -237,7 +237,7 @@ func (s *session) newStaleEpochFence(groupID, restoreCount uint64) *clusterpb.Fe
 	}
 	fence := &clusterpb.FenceStaleEpochs{
 		RestoreCount: restoreCount, LastId: s.lastID, Epochs: map[string]uint64{}, CreationIds: map[string]uint64{},
-		EndsOutgoingMoves: true, RemovedGroupIds: slices.Sorted(maps.Keys(s.removedGroupIDs)),
+		EndsOutgoingMoves: true, PreservesQuarantined: true, RemovedGroupIds: slices.Sorted(maps.Keys(s.removedGroupIDs)),
 	}
 	for name, entry := range s.entries {
 		if entry.Group == groupID {

@@ -43,6 +43,8 @@ type session struct {
 	reservedNames map[uint64][]string
 	entries       map[string]*clusterpb.DirectoryEntry
 	moves         map[uint64]*clusterpb.MoveRecord
+	// entryChangedAt is when any entry last changed.
+	entryChangedAt time.Time
 	// openMoveIDs lists the queued and running moves, in ascending order. endedMoveIDs lists the others
 	// in the order in which they ended.
 	openMoveIDs  []uint64

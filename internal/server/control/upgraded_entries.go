@@ -2,39 +2,60 @@ package control
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// A restore deletes a store that is older than its entry's operation_id, as that of a dropped partition. An earlier
-// release could leave such a store in service, so that rule applies to a group only once its entries have been checked.
+// A restore deletes each store that the directory does not assign to its group. The directory of an earlier release can
+// be wrong about a served store, so the first poll after an upgrade corrects it.
 // See journal/bug-restore-deletes-upgraded-partition.md.
 
-// checkUpgradedEntries sets has_checked_entries. status lists the owned partitions, and is from a poll that began at startTime.
+// checkUpgradedEntries must precede a fence. status lists the owned partitions, and is from a poll that began at startTime.
 func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupStatus, startTime time.Time) error {
-	if s.getGroupRecord(target).HasCheckedEntries || !hasCheckedLeader(status) ||
-		status.RestoreCount < s.recorder.getProgress(target.id).RestoreCount {
+	if s.getGroupRecord(target).HasCheckedEntries || !hasCheckedLeader(status) || s.findOldRecords() != "" {
 		return nil
 	}
-	return s.runTransaction(func(changes *changeSet) error {
-		for name, owned := range status.Inventory.GetOwnedPartitions() {
-			entry := s.entries[name]
-			if entry.GetGroup() != target.id || entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE ||
-				owned.OperationId >= entry.OperationId {
-				continue
-			}
-			if target.assignedAt.After(startTime) {
-				return nil // The entry can be newer than status.
-			}
-			changes.editEntry(entry).ServedOperationId = owned.OperationId
+	// The disks of a group that is being restored can have partitions that were dropped since.
+	isRestoring := status.RestoreCount < s.recorder.getProgress(target.id).RestoreCount
+	var quarantines []*clusterpb.QuarantinePartition
+	err := s.runTransaction(func(changes *changeSet) error {
+		if s.removedGroupIDs[target.id] {
+			return nil
 		}
-		if !s.removedGroupIDs[target.id] {
+		for name, owned := range status.Inventory.GetOwnedPartitions() {
+			switch entry, id := s.entries[name], owned.OperationId; {
+			case slices.Contains(status.Inventory.SuspendedPartitions, name):
+			case entry == nil && isRestoring:
+				quarantines = append(quarantines, &clusterpb.QuarantinePartition{Partition: name, OperationId: id})
+			case entry == nil:
+				changes.editEntry(&clusterpb.DirectoryEntry{Name: name, Group: target.id, Epoch: owned.Epoch, OperationId: id})
+			case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
+			case entry.Group == target.id && id < entry.OperationId && !isRestoring:
+				changes.editEntry(entry).ServedOperationId = id
+			case entry.Group != target.id && id > entry.OperationId && owned.Epoch > entry.Epoch &&
+				s.openMoveIDByPartition[name] != id:
+				edited := changes.editEntry(entry)
+				edited.Group, edited.Epoch = target.id, owned.Epoch
+			}
+		}
+		if len(changes.entries) > 0 && s.entryChangedAt.After(startTime) {
+			return fmt.Errorf("the directory has changed during the poll of group %d", target.id)
+		}
+		if !isRestoring {
 			changes.editGroup(target.record).HasCheckedEntries = true
 		}
 		return nil
 	})
+	for _, quarantine := range quarantines {
+		if err == nil {
+			err = target.proposeCommand(s.ctx, &clusterpb.Command{Kind: &clusterpb.Command_QuarantinePartition{QuarantinePartition: quarantine}})
+		}
+	}
+	return err
 }
 
 // getMinStoreOperationID returns the lowest ID of a creation or move whose store can belong to entry. It requires mutex.

@@ -3,7 +3,10 @@ package control
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 func TestRestoreKeepsAStoreThatAnEarlierReleaseServedUnderALaterID(t *testing.T) {
@@ -19,10 +22,9 @@ func TestRestoreKeepsAStoreThatAnEarlierReleaseServedUnderALaterID(t *testing.T)
 			current := c.waitForSession().session.Load()
 			requireNoError(t, current.runTransaction(func(changes *changeSet) error {
 				changes.editEntry(current.entries["p"]).OperationId = changes.allocateID()
-				changes.editGroup(current.groups[1].record).HasCheckedEntries = false
 				return nil
 			}))
-			c.log.changeLeader()
+			c.emulateUpgrade(1)
 			if isPolled {
 				c.resumeGroup(1)
 				c.waitForAnsweredPoll(1)
@@ -34,4 +36,44 @@ func TestRestoreKeepsAStoreThatAnEarlierReleaseServedUnderALaterID(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestRestoreKeepsPartitionsThatTheDirectoryOfAnEarlierReleaseHasMissed(t *testing.T) {
+	t.Parallel()
+	for name, isPolled := range map[string]bool{"before the first poll": false, "after it": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startRestorableCluster(t)
+			c.createPartition("unlisted", 2)
+			c.completeMove(c.startMove("p", 2, nil))
+			c.groups[2].setLeader(0)
+			current := c.waitForSession().session.Load()
+			requireNoError(t, current.runTransaction(func(changes *changeSet) error {
+				entry := changes.editEntry(current.entries["p"])
+				entry.Group, entry.Epoch, entry.CompletedMoveId, changes.entries["unlisted"] = 1, 1, 0, nil
+				return nil
+			}))
+			c.emulateUpgrade(2)
+			if isPolled {
+				c.resumeGroup(2)
+				c.waitForAnsweredPoll(2)
+			}
+			c.restoreGroup(2, func() {})
+			c.requireRoute("p", 2, 2)
+			requireEqual(t, "whether the moved partition is served", c.groups[2].isServing("p"), true)
+			requireEqual(t, "whether the unlisted partition is kept", c.groups[2].getPartition("unlisted").StoreId != 0, true)
+			requireEqual(t, "whether the unlisted partition is served", c.groups[2].isServing("unlisted"), isPolled)
+		})
+	}
+}
+
+// emulateUpgrade starts a new control leader on a record of the group without has_checked_entries.
+func (c *testCluster) emulateUpgrade(groupID uint64) {
+	c.log.runLocked(func() {
+		key, record := formatGroupKey(groupID), &clusterpb.ControlRecord{}
+		requireNoError(c.t, proto.Unmarshal(c.log.records[key], record))
+		record.GetGroup().HasCheckedEntries = false
+		value, err := proto.Marshal(record)
+		requireNoError(c.t, err)
+		c.log.records[key], c.log.term = value, c.log.term+1
+	})
 }
