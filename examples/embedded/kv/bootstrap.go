@@ -44,26 +44,12 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	if stored.Term <= bootstrapTerm && (snapshot.Index > 0 || n.Database.MaxVersion() > 0) {
 		return fmt.Errorf("this node has records or a snapshot, but has lost its log. %s", replacementSteps)
 	}
-	marker := n.Log.marker
-	earlier, err := marker.openFile(n.Config)
-	if err != nil {
+	isRebooted, err := n.openMarkers(transport, stored)
+	if err := errors.Join(err, n.loadGroupIdentity(transport)); err != nil {
 		return err
 	}
-	persistent, err := marker.openPersistentFile(n.Config)
-	if err != nil {
-		return err
-	}
-	isCopy, err := isLogCopied(n.Config)
-	marked := *cmp.Or(earlier, &persistent)
-	if stored.Term > 0 { // A node without a log must report term 0.
-		err = errors.Join(err, marker.raiseState(marked))
-	}
-	if err := errors.Join(err, marker.raiseState(stored)); err != nil {
-		return err
-	}
-	isRebooted := stored.Term > 0 && earlier == nil
-	transport.isUnproven.Store(isRebooted || stored.Term == 0)
-	transport.isCopy.Store(isRebooted && isCopy)
+	transport.adoptsIdentity.Store(stored.Term <= bootstrapTerm)
+	defer transport.adoptsIdentity.Store(false)
 	transport.readSuffix = func(previous logPosition) ([]*raft.Log, error) { return n.Log.readSuffix(previous, snapshot) }
 	go transport.dispatchCalls()
 
@@ -73,12 +59,15 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 		}
 	} else if stored.Term == 0 && n.waitForPeerTerms(transport, 0) > bootstrapTerm {
 		err = n.adoptProvenPeerStates(transport)
-	} else if stored.Term == 0 && marked.Term > bootstrapTerm {
-		return fmt.Errorf("no member has a log, but this node has reached term %d in %s. Mount or restore the directories. To form "+
-			"a new group instead, stop all members, %s", marked.Term, n.Config.Directory, n.formatAcceptanceSteps())
+	} else if transport.hasLostLog.Load() {
+		return fmt.Errorf("no member has a log, but this node had one in %s. Mount or restore the directories. To form a new "+
+			"group instead, stop all members, %s", n.Config.Directory, n.formatAcceptanceSteps())
+	} else if stored.Term == 0 {
+		n.chooseGroupIdentity(transport)
 	}
+	marker := n.Log.marker
 	if err == nil {
-		err = errors.Join(marker.setCompletePosition(transport.estimatedFloor), writeBirthMarker(n.Config))
+		err = errors.Join(n.storeGroupIdentity(transport), marker.setCompletePosition(transport.estimatedFloor), writeBirthMarker(n.Config))
 	}
 	if err == nil && stored.Term == 0 {
 		err = bootstrap()
@@ -86,16 +75,42 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	if err != nil {
 		return err
 	}
+	transport.hasLostLog.Store(false)
 	transport.isCopy.Store(false)
 	transport.isUnproven.Store(false)
-	if marker.getState().Term <= bootstrapTerm {
+	if stored.Term <= bootstrapTerm {
 		n.waitForPeerTerms(transport, bootstrapTerm)
-		return nil
+		if err := n.storeGroupIdentity(transport); err != nil || marker.getState().Term <= bootstrapTerm {
+			return err
+		}
 	}
 	if err = n.restrictVotes(transport, stored.Last); err == nil && isRebooted {
 		n.waitForPeerProofs(transport)
 	}
 	return err
+}
+
+// openMarkers raises the marker to stored and to the state of earlier runs, and sets the transport's flags. isRebooted is
+// true if the node has a log, and no marker that proves it.
+func (n *Node) openMarkers(transport *guardedTransport, stored syncedState) (isRebooted bool, _ error) {
+	volatile, err := n.Log.marker.openFile(n.Config)
+	if err != nil {
+		return false, err
+	}
+	persistent, err := n.Log.marker.openPersistentFile(n.Config)
+	if err != nil {
+		return false, err
+	}
+	earlier, hasLog := *cmp.Or(volatile, &persistent), stored.Term > 0
+	if hasLog { // A node without a log must report term 0.
+		stored.raiseTo(earlier)
+	}
+	isRebooted = hasLog && volatile == nil
+	isCopy, err := isLogCopied(n.Config)
+	transport.isUnproven.Store(isRebooted || !hasLog)
+	transport.isCopy.Store(isRebooted && isCopy)
+	transport.hasLostLog.Store(!hasLog && earlier.Term > bootstrapTerm)
+	return isRebooted, errors.Join(err, n.Log.marker.raiseState(stored))
 }
 
 // readStoredState returns the node's term with the end of its log or snapshot, and the position of that snapshot. It
@@ -209,7 +224,8 @@ func (n *Node) waitForPeerTerms(transport *guardedTransport, minTerm uint64) (ma
 	const reason = "a new group forms only with all of its members"
 	n.pollPeers(transport, reason, func(state peerState) (isAccepted, isFinal bool) {
 		maxTerm = max(maxTerm, state.Term)
-		return state.Term >= minTerm, state.Term > bootstrapTerm
+		// A member that has lost its log refuses to form a group, so no other may begin to.
+		return state.Term >= minTerm && (!state.HasLostLog || transport.hasLostLog.Load()), state.Term > bootstrapTerm
 	})
 	return maxTerm
 }
@@ -224,7 +240,11 @@ func (n *Node) pollPeers(transport *guardedTransport, reason string, checkState 
 				continue
 			}
 			if state, err := transport.requestState(member.GetRaftServer(), logPosition{}); err == nil {
-				if isAccepted, isFinal := checkState(state); isFinal {
+				if !transport.checkGroupIdentity(state) {
+					if pollCount%pollsPerMessage == 0 {
+						log.Printf("node %d has the log of another group. Restart each member with its original directory", member.ID)
+					}
+				} else if isAccepted, isFinal := checkState(state); isFinal {
 					return
 				} else if isAccepted {
 					acceptedIDs = append(acceptedIDs, member.ID)

@@ -26,16 +26,22 @@ type guardedTransport struct {
 	// restoredPosition is that of the snapshot that was restored last, or nil.
 	restoredPosition atomic.Pointer[logPosition]
 	// These supply the node's startupState.
-	isUnproven, isCopy atomic.Bool
-	readSuffix         func(previous logPosition) ([]*raft.Log, error)
+	isUnproven, isCopy, adoptsIdentity, hasLostLog atomic.Bool
+	groupIdentity                                  atomic.Uint64
+	readSuffix                                     func(previous logPosition) ([]*raft.Log, error)
 }
 
-// startupState is what a member reports until it starts Raft. It is zero afterwards.
+// startupState is what a member reports besides its syncedState. Once it has started Raft, only GroupIdentity is set.
 type startupState struct {
+	GroupIdentity uint64
+	// AdoptsIdentity is true while a member whose log has seen no election takes its GroupIdentity from its peers.
+	AdoptsIdentity bool
 	// IsUnproven is true while the member needs its peers to learn what it can have acknowledged.
 	IsUnproven bool
 	// IsCopy is true if the log of an unproven member is known to be a copy.
 	IsCopy bool
+	// HasLostLog is true while a member has no log, although its markers show that it had one.
+	HasLostLog bool
 	// Suffix holds entries that follow the position in the request.
 	Suffix []*raft.Log
 }
@@ -92,8 +98,13 @@ func (t *guardedTransport) requestState(peer raft.Server, previous logPosition) 
 
 // encodeState returns the header of a response to requestState.
 func (t *guardedTransport) encodeState(previous logPosition) (header raft.RPCHeader, err error) {
-	// The marker is read last, because it is complete before the flags are cleared.
-	state := startupState{IsUnproven: t.isUnproven.Load(), IsCopy: t.isCopy.Load()}
+	// The identity is chosen before the marker is raised, and the marker is complete before the flags are cleared.
+	state := startupState{
+		IsUnproven: t.isUnproven.Load(), IsCopy: t.isCopy.Load(), AdoptsIdentity: t.adoptsIdentity.Load(),
+		HasLostLog: t.hasLostLog.Load(),
+	}
+	synced := t.marker.getState()
+	state.GroupIdentity = t.groupIdentity.Load()
 	if previous.Index > 0 && !t.isRaftRunning.Load() {
 		state.Suffix, err = t.readSuffix(previous)
 	}
@@ -101,7 +112,7 @@ func (t *guardedTransport) encodeState(previous logPosition) (header raft.RPCHea
 		header.Addr, err = json.Marshal(state)
 	}
 	if err == nil {
-		header.ID, err = binary.Append(nil, binary.BigEndian, t.marker.getState())
+		header.ID, err = binary.Append(nil, binary.BigEndian, synced)
 	}
 	return header, err
 }
