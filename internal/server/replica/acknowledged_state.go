@@ -73,7 +73,10 @@ func (r *Replica) checkLostState() error {
 	}
 	// A replica's first catalog lists it, so a later membership without it is a removal.
 	hasCatalog := r.getAppliedIndex() > 0
-	if hasCatalog && catalog.FindMember(r.peers.getMembers(), r.config.NodeID).GetReplicaId() != metadata.ReplicaId {
+	if own := catalog.FindMember(r.peers.getMembers(), r.config.NodeID); hasCatalog && own.GetReplicaId() != metadata.ReplicaId {
+		if metadata.AcceptedRestore != nil && own.GetVoter() {
+			return otherReplicaIDError{own.ReplicaId}
+		}
 		return fmt.Errorf("%w: replica %x is no longer a member", errLostState, metadata.ReplicaId)
 	}
 	if r.proof.rollbackError != nil {

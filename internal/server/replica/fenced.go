@@ -44,7 +44,10 @@ func (r *Replica) saveFence(cause error) error {
 // runFenced follows the end of the Raft loop, and returns the result of Run. If cause shows that the log cannot be
 // trusted, the replica neither votes nor answers until it has rejoined, or an operator has accepted a restore.
 func (r *Replica) runFenced(ctx context.Context, cause error) error {
+	var otherID otherReplicaIDError
 	switch {
+	case errors.As(cause, &otherID):
+		return r.adoptReplicaID(otherID)
 	case errors.As(cause, &logReadError{}):
 		// Open reads the whole log, and so tells damage from a transient failure.
 		r.logger.Error("restarting the replica after a failed read of its Raft log", "error", cause)

@@ -121,6 +121,23 @@ func (r *Replica) adoptRestore() (err error) {
 	return ErrReopen
 }
 
+// otherReplicaIDError means that an accepted restore goes on from a log in which this node votes under replicaID, as after
+// a replacement of its disk.
+type otherReplicaIDError struct{ replicaID uint64 }
+
+func (e otherReplicaIDError) Error() string {
+	return fmt.Sprintf("the accepted restore goes on from a log in which this node is replica %x", e.replicaID)
+}
+
+// adoptReplicaID makes the log an old disk of that replica, which the operator has accepted, and returns ErrReopen. A new
+// ID would need a leader, which the group cannot elect without this vote.
+func (r *Replica) adoptReplicaID(cause otherReplicaIDError) error {
+	r.logger.Warn("restarting the replica", "cause", cause)
+	metadata := r.peers.getMetadata()
+	metadata.ReplicaId = cause.replicaID
+	return cmp.Or(writeMetadata(r.log, metadata), ErrReopen)
+}
+
 // readCommittedMembers returns the membership at the log's commit index, which the catalog need not have reached.
 func (r *Replica) readCommittedMembers() (members []*clusterpb.Member, index uint64, err error) {
 	replayed, index, err := r.replayCommittedEntries()
