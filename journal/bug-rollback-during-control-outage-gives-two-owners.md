@@ -25,7 +25,8 @@ The owners are now compared after every election, and whenever a group answers a
 move is completed, and the directory stays usable.
 
 **Tests.** `TestOtherGroupOfAMoveExposesARollbackThatTheControlGroupMissed`, `TestRollbackOfAGroupThatOnlyOtherGroupsReachedIsFenced`,
-control/move_witness_test.go, `TestNewLeaderFindsASourceThatWasRolledBackUnnoticed`.
+control/move_witness_test.go, `TestNewLeaderFindsASourceThatWasRolledBackUnnoticed`. The original reproduction now requires the fence, and then accepts the restore.
+It first still failed, because it stops the control group before a new group's progress is first saved. That record is now stored with the move.
 
 **Cost.** After a power loss, a group with a running move waits for the move's other group, until that one's outage has lasted 20 s. Each election causes
 one more poll of every group, and each unreachable group six relayed calls per second. The catalog and the move's record have new fields.
