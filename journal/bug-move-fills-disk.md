@@ -34,3 +34,15 @@ waits 60 s for its cutover under 14 to 16 MB/s of overwrites. The move required 
 
 Neither was kept: they spend the bandwidth that protects foreground traffic, and still take 2.5 times the figure. Applied change batches also stay
 staged for 20 s, so that a slower replica can fetch them. At this rate that is about 300 MB, where the figure allows 30 MB.
+
+A second attempt removed that retention where it serves nobody: a copy asks its peers each second, and deletes the files that all of them have applied
+(`TestAppliedFileIsKeptOnlyUntilEveryPeerHasAppliedIt`). The same holds for the files of a repair. A complete store that receives changes also sweeps from
+64 MiB of obsolete records on, instead of 256 MiB (`TestSmallStoreSweepsWhileItReceivesChanges`). The machine reached only 12 MB/s of overwrites:
+
+| Change | Peak use | Written by the node |
+| --- | --- | --- |
+| The shorter retention alone, one run | 828 MB | 1.1 GB |
+| Both, two runs | 665 and 573 MB | 1.7 and 1.4 GB |
+
+Both were kept. The peak is still up to twice the figure, and more while a replica is down. Staying within its tenth would mean rewriting the store
+for each tenth that is overwritten, which contradicts the promise that bulk data is not amplified.

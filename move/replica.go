@@ -61,6 +61,7 @@ type Staging interface {
 	Has(storeID uint64, file *clusterpb.File) bool
 	GetPath(storeID uint64, file *clusterpb.File) string
 	MarkApplied(storeID uint64, file *clusterpb.File)
+	ExpireApplied(storeID uint64, appliedBefore time.Time)
 	Discard(storeID uint64, file *clusterpb.File)
 	Collect(ctx context.Context, now time.Time, isIdle func(storeID uint64) bool, pacer pacing.Pacer) error
 	ListStores() []uint64
@@ -136,6 +137,7 @@ func (r *Replica) Run(ctx context.Context) {
 	workers.Go(func() { r.runDigestSampling(ctx) })
 	workers.Go(func() { r.runDigestComparison(ctx) })
 	workers.Go(func() { r.runRescans(ctx) })
+	workers.Go(func() { r.runFileExpiry(ctx) })
 	workers.Go(func() { r.runBlockedCopyReleases(ctx) })
 	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, cleanUpInterval) {
 		isCatalogCurrent := r.config.Group.IsCatalogCurrent()

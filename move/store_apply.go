@@ -127,7 +127,7 @@ func (c *StoreReplica) UseStagedFiles(use func(getPath PathFunc) error) error {
 func (c *StoreReplica) releaseDurableFiles(store Store) {
 	c.withMachine(func(machine *storemachine.Machine) {
 		for _, file := range machine.ReleaseDurableFiles(store.GetDurableIndex()) {
-			c.replica.config.Staging.MarkApplied(c.id, file)
+			c.markFileApplied(file)
 		}
 	})
 }

@@ -170,7 +170,7 @@ func (c *StoreReplica) applyRepair(ctx context.Context, request *clusterpb.Apply
 	}
 	// No log entry names these files, so nothing needs them again, even after a power loss.
 	for _, file := range request.GetTransfer().ListStagedFiles() {
-		c.replica.config.Staging.MarkApplied(c.id, file)
+		c.markFileApplied(file)
 	}
 	return nil
 }

@@ -78,6 +78,9 @@ type StoreReplica struct {
 	supersededMutex sync.Mutex
 	// truncatedIndex is the index of a command of the store through which the log has been truncated, or 0.
 	truncatedIndex atomic.Uint64
+	// appliedFileCount is the number of files that the copy has marked as applied. expiredFileCount is how many of them
+	// runFileExpiry has dealt with.
+	appliedFileCount, expiredFileCount atomic.Uint64
 	// latestFileWait is nil until a file has been missing.
 	latestFileWait atomic.Pointer[fileWait]
 	// repairExportedAt is the time of the latest export for a peer's repair, or nil.

@@ -39,6 +39,19 @@ func (a *Area) Discard(storeID uint64, file *clusterpb.File) {
 	}
 }
 
+// ExpireApplied ends the retention of the store's files that were marked as applied before appliedBefore.
+func (a *Area) ExpireApplied(storeID uint64, appliedBefore time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if s := a.stores[storeID]; s != nil {
+		for _, f := range s.files {
+			if f.isApplied && f.retainedSince.Before(appliedBefore) {
+				f.retainedSince = time.Time{}
+			}
+		}
+	}
+}
+
 // removeFile unlinks and forgets f, and ends the caller's operation on it.
 func (a *Area) removeFile(f *stagedFile) error {
 	defer a.endOperation(f, false, time.Time{})

@@ -52,3 +52,20 @@ func TestKnownIssueLostBlockPreventsTheReconstructionOfAnother(t *testing.T) {
 		[]CandidateSource{store.newCandidateSource(replicas[1].supersedeStore())}, unpaced)
 	knownissue.ExpectFailure(t, err)
 }
+
+// See journal/bug-long-key-prefix-exceeds-disk-estimate.md.
+func TestKnownIssueLongKeyPrefixExceedsRequiredDiskBytes(t *testing.T) {
+	t.Parallel()
+	source, random := newSource(t), newRandom(1)
+	prefix := string(generateBytes(random, 16_000))
+	for keyIndex := range 100 {
+		source.write(newPut(prefix+formatKey(keyIndex), generateBytes(random, 500)))
+	}
+	summary := source.GetState().Summary
+	requiredBytes := bulkmoverpb.GetRequiredDiskBytes(source.GetStoredBytes(), summary.LogicalBytes, summary.KeyCount)
+	var violation error
+	if storedBytes := newDestination(source).receiveTables(source).GetStoredBytes(); storedBytes > requiredBytes {
+		violation = fmt.Errorf("the destination stores %d bytes, and the move required %d", storedBytes, requiredBytes)
+	}
+	knownissue.ExpectFailure(t, violation)
+}

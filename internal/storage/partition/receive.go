@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -91,6 +92,9 @@ func (s *Store) applyTransfer(
 	if err != nil {
 		return err
 	}
+	if len(accepted.Chunks) > 0 {
+		s.adjustBaseLevel(state)
+	}
 	if accepted.Changes != nil {
 		return s.applyChanges(storemachine.CopyState(state), index, accepted.Changes, content)
 	}
@@ -103,6 +107,9 @@ func (s *Store) applyTransfer(
 func (s *Store) applyChanges(
 	state *clusterpb.StoreState, index uint64, changes *clusterpb.ChangeBatch, content fileContent,
 ) error {
+	if keyrange.IsFull(state.Coverage) {
+		s.sweep.changesReceivedAt.Store(new(time.Now()))
+	}
 	writes := []IndexedWrite{{Write: &clusterpb.Write{Mutations: content.mutations}}}
 	writer, err := s.newRecordWriterWithReader(state, writes, s.readChangedRecords)
 	if err != nil {
@@ -236,6 +243,20 @@ func (s *Store) ingestChunks(
 	}
 	s.markCurrentStateDurable()
 	return true, nil
+}
+
+// adjustBaseLevel gives a small store a level above the bottom one while it receives chunks. Without it, each compaction
+// of the change batches would rewrite every chunk so far.
+func (s *Store) adjustBaseLevel(state *clusterpb.StoreState) {
+	levelBytes := int64(baseLevelBytes)
+	if !keyrange.IsFull(state.Coverage) {
+		levelBytes = min(levelBytes, int64(s.GetStoredBytes()/2)+1)
+	}
+	updateOptions(s.database, func(options *pebble.Options) {
+		if isSweeping := options.DisableAutomaticCompactions; !isSweeping {
+			options.LBaseMaxBytes = levelBytes
+		}
+	})
 }
 
 // checkChunkFile checks the size of the table at path and that its keys are in the chunk's range.

@@ -38,6 +38,8 @@ const (
 	endSweepObsoleteShare = 1.0 / 16
 	// defaultMinSweepObsoleteBytes is the size of the base level, below which a store has no level to skip.
 	defaultMinSweepObsoleteBytes = baseLevelBytes
+	// A store that receives change batches defers its leveled compactions, so it sweeps from this size on.
+	minReceiverObsoleteBytes = 64 << 20
 	// A sweep has the urgency minSweepUrgency, and maxUrgency once the obsolete share reaches unpacedObsoleteShare.
 	minSweepUrgency      = 3
 	unpacedObsoleteShare = 3.0 / 4
@@ -56,6 +58,8 @@ type sweepState struct {
 	boundaries atomic.Pointer[[][]byte]
 	// urgency is nil unless the store sweeps.
 	urgency atomic.Pointer[float64]
+	// changesReceivedAt is when the store last applied a change batch while it had every key range, or nil.
+	changesReceivedAt atomic.Pointer[time.Time]
 }
 
 // getTableEnd is a pebble.SpanPolicyFunc. During a sweep it also ends each new table at a boundary, so that
@@ -124,13 +128,16 @@ func (s *Store) needsSweep(usage spaceUsage) bool {
 	if s.engine.needsLowDiskSweeps() && usage.getObsoleteShare() >= lowDiskObsoleteShare && s.hasMergeableTables(usage) {
 		return true
 	}
-	minShare := sweepObsoleteShare
+	minShare, minBytes := sweepObsoleteShare, s.engine.deferralPolicy.minSweepObsoleteBytes
+	if receivedAt := s.sweep.changesReceivedAt.Load(); receivedAt != nil && time.Since(*receivedAt) < transferIdleTime {
+		minBytes = min(minBytes, minReceiverObsoleteBytes)
+	}
 	if s.deferral.isRenewedWithin(transferIdleTime, time.Now()) {
 		minShare = deferredSweepObsoleteShare
 	}
 	return usage.levelZero.Sublevels >= minSweepSublevels &&
 		float64(usage.levelZero.TablesSize) >= minSweepL0Share*usage.liveBytes &&
-		usage.obsoleteBytes >= max(minShare*usage.liveBytes, float64(s.engine.deferralPolicy.minSweepObsoleteBytes))
+		usage.obsoleteBytes >= max(minShare*usage.liveBytes, float64(minBytes))
 }
 
 // startSweepIfNeeded follows each flush, and returns at once.

@@ -1,15 +1,12 @@
 package partition
 
 import (
-	"fmt"
 	"testing"
-	"time"
-
-	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 // A tenth of the records is overwritten during a copy, and a change batch follows each chunk. See journal/test-changes.md.
-func TestKnownIssueCompactionsAmplifyAMoveUnderWrites(t *testing.T) {
+func TestCompactionsDoNotAmplifyAMoveUnderWrites(t *testing.T) {
+	t.Parallel()
 	const chunkCount, keysPerChunk, valueBytes, maxAmplification = 40, 100, 4 << 10, 1.5
 	t.Run(deferredSubtestName, func(t *testing.T) {
 		source, random := newSource(t), newRandom(1)
@@ -24,17 +21,16 @@ func TestKnownIssueCompactionsAmplifyAMoveUnderWrites(t *testing.T) {
 			}
 			destination.receive(source.exportChanges(destination.GetState().Move.ChangesThrough, 0, 1<<20))
 		}
-		var violation error
-		for deadline := time.Now().Add(time.Minute); violation == nil && time.Now().Before(deadline); {
-			destination.waitForCompactions()
-			writtenBytes := destination.getRewrittenBytes()
-			for _, level := range destination.database.Metrics().Levels {
-				writtenBytes += level.TableBytesIngested
-			}
-			if ratio := float64(writtenBytes) / float64(source.GetState().Summary.LogicalBytes); ratio > maxAmplification {
-				violation = fmt.Errorf("the destination wrote %.2f times the partition; the limit is %.1f", ratio, maxAmplification)
-			}
+		destination.deferral.renewedAt.Store(nil)
+		destination.engine.compactions.wakeDispatcher()
+		destination.waitForCompactions()
+		writtenBytes := destination.getRewrittenBytes()
+		for _, level := range destination.database.Metrics().Levels {
+			writtenBytes += level.TableBytesIngested
 		}
-		knownissue.ExpectFailure(t, violation)
+		ratio := float64(writtenBytes) / float64(source.GetState().Summary.LogicalBytes)
+		if t.Logf("the destination wrote %.2f times the partition", ratio); ratio > maxAmplification {
+			t.Errorf("the limit is %.1f", maxAmplification)
+		}
 	})
 }
