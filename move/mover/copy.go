@@ -53,6 +53,8 @@ type copyState struct {
 	allBlockedSince time.Time
 	// changesLostAt is zero unless every exporter lacks the changes after the checkpoint.
 	changesLostAt time.Time
+	// checkpointAheadAt is zero unless the checkpoint of a kept copy is past the source's last command.
+	checkpointAheadAt time.Time
 }
 
 // stepCopy keeps the window full, and starts the cutover once the destination has caught up.
@@ -72,7 +74,7 @@ func (m *Mover) stepCopy() {
 		m.stepPaused()
 		return
 	}
-	if m.copy.isPaused = false; m.recoverLostChanges() {
+	if m.copy.isPaused = false; m.recoverLostChanges() || m.replaceKeptCopyIfAhead() {
 		return
 	}
 	if m.waitReason = m.findCopyWaitReason(); m.waitReason != "" {

@@ -15,6 +15,8 @@ const (
 	// restartDelay is how long a restart of the copy waits for a source replica that is down, whose change
 	// index may make it unnecessary.
 	restartDelay = time.Minute
+	// reportLagTimeout is how long the source leader's report may be older than the destination's.
+	reportLagTimeout = 5 * time.Second
 )
 
 // recoverLostChanges returns true if no reachable source replica can list the changes that the destination
@@ -58,6 +60,25 @@ func (m *Mover) recoverFromMismatch(source, destination *clusterpb.Summary) {
 	}
 	m.abandonStore("digest mismatch: the source has %d keys with digest %s and the destination has %d keys with digest %s",
 		source.KeyCount, source.FormatDigest(), destination.KeyCount, destination.FormatDigest())
+}
+
+// replaceKeptCopyIfAhead starts a full copy, and returns true, if a cancelled reverse move has given the kept copy
+// changes that a restore of the source has abandoned since. No exporter would reach its checkpoint.
+func (m *Mover) replaceKeptCopyIfAhead() bool {
+	own := m.sources.Find(m.config.Address.GetNodeID())
+	if !m.destination.latest.Partition.GetIncoming().GetUsesKeptStore() || own.GetState() == nil ||
+		m.destination.state.Move.GetChangesThrough() <= max(own.Report.Store.GetLastIndex(), own.GetState().AppliedIndex) {
+		m.copy.checkpointAheadAt = time.Time{}
+		return false
+	}
+	if m.copy.checkpointAheadAt.IsZero() {
+		m.copy.checkpointAheadAt = m.calls.Now
+	}
+	if m.calls.Now.Sub(m.copy.checkpointAheadAt) < reportLagTimeout {
+		return false
+	}
+	m.restartCopy()
+	return true
 }
 
 // abandonStore reacts to a destination store that cannot become equal to the source. If that store is the kept
