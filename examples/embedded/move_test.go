@@ -65,6 +65,8 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{"PUT", "/partitions/users/keys/a", strings.Repeat("v", 1<<20), "a value has 1048576 bytes"},
 		{"POST", "/commands", `{"createPartition": {"id": 3, "partition": "a", "writePosition": 9}}`, "no write IDs"},
 		{"POST", "/commands", `{"createPartition": {"id": "2405592234828591649", "partition": "b"}}`, "reserves"},
+		{"POST", "/commands", `{"abortMove": {"spec": {"id": 2, "partition": "users"}, "isRevoked": true}}`, "isRevoked"},
+		{"PUT", "/partitions/users/keys/", "", "a key has 0 bytes"},
 		{"GET", "/moves/7", "", "no move 7"},
 	} {
 		_, err := cluster.sendRequest(ctx, cluster.nodes, request.method, request.path, []byte(request.body))

@@ -55,8 +55,9 @@ type api struct {
 func NewHandler(node *Node, partitions Partitions) *http.ServeMux {
 	server, handler := api{node, partitions}, http.NewServeMux()
 	handler.Handle("GET /leader", HandlerFunc(server.checkLeader))
-	handler.Handle("GET /partitions/{partition}/keys/{key}", HandlerFunc(server.getValue))
-	handler.Handle("PUT /partitions/{partition}/keys/{key}", HandlerFunc(server.writeRecords))
+	// A wildcard of one segment does not match the key "/".
+	handler.Handle("GET /partitions/{partition}/keys/{key...}", HandlerFunc(server.getValue))
+	handler.Handle("PUT /partitions/{partition}/keys/{key...}", HandlerFunc(server.writeRecords))
 	handler.Handle("GET /partitions/{partition}/records", HandlerFunc(server.scanRecords))
 	handler.Handle("POST /partitions/{partition}/records", HandlerFunc(server.writeRecords))
 	return handler
@@ -75,8 +76,8 @@ func (a api) writeRecords(request *http.Request) ([]byte, error) {
 		return nil, NewBadRequest(fmt.Errorf("read a body of at most %d bytes: %w", MaxWriteBytes, err))
 	}
 	write := Write{Partition: request.PathValue("partition")}
-	if key := request.PathValue("key"); key != "" {
-		write.Records = []Record{{Key: []byte(key), Value: body}}
+	if request.Method == http.MethodPut {
+		write.Records = []Record{{Key: []byte(request.PathValue("key")), Value: body}}
 	} else if write.Records, err = DecodeRecords(body); err != nil {
 		return nil, NewBadRequest(err)
 	}

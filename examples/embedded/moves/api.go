@@ -87,6 +87,8 @@ func (h *host) checkCommand(command *clusterpb.Command) error {
 		return errors.New("writePosition must be 0, because this store has no write IDs")
 	case command.GetCreatePartition() != nil:
 		return kv.CheckPartitionName(command.GetCreatePartition().Partition)
+	case command.GetAbortMove().GetIsRevoked():
+		return errors.New("only the mover may set isRevoked, which reverts a commit that the destination may have activated")
 	case command.GetAbortMove() != nil, len(destination.GetNodes()) > 0 && destination.Id != h.groupID:
 		return nil
 	}
