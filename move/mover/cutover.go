@@ -268,7 +268,7 @@ func (m *Mover) commitIfPrepared(current *attempt) {
 	}
 	commit := &clusterpb.CommitMove{
 		MoveId: m.move.Spec.Id, Attempt: current.index, Summary: current.summary, DestinationSummary: m.destination.getState(leader).Summary,
-		LeftBehindNodeIds: current.leftBehindNodeIDs, PreservesIncoming: true, DestinationIndex: m.destination.latest.CatalogIndex,
+		LeftBehindNodeIds: current.leftBehindNodeIDs, PreservesIncoming: true, DestinationIndex: current.prepareIndex,
 	}
 	m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: commit}}, nil)
 }

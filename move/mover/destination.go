@@ -29,7 +29,8 @@ type destination struct {
 	resumeIndex uint64
 	// deliveredAt is when the mover learned that the destination has the decision; zero until then.
 	deliveredAt time.Time
-	// decisionIndex is the index at which the destination accepted the decision from this mover; 0 until then.
+	// decisionIndex is an index at which the destination has the decision. It is set once, with deliveredAt, so that the
+	// proposer recognizes a repeated MarkDelivered.
 	decisionIndex uint64
 }
 
@@ -143,9 +144,9 @@ func (d *destination) getLagBytes(replica *transfer.WatchedReplica) uint64 {
 	return total - min(total, replica.Report.CopiedBytes)
 }
 
-func (d *destination) recordDelivery(now time.Time) {
+func (d *destination) recordDelivery(now time.Time, index uint64) {
 	if d.deliveredAt.IsZero() {
-		d.deliveredAt = now
+		d.deliveredAt, d.decisionIndex = now, index
 	}
 }
 

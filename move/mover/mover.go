@@ -244,22 +244,19 @@ func (m *Mover) stepDecided() {
 	moveID := m.move.Spec.Id
 	// The destination's resolver also activates, and its followers report that if its leader is unreachable.
 	if m.move.Decision == catalog.Committed && m.destination.isActivated() {
-		m.destination.recordDelivery(m.calls.Now)
+		m.destination.recordDelivery(m.calls.Now, m.destination.latest.CatalogIndex)
 	}
 	switch {
 	case !m.move.Delivered && m.destination.deliveredAt.IsZero():
 		command, handle := newDecisionCommand(m.move), func(response *clusterpb.ProposeResponse, err error) {
 			if err == nil {
-				m.destination.decisionIndex = response.GetIndex()
-				m.destination.recordDelivery(m.calls.Now)
+				m.destination.recordDelivery(m.calls.Now, response.GetIndex())
 			}
 		}
 		m.destination.proposeCommand(command, handle)
 		m.decisionRelay.sendIfDue(m.calls, &m.destination, command, handle)
 	case !m.move.Delivered:
-		delivered := &clusterpb.MarkDelivered{
-			MoveId: moveID, DestinationIndex: max(m.destination.decisionIndex, m.destination.latest.GetCatalogIndex()),
-		}
+		delivered := &clusterpb.MarkDelivered{MoveId: moveID, DestinationIndex: m.destination.decisionIndex}
 		if m.move.Decision == catalog.Committed {
 			delivered.CutoverMs = float64(m.destination.deliveredAt.Sub(time.UnixMilli(m.move.FrozenUnixMs)).Microseconds()) / 1000
 		}
