@@ -51,12 +51,13 @@ func (s *session) measureReverseChanges(ctx context.Context, plan *bulkmoverpb.M
 		return nil, bulkmoverpb.NewUnavailable("no replica of group %d measured the changes to partition %q",
 			owner.id, plan.Partition)
 	}
+	var newest *clusterpb.StoreReport
 	for _, report := range reports {
-		if report.ChangeBacklog != nil {
-			return report.ChangeBacklog, nil
+		if report.ChangeBacklog != nil && report.GetState().GetAppliedIndex() >= newest.GetState().GetAppliedIndex() {
+			newest = report
 		}
 	}
-	return nil, nil
+	return newest.GetChangeBacklog(), nil
 }
 
 // listStoreReports sends request to every node of g, and returns the answers that arrive within pollTimeout.
