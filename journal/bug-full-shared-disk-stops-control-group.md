@@ -14,4 +14,6 @@ to the log end the process.
 
 **Test.** `TestPartitionIsDroppedFromAFullDiskThatControlNodesShare`.
 
-**Cost.** None. A disk that is completely full still stops the control group.
+**Cost.** None.
+
+**Open.** Under 2 MiB the control group still stops (`TestKnownIssueControlGroupWithoutFreeSpaceDropsNothing`).

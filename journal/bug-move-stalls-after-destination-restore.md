@@ -15,3 +15,6 @@ mover does. The control group revokes a committed move that a restored destinati
 **Tests.** `TestMoveContinuesAfterTheRestoreOfItsDestination`, `TestCommitThatARestoredDestinationCannotActivateIsReverted`.
 
 **Cost.** One field in the report. The move copies again what the restore has lost.
+
+**A sibling**, found by a model-run review. A revoked copy counted as one that can be activated, so control records from before the
+revocation could not cancel a committed move (`TestRecordsFromBeforeARevocationCancelTheCommittedMove`).

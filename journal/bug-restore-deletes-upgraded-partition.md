@@ -18,6 +18,6 @@ Until then a restore deletes no store of a partition that the directory assigns 
 partition, as the earlier release did.
 
 **A sibling**, found by a test of that fix. After a restore of the control group on the second release, an entry could name a former owner, or be missing, and
-the restore deleted the real owner's copy. The same poll now assigns an entry to a group that owns a later epoch, and adds a missing one. If a restore precedes
-that poll, a partition without an entry may have been dropped, so it is quarantined. No restore deletes a quarantined copy any more
+the restore deleted the real owner's copy. The same poll now assigns an entry to a group that owns a later epoch. Adding a missing entry
+was tried first, and revived a partition whose drop had gone to its former owner, so such a copy is quarantined. No restore deletes a quarantined copy any more
 (`TestRestoreKeepsPartitionsThatTheDirectoryOfAnEarlierReleaseHasMissed`).

@@ -3,6 +3,7 @@ package control
 import (
 	"testing"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
@@ -36,5 +37,16 @@ func TestCommitThatARestoredDestinationCannotActivateIsReverted(t *testing.T) {
 	restoreDestination := c.backUpCatalog(2)
 	c.commitAtSource(move)
 	c.restoreGroup(2, restoreDestination)
+	c.requireSourceIsOnlyOwner(move)
+}
+
+func TestRecordsFromBeforeARevocationCancelTheCommittedMove(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startMove("p", 2, nil)
+	c.commitAtSource(move)
+	// The records lack this revocation, as those from an earlier backup do.
+	revocation := &clusterpb.RevokeIncoming{MoveId: move.Id, Partition: "p", PreventsActivation: true}
+	c.applyCommand(2, &clusterpb.Command{Kind: &clusterpb.Command_RevokeIncoming{RevokeIncoming: revocation}})
+	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
 	c.requireSourceIsOnlyOwner(move)
 }

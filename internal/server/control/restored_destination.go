@@ -26,5 +26,5 @@ func (s *session) revokeIfCopyIsLost(tracker *moveTracker, record *clusterpb.Mov
 // isPreparedFor reports whether the destination with report can activate attempt of move moveID, or has done so.
 func isPreparedFor(report *clusterpb.StoreReport, moveID, attempt uint64) bool {
 	incoming := report.GetPartition().GetIncoming()
-	return incoming.GetId() == moveID && incoming.PreparedAttempt >= max(attempt, 1)
+	return incoming.GetId() == moveID && !incoming.IsRevoked && incoming.PreparedAttempt >= max(attempt, 1)
 }

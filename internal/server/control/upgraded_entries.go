@@ -29,10 +29,9 @@ func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupS
 		for name, owned := range status.Inventory.GetOwnedPartitions() {
 			switch entry, id := s.entries[name], owned.OperationId; {
 			case slices.Contains(status.Inventory.SuspendedPartitions, name):
-			case entry == nil && isRestoring:
-				quarantines = append(quarantines, &clusterpb.QuarantinePartition{Partition: name, OperationId: id})
 			case entry == nil:
-				changes.editEntry(&clusterpb.DirectoryEntry{Name: name, Group: target.id, Epoch: owned.Epoch, OperationId: id})
+				// The records can have forgotten its creation, or have sent its drop to a former owner.
+				quarantines = append(quarantines, &clusterpb.QuarantinePartition{Partition: name, OperationId: id})
 			case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
 			case entry.Group == target.id && id < entry.OperationId && !isRestoring:
 				changes.editEntry(entry).ServedOperationId = id
@@ -45,7 +44,7 @@ func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupS
 		if len(changes.entries) > 0 && s.entryChangedAt.After(startTime) {
 			return fmt.Errorf("the directory has changed during the poll of group %d", target.id)
 		}
-		if !isRestoring {
+		if !isRestoring && len(quarantines) == 0 {
 			changes.editGroup(target.record).HasCheckedEntries = true
 		}
 		return nil

@@ -61,7 +61,7 @@ func TestRestoreKeepsPartitionsThatTheDirectoryOfAnEarlierReleaseHasMissed(t *te
 			c.requireRoute("p", 2, 2)
 			requireEqual(t, "whether the moved partition is served", c.groups[2].isServing("p"), true)
 			requireEqual(t, "whether the unlisted partition is kept", c.groups[2].getPartition("unlisted").StoreId != 0, true)
-			requireEqual(t, "whether the unlisted partition is served", c.groups[2].isServing("unlisted"), isPolled)
+			requireEqual(t, "whether the unlisted partition is served", c.groups[2].isServing("unlisted"), false)
 		})
 	}
 }
