@@ -16,10 +16,14 @@ Nothing distinguished two groups with the same members and addresses, so the hig
 A node forms no new group in a directory that its markers know. For another path, or without markers, each group has a random identity, and a returning
 node waits until all members have it. Comparing the logs instead fails, because two groups use the same terms and indexes.
 
+At first only a rebooted node compared identities, and a model-run test erased a group with one foreign directory and a restart. The marker in memory now
+holds the identity, and proves no log of another group.
+
 ## Test
 
 `TestEmptyDirectoriesReplaceNoGroup` and `TestReturningDirectoryDoesNotJoinAnAccidentalGroup` in examples/embedded.
 
 ## Cost
 
-To reuse the paths and addresses of a deleted group, an operator deletes its markers. All members of a new group must run this release.
+To reuse the paths and addresses of a deleted group, an operator deletes its markers. All members of a new group must run this release. Two groups that earlier
+releases have formed have the same identity.

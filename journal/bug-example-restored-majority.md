@@ -22,7 +22,8 @@ only for that:
   for the operator.
 
 A model-run test found two routes that need no reboot. A backup that was restored to another path discarded the marker, so the persistent one now
-applies to any path. A start with empty directories formed a new group and replaced the markers, so a node now refuses that until its markers
+applies to any path, unless the log has a later entry than the marker. Requiring `log.birth` for that missed the backups of earlier releases.
+A start with empty directories formed a new group and replaced the markers, so a node now refuses that until its markers
 are deleted. Letting the new group begin after the replaced term was a failed attempt: it then overwrote each intact disk that returned.
 
 Rejected:

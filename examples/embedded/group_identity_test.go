@@ -8,7 +8,7 @@ import (
 func TestReturningDirectoryDoesNotJoinAnAccidentalGroup(t *testing.T) {
 	t.Parallel()
 	fixture := newOldDiskFixture(t)
-	// As in a new container, no marker survives a restart.
+	// As on new machines, no marker knows the group.
 	for _, node := range fixture.nodes {
 		requireNoError(t, os.Rename(node.getDirectory(), node.getDirectory()+".unmounted"))
 		fixture.deleteMarkers(node, volatileMarker, persistentMarker)
@@ -24,7 +24,7 @@ func TestReturningDirectoryDoesNotJoinAnAccidentalGroup(t *testing.T) {
 		fixture.killNode(node)
 		requireNoError(t, os.RemoveAll(node.getDirectory()))
 		requireNoError(t, os.Rename(node.getDirectory()+".unmounted", node.getDirectory()))
-		fixture.deleteMarkers(node, volatileMarker, persistentMarker)
+		fixture.deleteMarkers(node, persistentMarker)
 		if fixture.startNodes(node); node != fixture.lagging {
 			fixture.waitForLogText(node, "has the log of another group")
 		}

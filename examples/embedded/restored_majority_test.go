@@ -2,7 +2,6 @@ package embedded_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -64,10 +63,8 @@ func TestRestoreToAnotherPathIsDetected(t *testing.T) {
 	t.Parallel()
 	fixture := newOldDiskFixture(t)
 	for _, node := range []*testNode{fixture.restored, fixture.intact} {
-		// The log keeps its creation time, as in a block snapshot.
-		logPath, backup := filepath.Join(node.getDirectory(), "log"), node.getDirectory()+".backup"
-		requireNoError(t, exec.Command("cp", filepath.Join(backup, "log"), logPath).Run())
-		requireNoError(t, os.Rename(logPath, filepath.Join(backup, "log")))
+		backup := node.getDirectory() + ".backup"
+		requireNoError(t, os.RemoveAll(filepath.Join(backup, "log.birth"))) // A backup of an earlier release has none.
 		node.arguments = append(node.arguments, "-directory="+backup)
 	}
 	fixture.startNodes(fixture.nodes...)

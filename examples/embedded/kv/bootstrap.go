@@ -44,8 +44,11 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	if stored.Term <= bootstrapTerm && (snapshot.Index > 0 || n.Database.MaxVersion() > 0) {
 		return fmt.Errorf("this node has records or a snapshot, but has lost its log. %s", replacementSteps)
 	}
+	if err := n.loadGroupIdentity(transport); err != nil {
+		return err
+	}
 	isRebooted, err := n.openMarkers(transport, stored)
-	if err := errors.Join(err, n.loadGroupIdentity(transport)); err != nil {
+	if err != nil {
 		return err
 	}
 	transport.adoptsIdentity.Store(stored.Term <= bootstrapTerm)
@@ -93,11 +96,17 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 // openMarkers raises the marker to stored and to the state of earlier runs, and sets the transport's flags. isRebooted is
 // true if the node has a log, and no marker that proves it.
 func (n *Node) openMarkers(transport *guardedTransport, stored syncedState) (isRebooted bool, _ error) {
-	volatile, err := n.Log.marker.openFile(n.Config)
+	var groupIdentity *uint64
+	if stored.Term > bootstrapTerm { // Before that, the node may not have adopted it.
+		groupIdentity = new(transport.groupIdentity.Load())
+	}
+	volatile, err := n.Log.marker.openFile(n.Config, groupIdentity)
 	if err != nil {
 		return false, err
 	}
-	persistent, err := n.Log.marker.openPersistentFile(n.Config)
+	persistent, err := n.Log.marker.openPersistentFile(n.Config, func(writtenAt time.Time) bool {
+		return stored.Term > 0 && !n.Log.hasEntryAfter(writtenAt)
+	})
 	if err != nil {
 		return false, err
 	}

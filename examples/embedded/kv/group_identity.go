@@ -25,7 +25,8 @@ func (n *Node) loadGroupIdentity(transport *guardedTransport) error {
 }
 
 func (n *Node) storeGroupIdentity(transport *guardedTransport) error {
-	return n.Log.Set(groupIdentityKey, binary.BigEndian.AppendUint64(nil, transport.groupIdentity.Load()))
+	identity := transport.groupIdentity.Load()
+	return errors.Join(n.Log.Set(groupIdentityKey, binary.BigEndian.AppendUint64(nil, identity)), n.Log.marker.setGroupIdentity(identity))
 }
 
 // chooseGroupIdentity is called by each member of a new group.

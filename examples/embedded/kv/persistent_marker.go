@@ -10,7 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
+	"github.com/hashicorp/raft"
 	"golang.org/x/sys/unix"
 )
 
@@ -31,7 +33,10 @@ func appendChecksum(content []byte) []byte {
 
 // openPersistentFile returns the state in the persistent marker. That is zero if the marker is missing or damaged.
 // openFile must precede it.
-func (m *syncMarker) openPersistentFile(config Config) (_ syncedState, err error) {
+//
+// A backup can be restored to another path, so the marker of another directory applies if canBeBackup holds for the time
+// of its last write. It does not apply to a new group, or to one that an earlier release has formed since.
+func (m *syncMarker) openPersistentFile(config Config, canBeBackup func(writtenAt time.Time) bool) (_ syncedState, err error) {
 	if m.persistentFile, err = openMarkerFile(config.getPersistentMarkerPath()); err != nil {
 		return syncedState{}, fmt.Errorf("-marker-directory: %w", err)
 	}
@@ -44,13 +49,18 @@ func (m *syncMarker) openPersistentFile(config Config) (_ syncedState, err error
 	if _, err := binary.Decode(encoded, binary.BigEndian, &stored); err != nil {
 		return syncedState{}, err
 	}
-	// A backup can be restored to another path. But an earlier release can have formed a new group there, which has not
-	// replaced the marker.
-	_, err = os.Stat(config.getBirthMarkerPath())
-	if errors.Is(err, os.ErrNotExist) && stored.DirectoryChecksum != m.content.DirectoryChecksum {
-		return syncedState{}, nil
+	info, err := m.persistentFile.Stat()
+	if err != nil || stored.DirectoryChecksum != m.content.DirectoryChecksum && !canBeBackup(info.ModTime()) {
+		return syncedState{}, err
 	}
 	return stored.State, nil
+}
+
+// hasEntryAfter reports whether the last entry is known to have been created after instant.
+func (s LogStore) hasEntryAfter(instant time.Time) bool {
+	var entry raft.Log
+	lastIndex, err := s.LastIndex()
+	return err == nil && s.GetLog(lastIndex, &entry) == nil && entry.AppendedAt.After(instant)
 }
 
 // readLogBirthTime returns the encoded creation time of the log. It is zero on a file system that stores none.

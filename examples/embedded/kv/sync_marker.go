@@ -48,12 +48,15 @@ type syncMarker struct {
 	mutex                sync.Mutex
 	content              markerContent
 	file, persistentFile *os.File
+	// groupIdentity follows content in file.
+	groupIdentity uint64
 	// Once content reaches completePosition, it covers all earlier runs of the node. Only then is it written.
 	completePosition *logPosition
 }
 
-// openFile returns the state that an earlier run has left, or nil if there is none.
-func (m *syncMarker) openFile(config Config) (*syncedState, error) {
+// openFile returns the state that an earlier run has left, or nil if there is none. Unless groupIdentity is nil, it
+// discards the state of another group.
+func (m *syncMarker) openFile(config Config, groupIdentity *uint64) (*syncedState, error) {
 	directory, err := filepath.Abs(config.Directory)
 	if err != nil {
 		return nil, err
@@ -67,7 +70,24 @@ func (m *syncMarker) openFile(config Config) (*syncedState, error) {
 	if errors.Is(err, io.EOF) || err == nil && stored.DirectoryChecksum != m.content.DirectoryChecksum {
 		return nil, m.file.Truncate(0)
 	}
-	return &stored.State, err
+	if err != nil || groupIdentity == nil {
+		return &stored.State, err
+	}
+	var storedIdentity uint64
+	if err := binary.Read(m.file, binary.BigEndian, &storedIdentity); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if storedIdentity != *groupIdentity {
+		return nil, m.file.Truncate(0)
+	}
+	return &stored.State, nil
+}
+
+func (m *syncMarker) setGroupIdentity(identity uint64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.groupIdentity = identity
+	return m.writeFile()
 }
 
 func (m *syncMarker) getState() syncedState {
@@ -96,7 +116,7 @@ func (m *syncMarker) writeFile() error {
 	}
 	encoded, err := binary.Append(nil, binary.BigEndian, m.content)
 	if err == nil {
-		_, err = m.file.WriteAt(encoded, 0)
+		_, err = m.file.WriteAt(binary.BigEndian.AppendUint64(encoded, m.groupIdentity), 0)
 	}
 	if err == nil {
 		_, err = m.persistentFile.WriteAt(appendChecksum(encoded), 0)
