@@ -40,6 +40,7 @@ write; or a copy from the last 2 s, by which the record lags. `TestKnownIssueRol
 it means that a group acknowledges no write without an outside witness, or needs an operator after every power loss.
 
 **Detectable only by waiting.** If the only witness is the other group of a move, and that has been down for over 20 s, the group starts. A second owner
-then stops serving when the witness returns, but the rollback of other partitions goes unnoticed. An unlimited wait was rejected: after a power loss, one group without
+then stops serving when the witness returns, but the rollback of other partitions goes unnoticed
+(`TestKnownIssueRolledBackSourceStartsWhileItsOnlyWitnessIsDown`). An unlimited wait was rejected: after a power loss, one group without
 a majority would stop every group that it shares a move with, and the undetectable case would remain. A move that an earlier release started has no recorded
 histories, and is no witness.

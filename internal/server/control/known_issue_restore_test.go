@@ -41,6 +41,8 @@ func TestKnownIssueUnavailableGroupThatEveryOtherDiskPredatesIsUnknown(t *testin
 	mustCall(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: added.id, Nodes: added.nodes})
 	c.groups[1].setLeader(0)
 	c.groups[2].setLeader(0)
+	// No update of a registry may be in flight at the restore.
+	waitUntil(t, "neither group answers", func() bool { return !c.pollGroup(1).isAnswered && !c.pollGroup(2).isAnswered })
 	c.createPartition("later", added.id)
 	added.setLeader(0)
 	previous := c.waitForSession().session.Load()
