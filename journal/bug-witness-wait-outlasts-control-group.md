@@ -1,0 +1,15 @@
+# The wait for the other group of a move outlasted the control group
+
+Found by a model-run test of the store.
+
+**Symptom.** A rebooted source waited for its destination, and the control group stopped. The source never started, and
+`accept-restore --without-control-group` was refused. This was a regression of [the check against a move's other
+group](bug-rollback-during-control-outage-gives-two-owners.md).
+
+**Cause.** Only a later answer of the control group ended the wait.
+
+**Fix.** The wait also ends 20 s after the latest answer.
+
+**Test.** `TestWaitForTheOtherGroupOfAMoveEndsWithoutTheControlGroup`.
+
+**Cost.** The group then starts without that check, as it does when the other group stays down.
