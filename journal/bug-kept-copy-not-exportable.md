@@ -7,8 +7,8 @@ the source had no complete copy, and the documented next step, a drop, deleted t
 
 **Cause.** The export listed partition records. A kept copy belongs to its move's record.
 
-**Fix.** It also lists the store of each committed move that has not released it. One partition can have several copies, and
-`--kept-by` selects one. Making the newest the default [was a mistake](bug-node-export-lists-moved-partition.md). The procedure in `docs/lost-quorum.md` exports before it drops.
+**Fix.** It also lists the store of each committed move that has not released it. One partition can have several copies, so the newest is
+the default and `--kept-by` selects another. Listing them by default [was a mistake](bug-node-export-lists-moved-partition.md). The procedure in `docs/lost-quorum.md` exports before it drops.
 
 **Test.** `deploymenttest.TestNodeExportReturnsKeptCopy` listed no copy before the fix.
 

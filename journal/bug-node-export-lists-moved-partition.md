@@ -9,9 +9,9 @@ kept the copy of a moved partition, the script replaced the live partition of an
 **Cause.** [The export of kept copies](bug-kept-copy-not-exportable.md) added them to the existing list, and selected one by its
 name alone. Only a warning and a new column marked it.
 
-**Fix.** A kept or superseded copy is listed only with `--old-copies`, and exported only with `--kept-by` or `--superseded`.
+**Fix.** A kept or superseded copy is listed only with `--old-copies`. Demanding `--kept-by` for the export too was tried and
+undone: an operator who names a partition whose only copy is a kept one must get it. That export warns of the copy's age.
 
-**Test.** `deploymenttest.TestNodeExportReturnsKeptCopy` asserted the export without a flag. It now asserts the refusal and the
-shorter list.
+**Test.** `deploymenttest.TestNodeExportReturnsKeptCopy` asserts the shorter list.
 
 **Cost.** One more flag.

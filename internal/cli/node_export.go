@@ -71,7 +71,8 @@ acknowledged without this node, and can hold writes that were never acknowledged
 	}
 	cmd.Flags().StringVar(&temporaryParent, "temporary-directory", "",
 		"copy the log and the partition's files into `DIR` (default: the system's temporary directory)")
-	cmd.Flags().Uint64Var(&requested.KeptMoveID, "kept-by", 0, "export the copy that move `ID` left at its source")
+	cmd.Flags().Uint64Var(&requested.KeptMoveID, "kept-by", 0,
+		"export the copy that move `ID` left at its source (default: the node's newest copy)")
 	cmd.Flags().BoolVar(&requested.IsSuperseded, "superseded", false,
 		"export the old copy that an unfinished repair was replacing")
 	cmd.Flags().BoolVar(&listsOldCopies, "old-copies", false, "also list the copies for --kept-by and --superseded")
@@ -82,7 +83,8 @@ acknowledged without this node, and can hold writes that were never acknowledged
 func exportSalvagedPartition(in *invocation, directory *salvage.Directory, requested salvage.Partition) error {
 	name, partitions := requested.Name, directory.ListPartitions()
 	index := slices.IndexFunc(partitions, func(listed salvage.Partition) bool {
-		return listed.Name == name && listed.IsSuperseded == requested.IsSuperseded && listed.KeptMoveID == requested.KeptMoveID
+		return listed.Name == name && listed.IsSuperseded == requested.IsSuperseded &&
+			(requested.KeptMoveID == 0 || listed.KeptMoveID == requested.KeptMoveID)
 	})
 	hasOldCopy := slices.ContainsFunc(partitions, func(listed salvage.Partition) bool { return listed.Name == name && listed.IsOldCopy() })
 	if index < 0 && hasOldCopy {

@@ -55,9 +55,12 @@ func TestNodeExportReturnsKeptCopy(t *testing.T) {
 		t.Fatalf("the node lists %v; expected the kept copy of p, and q", listed.Partitions)
 	}
 	moveID := fmt.Sprint(listed.Partitions[0].KeptMoveID)
-	requireFailure(t, "--kept-by", "node", "export", node.DataDirectory, "p")
-	if exported := requireSuccess(t, "node", "export", node.DataDirectory, "p", "--kept-by", moveID); exported != expected {
-		t.Errorf("the kept copy has %d bytes, which differ from the expected %d", len(exported), len(expected))
+	for _, flags := range [][]string{nil, {"--kept-by", moveID}} {
+		exported := requireSuccess(t, append([]string{"node", "export", node.DataDirectory, "p"}, flags...)...)
+		if exported != expected {
+			t.Errorf("with flags %q the export has %d bytes, which differ from the expected %d",
+				flags, len(exported), len(expected))
+		}
 	}
 	requireFailure(t, "no complete copy", "node", "export", node.DataDirectory, "q", "--kept-by", moveID)
 
@@ -67,7 +70,7 @@ func TestNodeExportReturnsKeptCopy(t *testing.T) {
 	for _, path := range storePaths {
 		requireNoError(t, os.Rename(path, path+partition.SupersededSuffix))
 	}
-	if exported := requireSuccess(t, "node", "export", node.DataDirectory, "p", "--kept-by", moveID, "--superseded"); exported != expected {
+	if exported := requireSuccess(t, "node", "export", node.DataDirectory, "p", "--superseded"); exported != expected {
 		t.Errorf("the superseded copy has %d bytes, which differ from the expected %d", len(exported), len(expected))
 	}
 }
