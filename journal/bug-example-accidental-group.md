@@ -17,7 +17,8 @@ A node forms no new group in a directory that its markers know. For another path
 node waits until all members have it. Comparing the logs instead fails, because two groups use the same terms and indexes.
 
 At first only a rebooted node compared identities, and a model-run test erased a group with one foreign directory and a restart. The marker in memory now
-holds the identity, and proves no log of another group.
+holds the identity, and proves no log of another group. The same test found that a group which had formed with mixed releases elected no leader after its
+upgrade. Such a group now gets no identity (`kv.TestGroupThatFormsWithAnEarlierReleaseHasNoIdentity`).
 
 ## Test
 
@@ -25,5 +26,5 @@ holds the identity, and proves no log of another group.
 
 ## Cost
 
-To reuse the paths and addresses of a deleted group, an operator deletes its markers. All members of a new group must run this release. Two groups that earlier
+To reuse the paths and addresses of a deleted group, an operator deletes its markers. Two groups that earlier
 releases have formed have the same identity.

@@ -29,9 +29,10 @@ func (n *Node) storeGroupIdentity(transport *guardedTransport) error {
 	return errors.Join(n.Log.Set(groupIdentityKey, binary.BigEndian.AppendUint64(nil, identity)), n.Log.marker.setGroupIdentity(identity))
 }
 
-// chooseGroupIdentity is called by each member of a new group.
+// chooseGroupIdentity is called by each member of a new group. A peer of an earlier release would adopt no identity.
 func (n *Node) chooseGroupIdentity(transport *guardedTransport) {
-	if !slices.ContainsFunc(n.Config.Members, func(member Member) bool { return member.ID < n.Config.Self.ID }) {
+	hasLowerID := func(member Member) bool { return member.ID < n.Config.Self.ID }
+	if !transport.hasEarlierPeer && !slices.ContainsFunc(n.Config.Members, hasLowerID) {
 		transport.groupIdentity.CompareAndSwap(0, rand.Uint64())
 	}
 }

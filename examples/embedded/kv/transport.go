@@ -20,6 +20,8 @@ type guardedTransport struct {
 	// estimatedFloor is at or after the end of the log of each peer of an earlier release. It may be a position that
 	// no log has, so it is neither stored nor passed on.
 	estimatedFloor logPosition
+	// hasEarlierPeer is true once a peer of an earlier release, which reports no startupState, has answered.
+	hasEarlierPeer bool
 	// voteFloor is constant once Raft starts.
 	voteFloor     logPosition
 	isRaftRunning atomic.Bool
@@ -86,6 +88,7 @@ func (t *guardedTransport) requestState(peer raft.Server, previous logPosition) 
 	if err := t.AppendEntries(peer.ID, peer.Address, request, &response); err != nil {
 		return state, err
 	}
+	t.hasEarlierPeer = t.hasEarlierPeer || !response.Success || len(response.Addr) == 0
 	if !response.Success {
 		t.estimatedFloor = getLaterPosition(t.estimatedFloor, logPosition{response.Term, response.LastLog})
 		return peerState{syncedState: syncedState{Term: response.Term}}, nil
