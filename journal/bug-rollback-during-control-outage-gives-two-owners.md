@@ -18,6 +18,8 @@ directory then counted as old.
   stores a destination index with the commit and the delivery (catalog/witness.go). A group that starts from unproven disks waits until the
   other group of each running move has been asked (control/move_witness.go). If that group has not started either, a majority of its logs answers,
   so two groups never wait for each other. A move's record names the histories that its indexes belong to; after a rebuild or a restore they count for nothing.
+  A model-run test showed that a move which continued after a restore or an upgrade then never became a witness again. Its histories are now updated once
+  it is known to have no abandoned index (`TestMoveRemainsAWitnessAfterARestoreOrAnUpgrade`).
 - The control leader polls an unreachable group through the other control nodes and one other data group, and a leader that receives no polls
   sends its status. The committed index of a leader that has not checked its disk counts too: stopping the nodes for the copy makes every leader such a one.
 
@@ -42,5 +44,4 @@ it means that a group acknowledges no write without an outside witness, or needs
 **Detectable only by waiting.** If the only witness is the other group of a move, and that has been down for over 20 s, the group starts. A second owner
 then stops serving when the witness returns, but the rollback of other partitions goes unnoticed
 (`TestKnownIssueRolledBackSourceStartsWhileItsOnlyWitnessIsDown`). An unlimited wait was rejected: after a power loss, one group without
-a majority would stop every group that it shares a move with, and the undetectable case would remain. A move that an earlier release started has no recorded
-histories, and is no witness.
+a majority would stop every group that it shares a move with, and the undetectable case would remain.

@@ -8,8 +8,11 @@ group](bug-rollback-during-control-outage-gives-two-owners.md).
 
 **Cause.** Only a later answer of the control group ended the wait.
 
-**Fix.** The wait also ends 20 s after the latest answer.
+**Fix.** The node itself ends the wait after 25 s.
 
 **Test.** `TestWaitForTheOtherGroupOfAMoveEndsWithoutTheControlGroup`.
 
 **Cost.** The group then starts without that check, as it does when the other group stays down.
+
+**A sibling.** A destination with 450 ms of delay also kept its source down: each consultation needed a new poll, which outlasted the node's call.
+It now uses the latest poll (`TestWitnessIsConsultedWithoutANewPoll`).

@@ -637,7 +637,7 @@ type MoveRecord struct {
 	// The latest restore of the source during the move, and whether the move has yet to be checked after it.
 	SourceRestoreCount uint64 `protobuf:"varint,7,opt,name=source_restore_count,json=sourceRestoreCount,proto3" json:"source_restore_count,omitempty"`
 	IsSuspended        bool   `protobuf:"varint,8,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
-	// The logs that the two groups had when the move started. Absent in the records of earlier releases.
+	// The logs to which the indexes belong that the two groups know of each other; absent until they are known.
 	SourceHistory      *LogHistory `protobuf:"bytes,9,opt,name=source_history,json=sourceHistory,proto3" json:"source_history,omitempty"`
 	DestinationHistory *LogHistory `protobuf:"bytes,10,opt,name=destination_history,json=destinationHistory,proto3" json:"destination_history,omitempty"`
 	unknownFields      protoimpl.UnknownFields

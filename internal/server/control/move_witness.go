@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -37,8 +38,8 @@ func hasHistory(holder historyHolder, history *clusterpb.LogHistory) bool {
 		holder.GetRestoreCount() == history.RestoreCount
 }
 
-// getHistoryAtStart returns the history that groupID, one of the groups of the move of record, had at its start.
-func getHistoryAtStart(record *clusterpb.MoveRecord, groupID uint64) *clusterpb.LogHistory {
+// getWitnessedHistory returns the history of groupID, one of the groups of the move of record, that the move witnesses.
+func getWitnessedHistory(record *clusterpb.MoveRecord, groupID uint64) *clusterpb.LogHistory {
 	if groupID == record.Move.SourceGroup {
 		return record.SourceHistory
 	}
@@ -49,7 +50,7 @@ func getHistoryAtStart(record *clusterpb.MoveRecord, groupID uint64) *clusterpb.
 // has no effect after a rebuild or a restore of groupID, which gives that index up.
 func (s *session) recordWitnessedIndex(record *clusterpb.MoveRecord, groupID, index uint64) {
 	s.recorder.editProgress(groupID, func(progress *clusterpb.GroupProgress) {
-		if progress.MembersIndex > 0 && hasHistory(progress, getHistoryAtStart(record, groupID)) {
+		if progress.MembersIndex > 0 && hasHistory(progress, getWitnessedHistory(record, groupID)) {
 			progress.CommittedIndex = max(progress.CommittedIndex, index)
 		}
 	})
@@ -84,7 +85,7 @@ func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaited
 			continue
 		}
 		if (isRunning(record) || record.IsAbortPending) &&
-			hasHistory(s.recorder.getProgress(groupID), getHistoryAtStart(record, groupID)) {
+			hasHistory(s.recorder.getProgress(groupID), getWitnessedHistory(record, groupID)) {
 			witnesses[record] = witness
 		}
 	}
@@ -123,7 +124,31 @@ func (s *session) consultLeader(ctx context.Context, record *clusterpb.MoveRecor
 		_, err := s.fetchOutgoingMove(ctx, witness, record)
 		return err
 	}
-	report, err := s.fetchCurrentReport(ctx, witness, record.Move.Partition)
+	// A new poll of a slow group would outlast the starting node's call.
+	report, err := witness.leader.WatchStore(ctx, &clusterpb.WatchStoreRequest{Partition: record.Move.Partition})
 	s.recordDestinationReport(record, report)
+	if err == nil && report.CatalogIndex < witness.getLatestPoll().status.GetCommittedIndex() {
+		return fmt.Errorf("no current replica of group %d has answered", witness.id)
+	}
 	return err
+}
+
+// updateHistories makes the undecided move of record a witness again after a restore or an upgrade, unless it has
+// an index of an abandoned history. Its source learns none of the destination before the decision.
+func (s *session) updateHistories(tracker *moveTracker, record *clusterpb.MoveRecord) error {
+	source, destination := s.recorder.getLogHistory(tracker.source.id), s.recorder.getLogHistory(tracker.destination.id)
+	if hasHistory(source, record.SourceHistory) && hasHistory(destination, record.DestinationHistory) {
+		return nil
+	}
+	for target, history := range map[*group]*clusterpb.LogHistory{tracker.source: source, tracker.destination: destination} {
+		if poll := target.getLatestPoll(); !poll.isAnswered || !hasHistory(poll.status, history) {
+			return nil
+		}
+	}
+	if canContinue, err := s.canContinueMove(tracker, record); !canContinue {
+		return err
+	}
+	return s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) {
+		edited.SourceHistory, edited.DestinationHistory = source, destination
+	})
 }

@@ -91,3 +91,40 @@ func TestDestinationThatReturnsEndsARollbackUnderTheSameControlLeader(t *testing
 		})
 	}
 }
+
+func TestMoveRemainsAWitnessAfterARestoreOrAnUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, restoredID := range map[string]uint64{"upgrade": 0, "restored source": 1, "restored destination": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := startRestorableCluster(t)
+			move := c.startWitnessedMove()
+			current := c.waitForSession().session.Load()
+			if restoredID != 0 {
+				c.restoreGroup(restoredID, func() {})
+			} else {
+				requireNoError(t, current.editMoveRecord(move.Id,
+					func(record *clusterpb.MoveRecord) { record.SourceHistory, record.DestinationHistory = nil, nil }))
+			}
+			const index = 1000
+			for _, groupID := range []uint64{1, 2} {
+				waitUntil(t, "the witnessed index is recorded", func() bool {
+					record, _ := current.getMoveSpec(move.Id)
+					current.recordWitnessedIndex(record, groupID, index)
+					return current.recorder.getProgress(groupID).CommittedIndex == index
+				})
+			}
+		})
+	}
+}
+
+func TestWitnessIsConsultedWithoutANewPoll(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startWitnessedMove()
+	current := c.waitForSession().session.Load()
+	record, _ := current.getMoveSpec(move.Id)
+	polled, err := current.getGroup(2)
+	requireNoError(t, err)
+	// No poller serves this copy of the group.
+	witness := &group{id: polled.id, leader: polled.leader, latest: polled.getLatestPoll()}
+	waitUntil(t, "the witness has answered", func() bool { return current.consultLeader(t.Context(), record, witness) == nil })
+}

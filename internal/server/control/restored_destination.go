@@ -16,7 +16,7 @@ func (s *session) revokeIfCopyIsLost(tracker *moveTracker, record *clusterpb.Mov
 		isRestoreInProgress(progress) {
 		return nil
 	}
-	report, err := s.fetchCurrentReport(s.ctx, tracker.destination, record.Move.Partition)
+	report, err := s.fetchCurrentReport(tracker.destination, record.Move.Partition)
 	if err != nil || isPreparedFor(report, tracker.id, outgoing.Attempt) {
 		return err
 	}

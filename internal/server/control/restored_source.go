@@ -65,6 +65,9 @@ func (s *session) checkMoveAfterRestore(tracker *moveTracker, record *clusterpb.
 	if canContinue {
 		err = s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) {
 			edited.IsSuspended = edited.SourceRestoreCount != record.SourceRestoreCount
+			if history := s.recorder.getLogHistory(tracker.source.id); history.RestoreCount == record.SourceRestoreCount {
+				edited.SourceHistory = history
+			}
 		})
 	} else {
 		err = s.revokeMove(tracker, record, cmp.Or(record.AbortReason, catalog.RestoreAbortReason))
@@ -79,11 +82,11 @@ func (s *session) checkMoveAfterRestore(tracker *moveTracker, record *clusterpb.
 // write that the source lacks. The comparison of digests before a commit finds every other difference.
 func (s *session) canContinueMove(tracker *moveTracker, record *clusterpb.MoveRecord) (bool, error) {
 	name := record.Move.Partition
-	destination, err := s.fetchCurrentReport(s.ctx, tracker.destination, name)
+	destination, err := s.fetchCurrentReport(tracker.destination, name)
 	if err != nil {
 		return false, err
 	}
-	source, err := s.fetchCurrentReport(s.ctx, tracker.source, name)
+	source, err := s.fetchCurrentReport(tracker.source, name)
 	if err != nil || source.Partition.GetOutgoingMoveId() != tracker.id {
 		return false, err
 	}
@@ -104,9 +107,9 @@ func (s *session) canContinueMove(tracker *moveTracker, record *clusterpb.MoveRe
 }
 
 // fetchCurrentReport returns a report whose catalog has every command that target committed before the call.
-func (s *session) fetchCurrentReport(ctx context.Context, target *group, name string) (*clusterpb.StoreReport, error) {
-	poll := s.refreshGroup(ctx, target, time.Now())
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+func (s *session) fetchCurrentReport(target *group, name string) (*clusterpb.StoreReport, error) {
+	poll := s.refreshGroup(s.ctx, target, time.Now())
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
 	report, err := target.leader.WatchStore(ctx, &clusterpb.WatchStoreRequest{Partition: name})
 	if err == nil && (!poll.isAnswered || report.CatalogIndex < poll.status.CommittedIndex) {

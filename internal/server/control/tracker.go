@@ -169,6 +169,8 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 		return s.cancelCommittedMove(tracker, record, outgoing.Attempt)
 	case outgoing.GetSpec().GetRevision() > spec.Revision:
 		return s.adoptSpec(outgoing.Spec)
+	case outgoing.GetSpec().GetRevision() == spec.Revision && outgoing.GetDecision() == clusterpb.OutgoingMove_DECISION_NONE:
+		return s.updateHistories(tracker, record)
 	case outgoing.GetSpec().GetRevision() == spec.Revision:
 		return s.revokeIfCopyIsLost(tracker, record, outgoing)
 	}

@@ -17,16 +17,16 @@ const (
 	controlCallInterval = 500 * time.Millisecond
 	// controlCallTimeout covers an election in the control group. A node starts this much later without that group.
 	controlCallTimeout = 2 * time.Second
-	// witnessWaitTimeout ends the wait for an answer's awaited_group if the control group gives no later answer.
-	witnessWaitTimeout = 20 * time.Second
+	// witnessWaitTimeout ends the wait for GroupProgress.awaited_group, whether or not the control group still answers.
+	witnessWaitTimeout = 25 * time.Second
 )
 
 // controlRecord is a data replica's view of the control group's record of its logs. See journal/old-disks.md.
 type controlRecord struct {
 	// progress is the latest answer; nil until there is one.
 	progress atomic.Pointer[clusterpb.GroupProgress]
-	// answeredAt is the time of that answer, and is stored before it.
-	answeredAt atomic.Pointer[time.Time]
+	// witnessAwaitedAt is when the present wait for an awaited_group began. It is stored before progress.
+	witnessAwaitedAt atomic.Pointer[time.Time]
 	// hasCallEnded is set once any call has been answered or has failed.
 	hasCallEnded atomic.Bool
 	// isChecked is set once the log that this replica started with is known to include all that progress records.
@@ -87,7 +87,9 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			if progress.Incarnation == request.Incarnation {
 				r.peers.observeRestoreCount(progress.RestoreCount, progress.MembersIndex == 0, progress.RestoredNodeIds...)
 			}
-			r.control.answeredAt.Store(new(time.Now()))
+			if r.control.progress.Load().GetAwaitedGroup() == 0 {
+				r.control.witnessAwaitedAt.Store(new(time.Now()))
+			}
 			r.control.progress.Store(progress)
 		} else if !r.control.hasCallEnded.Load() && !errors.Is(ctx.Err(), context.Canceled) {
 			r.logger.Warn("cannot check this node's disk against the control group's record; retrying", "error", err)

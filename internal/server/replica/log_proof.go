@@ -104,7 +104,7 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 		// Every disk of the group can be old.
 		r.proof.isWaitingForControl.Store(true)
 		absent = "the control group does not answer; a command then needs this group's nodes as its --endpoints"
-	case awaitedGroup != 0 && time.Since(*r.control.answeredAt.Load()) < witnessWaitTimeout:
+	case awaitedGroup != 0 && time.Since(*r.control.witnessAwaitedAt.Load()) < witnessWaitTimeout:
 		return r.reportWait(fmt.Sprintf("it cannot prove that its disk is current, and waits briefly for group %d, "+
 			"which shares a move with its group", awaitedGroup))
 	default:

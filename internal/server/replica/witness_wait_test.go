@@ -13,7 +13,7 @@ func TestWaitForTheOtherGroupOfAMoveEndsWithoutTheControlGroup(t *testing.T) {
 	r.proof.isProven.Store(false)
 	r.control.progress.Store(&clusterpb.GroupProgress{AwaitedGroup: 2})
 	for answerAge, isWaitExpected := range map[time.Duration]bool{-time.Hour: true, witnessWaitTimeout: false} {
-		r.control.answeredAt.Store(new(time.Now().Add(-answerAge)))
+		r.control.witnessAwaitedAt.Store(new(time.Now().Add(-answerAge)))
 		if reason := r.checkUnprovenLog(peerAnswers{}); (reason != "") != isWaitExpected {
 			t.Errorf("with an answer of age %v, the wait reason is %q", answerAge, reason)
 		}
