@@ -44,17 +44,46 @@ includes the kept ones before it. Tracing adds a stall of 10 ms in every second 
 | Slow at 1.5 times; the third with one warming worker | 125, 113, 47 | 1.50 / 1.38, 1.22 / 1.22, 1.42 / 4.16 | 1.6 |
 | The same with a jump of traffic; with 1 GB; with 1 GB on `slow` | 110, 33, 37 | 1.57 / 1.49, 1.13 / 1.04, 2.27 / 1.43 | `slow` led to the pauses |
 
-[docs/performance.md](../docs/performance.md#a-move-on-one-machine) has every run of the result, but for one series of five with all checks, which exceeded
-the 12 minutes that I had allowed and left no report. Its rows after the first had 100 or 200 MB of other data, and baselines of 8 or 10 s.
+The result had these destination ratios, with MB/s in parentheses. One series of five with all checks exceeded the 12 minutes that I had allowed, and left no report.
+
+| Case | Runs |
+| --- | --- |
+| 3 GB | 1.54 (123), 4.85 (116), 4.27 (92), 1.68 (93), 1.60 (116) |
+| A jump of traffic | 1.17 (97), 1.69 (52), 1.75 (82) |
+| 1 GB with 6% steal time; twice on `slow` | 2.58 (24); 0.89 (44), 1.74 (26) |
+| A ring of four; an overloaded source | 1.00 (36); 2.27 (25) |
 
 **Cost.** A move of 3 GB runs at 92 to 123 MB/s instead of about 165, mostly because it needs 8 s to reach its rate. Stalls with another cause now slow a move until
 the pauses have shown them too, at worst to 16 MiB/s. Repairs, and the warming before a handover, start slowly as well. Four small catch-ups and
 repairs took 8 to 12 s instead of 4 to 8, and one of them, under hot keys, received 141 MB instead of 92.
 
-**Still open.**
+**The stalls of the disk.** With the device's counters logged, ten more moves of 3 GB had write ratios of 1.46 (114), **3.65** (48), 1.64 (113),
+1.32 (118), 1.50 (115), 1.70 (125), 1.48 (119), **3.57** (110), **3.31** (110) and **4.17** (92). In each miss, the device's mean write took 3 ms instead of
+0.2 for one or two seconds, which began 19 to 21 s into the move. It did not in 280 s of the same traffic without a move. So the move causes the stall;
+I infer that the machine's host begins to write back its cache. The group's limit reacts only after a second.
 
-- In two of five runs the writes of both groups, but not the reads, had ratios near 4. In the logged runs of that kind, all writes were slow for
-  about a second, without warning, probably in the shared disk. The limit then halves, but that second is already 4% of the move.
-  `pacing.TestKnownIssueSuddenDiskStallExceedsLatencyLimit` shows it.
-- One move off an overloaded source had 2.27, and one with 6% steal time had 2.58 at only 24 MB/s. Neither was examined, and neither has a test.
-- Eight moves among four groups, and separate machines, were not measured again.
+**A backoff after slow log syncs.** Each node pauses its bulk writes after two consecutive syncs of over three times the median and 2 ms,
+for ten times their duration. After a burst of 2 s, such pauses take a bounded share of the time. The series did not alternate with those above.
+
+| Share | Conditions | Write ratios (MB/s) |
+| --- | --- | --- |
+| 1/16 | Three moves after each load, with up to 7% steal time | 1.93 (43), **4.04** (43), 1.34 (39), 1.57 (58), 1.55 (34), 1.71 (64), 1.44 (93), 1.67 (43), **2.45** (78) |
+| 1/16 | 1 GB | 0.88 (66), 1.31 (69), 1.28 (68) |
+| 1/32 | As the ten above | 1.54 (114), 1.39 (67), 1.29 (125), 1.62 (114), 1.63 (114) |
+
+In the last row, three runs had slow writes at second 19, but only 7 to 11% of that second's instead of about 80%. In the two misses of the first row, syncs
+stayed slow through the pause. With 1/16, `TestLatencyFromAnotherCauseCostsAtMostATenthOfTheRate` fails. A modelled disk that has a tenth of its throughput
+for 1.2 s gave 4.3 without the backoff, and 1.25 to 2.69 with it, mostly 1.5; that varies too much for a test.
+It is not part of the product yet, because no fault test under load has tried it.
+
+**An overloaded source.** Two moves had ratios of 8.18 (22) and, with the backoff, 3.85 (24). Under 4% of the destination's requests were slow in each second before the
+cutover, and 80 to 97% of its reads in those after it. The partition's traffic, 120% of what a group can serve, overloads the destination as it did the
+source. No pacing of the move can prevent that. It needs a fair share of reads for each partition, which was not attempted, and it has no test.
+
+**The benchmark's longer runs.** `partition verify` took 71 s of a run of 184 s. It is paced, and now reads each replica twice: its records, and then its files.
+
+**Still open.** [docs/performance.md](../docs/performance.md#a-move-on-one-machine) has the latest runs.
+
+- Syncs that stay slow for a second whatever the move does then. `pacing.TestKnownIssueSuddenDiskStallExceedsLatencyLimit` shows it.
+- The overloaded source, one of three moves on `slow` (2.06 for reads), and a host with much steal time. None has a test.
+- Separate machines were not measured again.

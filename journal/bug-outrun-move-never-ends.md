@@ -34,3 +34,6 @@ continues while the period's mean write rate is below 95% of its sending rate (`
 longer. `simulation.TestKnownIssueNarrowlyOutrunMoveTakesMinutesToEnd` shows it. In that simulation, under 30 MB/s of writes, moves at
 20, 24 and 27 MB/s aborted after 140, 197 and 195 s, and one at 29 MB/s completed after 110 s. A shorter period would risk aborting
 such a move.
+
+A trace of the original case, on four cores, supports that. Its lag fell from 5,100 writes at 27 s to 1,600 at 118 s and 180 at 145 s, and rose
+to 3,000 by 200 s, when the trace ended. A rule that ends it within 120 s must abort a move that has removed two thirds of its backlog, so the periods are unchanged.
