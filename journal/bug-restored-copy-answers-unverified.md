@@ -17,6 +17,11 @@ rescans run at once, so a small partition does not wait for a large one. Two rac
 rescan only after the copy could have stopped serving, and records written over damage were visible just before the state that
 requests the rescan.
 
+**A regression.** The only usable copy of a group restored the records around its damaged block from itself. No peer could confirm that, or finish
+its repair, so the partition stayed unavailable. A copy that serves now skips a restore from itself while no peer is usable
+(`scenario.TestOnlyUsableCopyServesTheRecordsBesideItsDamagedBlock`). One that has had a restore, lacks a block and has lost its peers still waits.
+`node export` reads it.
+
 **Rejected.** Refusing only the restored range misses a fault that cuts another table, as the known one did. Refusing until the
 digest matches turns one lost block into the loss of the partition. Scanning before each restore would leave a damaged block
 unreadable for hours, and checks nothing that the restore itself does.

@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
@@ -21,6 +22,8 @@ type exporter struct {
 	storeID uint64
 	// isIntact is true for a peer that knows of no damage of its own.
 	isIntact bool
+	// isComplete is true for a peer that has every key range.
+	isComplete bool
 	// isUnverified requests a partition.CandidateSource's chunk, from the superseded store if isSuperseded.
 	isUnverified, isSuperseded bool
 	// activatedIndex is set for the copy that the source of a move has kept. The records that the source committed,
@@ -34,12 +37,15 @@ type exporter struct {
 func (s *Scrubber) fetchMissingRanges(
 	ctx context.Context, local storeCopy, restore *partition.Restore, older *olderCopies,
 ) error {
-	exporters := append(local.listPeerExporters(ctx), exporter{address: s.config.Address, storeID: local.GetID()})
+	peers := local.listPeerExporters(ctx)
+	exporters := append(slices.Clip(peers), exporter{address: s.config.Address, storeID: local.GetID()})
 	for chunkCount := 1; len(restore.ListMissingRanges()) > 0; chunkCount++ {
 		err := s.fetchNextChunk(ctx, local, restore, exporters, older)
 		if _, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable {
-			if hasRange, err := restore.TruncateToFetchedRange(); hasRange || err != nil {
+			if hasRange, err := restore.TruncateToFetchedRange(); err != nil {
 				return err
+			} else if hasRange {
+				break
 			}
 		}
 		if err != nil {
@@ -49,7 +55,19 @@ func (s *Scrubber) fetchMissingRanges(
 			restore.TruncateRange()
 		}
 	}
+	// The copy's own chunks add no record. They would stop it from serving until a peer can confirm its rescan.
+	if !older.isUsed && local.isOnlyServingCopy(peers) {
+		return fmt.Errorf("no replica has the records apart from this one: %w", &move.UnreadableKeyError{NextKey: restore.GetEnd()})
+	}
 	return nil
+}
+
+// isOnlyServingCopy reports whether the copy is complete and not lagging, in a group of several, and none of peers is complete.
+func (c storeCopy) isOnlyServingCopy(peers []exporter) bool {
+	report := &clusterpb.StoreReport{}
+	c.FillReport(nil, report)
+	return report.HasFullCoverage && !report.IsLagging && catalog.CountVoters(c.config.Copies.GetMembers()) > 1 &&
+		!slices.ContainsFunc(peers, func(peer exporter) bool { return peer.isComplete })
 }
 
 // olderCopies is one restore's use of the peers that await a repair, and of the source of the last move. Their chunks
@@ -87,7 +105,8 @@ func (c storeCopy) listPeerExporters(ctx context.Context) (peers []exporter) {
 		if err != nil || report.State == nil || report.IsDisputed {
 			continue
 		}
-		if peer := (exporter{address: address, storeID: c.GetID(), isIntact: !report.HasDamagedTable}); peer.isIntact {
+		peer := exporter{address: address, storeID: c.GetID(), isIntact: !report.HasDamagedTable, isComplete: report.HasFullCoverage}
+		if peer.isIntact {
 			peers = slices.Insert(peers, 0, peer)
 		} else {
 			peers = append(peers, peer)

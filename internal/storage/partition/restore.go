@@ -119,6 +119,9 @@ func (r *Restore) ListMissingRanges() keyrange.Set {
 	return missing
 }
 
+// GetEnd returns the end of the range.
+func (r *Restore) GetEnd() []byte { return r.keyRange.End }
+
 // GetMinIndex returns the oldest index from which the change index can bring a chunk up to date.
 func (r *Restore) GetMinIndex() uint64 { return r.store.GetState().ChangeIndexFloor }
 

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"os"
 	"strings"
 	"testing"
 )
@@ -23,6 +24,29 @@ func TestRecordsBesideABlockDamagedInEveryReplicaAreServedAfterAComparison(t *te
 		})
 	}
 	for _, index := range []int{0, damagedIndex - maxBlockRecordCount, damagedIndex + maxBlockRecordCount, damageRecordCount - 1} {
+		c.waitForRecord(records, formatRecordKey(index))
+	}
+}
+
+// A restore of the records around the block would gain nothing, and no peer could confirm it.
+func TestOnlyUsableCopyServesTheRecordsBesideItsDamagedBlock(t *testing.T) {
+	const damagedIndex = 500
+	c := startCluster(t, "--scrub-interval", "1s")
+	records, members := c.newDamageRecordSet(), listInitialMembers(destinationGroup)
+	records.moveAndReleaseSource()
+	c.applyToNodes(c.KillNode, members...)
+	records.damageRecord(members[0], damagedIndex)
+	for _, nodeID := range members[1:] {
+		for _, path := range append(c.listFiles(nodeID, "stores/*"), c.listFiles(nodeID, "staging/*")...) {
+			c.requireNoError(os.RemoveAll(path))
+		}
+	}
+	c.applyToNodes(c.StartNode, members...)
+	c.waitUntil(func() error {
+		return checkCondition(strings.Contains(c.readNodeLog(members[0]), "no replica has the records"),
+			"node %d has not tried to restore the block", members[0])
+	})
+	for _, index := range []int{0, damageRecordCount - 1} {
 		c.waitForRecord(records, formatRecordKey(index))
 	}
 }
