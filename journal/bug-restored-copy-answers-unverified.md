@@ -22,6 +22,10 @@ its repair, so the partition stayed unavailable. A copy that serves now skips a 
 (`scenario.TestOnlyUsableCopyServesTheRecordsBesideItsDamagedBlock`). One that has had a restore, lacks a block and has lost its peers still waits.
 `node export` reads it.
 
+A second one: with the same block damaged in every running destination replica, the cutover waited for a rescan that needed the source's block,
+which is fetched only after the cutover. Such a move now aborts after a minute, as one does whose changes meet that damage
+(`mover.TestMoveAbortsIfDamageBlocksTheRescanOfEveryDestinationReplica`). Cutting over would stop the partition until the rescan ends.
+
 **Rejected.** Refusing only the restored range misses a fault that cuts another table, as the known one did. Refusing until the
 digest matches turns one lost block into the loss of the partition. Scanning before each restore would leave a damaged block
 unreadable for hours, and checks nothing that the restore itself does.
@@ -32,3 +36,7 @@ unreadable for hours, and checks nothing that the restore itself does.
 **Cost.** If every running replica has restored a range, the partition is unavailable until the first rescan ends, which takes
 hours for 2 TB. With a block that is lost everywhere, a restart repeats that scan. The comparison is then no stronger than that of
 digests: it misses a fault that removes the same records from every running replica.
+
+**Still open.** The records between lost blocks are restored one piece at a time, and each piece starts the rescan again. With 100 lost blocks, a partition
+of 10 MB was unavailable for 83 and 96 s on a busy machine. Skipping every piece that adds no record would avoid that. It is not built, because the
+rest of a table would then count as damaged even after its last block has been recovered.

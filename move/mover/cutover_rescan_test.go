@@ -27,3 +27,24 @@ func TestCutoverWaitsForTheRescanOfTheDestinationsLeader(t *testing.T) {
 		}
 	}
 }
+
+// Only the source has the damaged block, so the rescan that the cutover waits for cannot end.
+func TestMoveAbortsIfDamageBlocksTheRescanOfEveryDestinationReplica(t *testing.T) {
+	const moveID, nodeID = 5, 4
+	for _, isDamaged := range []bool{false, true} {
+		calls := transfer.NewCalls(time.Unix(1, 0))
+		m := New(calls, Config{}, &clusterpb.OutgoingMove{Spec: &clusterpb.MoveSpec{Id: moveID, Destination: &clusterpb.GroupAddress{}}})
+		report := &clusterpb.StoreReport{
+			State: &clusterpb.StoreState{PendingRescanCount: 1}, HasDamagedTable: isDamaged,
+			Members: []*clusterpb.Member{{NodeId: nodeID, Voter: true}},
+		}
+		m.destination.latest = report
+		m.destination.watcher.Replicas = []*transfer.WatchedReplica{{NodeID: nodeID, IsLive: true, Report: report}}
+		m.detectLostFile()
+		calls.Now = calls.Now.Add(2 * lostFileTimeout)
+		m.detectLostFile()
+		if (m.abortReason != "") != isDamaged {
+			t.Errorf("with HasDamagedTable %t, the reason to abort is %q", isDamaged, m.abortReason)
+		}
+	}
+}

@@ -120,7 +120,9 @@ func (m *Mover) detectLostFile() {
 	}
 	// A replica that is down is not waited for: one that was wiped cannot rejoin while the others lag.
 	canApply := func(replica *transfer.WatchedReplica) bool {
-		return replica.GetState() != nil && !replica.Report.WaitingForFile
+		// The cutover waits for a pending rescan, which cannot end while a table stays damaged.
+		return replica.GetState() != nil && !replica.Report.WaitingForFile &&
+			(!replica.Report.HasDamagedTable || replica.GetState().PendingRescanCount == 0)
 	}
 	switch {
 	case slices.ContainsFunc(m.destination.watcher.Replicas, canApply),
