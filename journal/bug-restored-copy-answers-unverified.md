@@ -23,7 +23,7 @@ its repair, so the partition stayed unavailable. A copy that serves now skips a 
 `node export` reads it.
 
 A second one: with the same block damaged in every running destination replica, the cutover waited for a rescan that needed the source's block,
-which is fetched only after the cutover. Such a move now aborts after a minute, as one does whose changes meet that damage
+which is fetched only after the cutover. A move now aborts once no destination replica has been intact for a minute
 (`mover.TestMoveAbortsIfDamageBlocksTheRescanOfEveryDestinationReplica`). Cutting over would stop the partition until the rescan ends.
 
 **Rejected.** Refusing only the restored range misses a fault that cuts another table, as the known one did. Refusing until the

@@ -120,9 +120,8 @@ func (m *Mover) detectLostFile() {
 	}
 	// A replica that is down is not waited for: one that was wiped cannot rejoin while the others lag.
 	canApply := func(replica *transfer.WatchedReplica) bool {
-		// The cutover waits for a pending rescan, which cannot end while a table stays damaged.
-		return replica.GetState() != nil && !replica.Report.WaitingForFile &&
-			(!replica.Report.HasDamagedTable || replica.GetState().PendingRescanCount == 0)
+		// A table that stays damaged stops a change batch, or the rescan that the cutover waits for.
+		return replica.GetState() != nil && !replica.Report.WaitingForFile && !replica.Report.HasDamagedTable
 	}
 	switch {
 	case slices.ContainsFunc(m.destination.watcher.Replicas, canApply),
