@@ -10,7 +10,7 @@ full disk, so none counted as a better leader.
 **Fix.** A follower that has dropped an append for lack of space rejects its leader once that applies nothing for 1 s. If a majority does, it elects another, whose first entry replaces
 the uncommitted writes. Letting followers append a few more bytes was rejected: it fails for large batches, and a failed write to the log ends the process.
 
-This needs a majority without the leader. If one node is down as well, the operator must free 32 MiB on the follower.
+This needs a majority without the leader. If one node is down as well, the operator must free 40 MiB on the follower.
 
 **Test.** `scenario.TestUncommittedWriteBlocksNoDropOnFullDisks`. **Cost.** One election.
 

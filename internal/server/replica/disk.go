@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,8 +24,9 @@ const (
 	maxMarginBytes = 16 << 30
 
 	minFreeBytesForWrites = bulkmoverpb.MinFreeBytesForWrites
-	// A follower appends no data below this, because a failed write to its log would end the process.
-	minFreeBytesForAppends = 32 << 20
+	// A follower appends no data below this, because a failed write to its log would end the process. It exceeds
+	// the largest message.
+	minFreeBytesForAppends = 40 << 20
 )
 
 // minFreeBytes is the free disk space that a leader needs to accept a write, and a follower to append one.
@@ -48,6 +50,8 @@ type diskSpace struct {
 	fileSystemID   string
 	// writeRefusal is set while this node, or a voter that a majority needs, has too little space for writes.
 	writeRefusal error
+	// appendedBytes is the size of the entries that the follower has accepted since this measurement.
+	appendedBytes atomic.Uint64
 }
 
 func (r *Replica) measureDisk() error {
@@ -131,9 +135,13 @@ func (r *Replica) findWriteRefusal(ownFreeBytes uint64, members []*clusterpb.Mem
 }
 
 // lacksSpaceToAppend reports whether a follower must drop message, which the leader sends again. The follower then
-// lags instead of exiting. Commands without data pass: they are small, and some of them free space.
+// lags instead of exiting. Commands without data pass: they are small, and some of them free space. A message that fits
+// counts against the free space until the next measurement.
 func (r *Replica) lacksSpaceToAppend(message *raftpb.Message) bool {
-	if r.disk.Load().freeBytes >= r.getMinFreeBytes().forAppends {
+	if space := r.disk.Load(); space.freeBytes >= r.getMinFreeBytes().forAppends+space.appendedBytes.Load() {
+		for _, entry := range message.GetEntries() {
+			space.appendedBytes.Add(uint64(len(entry.Data)))
+		}
 		return false
 	}
 	return message.GetType() == raftpb.MsgSnap ||
