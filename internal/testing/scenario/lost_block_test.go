@@ -4,6 +4,9 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 // Each replica restores the rest of the damaged table, and no rescan can then match the digest.
@@ -49,4 +52,25 @@ func TestOnlyUsableCopyServesTheRecordsBesideItsDamagedBlock(t *testing.T) {
 	for _, index := range []int{0, damageRecordCount - 1} {
 		c.waitForRecord(records, formatRecordKey(index))
 	}
+}
+
+// Each restore stops the copy from serving until another rescan has ended.
+func TestKnownIssueEachLostBlockRestartsTheRescan(t *testing.T) {
+	const lostBlockCount = 4
+	c := startCluster(t, "--scrub-interval", "1s")
+	records, members := c.newDamageRecordSet(), listInitialMembers(destinationGroup)
+	records.moveAndReleaseSource()
+	c.applyToNodes(c.KillNode, members...)
+	for _, nodeID := range members {
+		for position := range lostBlockCount {
+			records.damageRecord(nodeID, 100+100*position)
+		}
+	}
+	c.applyToNodes(c.StartNode, members...)
+	var violation error
+	for deadline := time.Now().Add(2 * time.Minute); violation == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		count := strings.Count(c.readNodeLog(members[0]), "a damaged key range was replaced")
+		violation = checkCondition(count < lostBlockCount, "%d restores have added no record", count)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
