@@ -179,7 +179,9 @@ func addTransferTime(endsAt, now time.Time, byteCount int, bytesPerSecond float6
 func (b *bucket) pauseUntil(resumeAt time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.resumeAt = resumeAt
+	if resumeAt.After(b.resumeAt) {
+		b.resumeAt = resumeAt
+	}
 }
 
 func (b *bucket) getRate() float64 {

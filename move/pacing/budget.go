@@ -54,6 +54,7 @@ type Budget struct {
 	config                         Config
 	writes, reads, sends, receives *resource
 	disk                           *diskQueue
+	syncBackoff                    syncBackoff
 	// These have constant rates.
 	deletion, compaction *bucket
 

@@ -75,6 +75,7 @@ func runModel(t *testing.T, seed uint64, newDisk func() diskModel, test func(t *
 		defer workers.Wait()
 		defer cancel()
 		workers.Go(func() { m.budget.Run(ctx) })
+		workers.Go(func() { m.reportLogSyncs(ctx) })
 		workers.Go(func() {
 			for ctx.Err() == nil {
 				workers.Go(m.serveRequest)
@@ -86,6 +87,16 @@ func runModel(t *testing.T, seed uint64, newDisk func() diskModel, test func(t *
 		})
 		test(t, m)
 	})
+}
+
+// reportLogSyncs measures one sync after another. Their bytes are charged by serveRequest.
+func (m *leaderModel) reportLogSyncs(ctx context.Context) {
+	for ctx.Err() == nil {
+		duration := 2 * time.Millisecond
+		m.update(func() { duration += time.Until(m.disk(0)) + m.otherDelay() })
+		time.Sleep(duration)
+		m.budget.RecordLogSync(duration)
+	}
 }
 
 func (m *leaderModel) update(change func()) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -145,7 +146,9 @@ func (a *appender) write(messages []*raftpb.Message, isSyncRequested bool) error
 	if isSyncRequested {
 		err = a.replica.saveMetadata()
 	} else if needsSync {
+		startedAt := time.Now()
 		err = log.Sync()
+		a.replica.config.Budget.RecordLogSync(time.Since(startedAt))
 	}
 	if err == nil && !a.isVoteDurable(a.term, a.vote) {
 		a.synced.Store(&raftpb.HardState{Term: new(a.term), Vote: new(a.vote)})
