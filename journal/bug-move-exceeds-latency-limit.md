@@ -74,10 +74,12 @@ for ten times their duration. After a burst of 2 s, such pauses take a bounded s
 In the last row, three runs had slow writes at second 19, but only 7 to 11% of that second's instead of about 80%. In the two misses of the first row, syncs
 stayed slow through the pause. With 1/16, `TestLatencyFromAnotherCauseCostsAtMostATenthOfTheRate` fails. A modelled disk that has a tenth of its throughput
 for 1.2 s gave 4.3 without the backoff, and 1.25 to 2.69 with it, mostly 1.5; that varies too much for a test.
-It is not part of the product yet, because no fault test under load has tried it.
+The share of 1/32 was kept. Its tests are `pacing.TestTwoSlowSyncsPauseBulkWritesOnlyUnderTraffic` and `TestSlowSyncsPauseBulkWritesForABoundedShareOfTheTime`.
+Slow syncs with another cause cost a move or a repair up to 2 s, and 3% of its time.
 
-**An overloaded source.** Two moves had ratios of 8.18 (22) and, with the backoff, 3.85 (24). Under 4% of the destination's requests were slow in each second before the
-cutover, and 80 to 97% of its reads in those after it. The partition's traffic, 120% of what a group can serve, overloads the destination as it did the
+**An overloaded source.** Five moves had ratios of 8.18 (22), 3.85 (24; the only one with a backoff), 5.27 (22), 6.73 (22) and 3.35 (20). In the whole seconds
+before the cutover, the last three had 1.15, 1.00 and 1.28. In the two seconds after each move, 69 to 99% of the destination's reads were slow.
+The partition's traffic, 120% of what a group can serve, overloads the destination as it did the
 source. No pacing of the move can prevent that. It needs a fair share of reads for each partition, which was not attempted, and it has no test.
 
 **The benchmark's longer runs.** `partition verify` took 71 s of a run of 184 s. It is paced, and now reads each replica twice: its records, and then its files.
