@@ -15,3 +15,7 @@ changes.
 
 **Cost.** A read of such a store can visit one more level. Overwrites of a large part of a partition still cause
 [sweeps](bug-move-fills-disk.md), which rewrite it.
+
+**Low disks.** The extra level first applied to them too, which showed when a reproduction no longer met the compaction that it
+expects there. It keeps overwritten records, as a deferral does. So with under 4 GiB available a store gets none, and still rewrites its chunks.
+`partition.TestKnownIssueCompactionsAmplifyAMoveOnALowDisk` shows that, with ratios of 3.8 to 6.4.

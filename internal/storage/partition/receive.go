@@ -246,10 +246,10 @@ func (s *Store) ingestChunks(
 }
 
 // adjustBaseLevel gives a small store a level above the bottom one while it receives chunks. Without it, each compaction
-// of the change batches would rewrite every chunk so far.
+// of the change batches would rewrite every chunk so far. That level keeps overwritten records, so a low disk gets none.
 func (s *Store) adjustBaseLevel(state *clusterpb.StoreState) {
 	levelBytes := int64(baseLevelBytes)
-	if !keyrange.IsFull(state.Coverage) {
+	if !keyrange.IsFull(state.Coverage) && !s.deferral.isDiskLow.Load() {
 		levelBytes = min(levelBytes, int64(s.GetStoredBytes()/2)+1)
 	}
 	updateOptions(s.database, func(options *pebble.Options) {
