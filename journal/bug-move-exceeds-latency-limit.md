@@ -77,6 +77,8 @@ for 1.2 s gave 4.3 without the backoff, and 1.25 to 2.69 with it, mostly 1.5; th
 The share of 1/32 was kept. Its tests are `pacing.TestTwoSlowSyncsPauseBulkWritesOnlyUnderTraffic` and `TestSlowSyncsPauseBulkWritesForABoundedShareOfTheTime`.
 Slow syncs with another cause cost a move or a repair up to 2 s, and 3% of its time.
 
+Without the backoff, a jump of traffic had 1.26 (86), 1.27 (100) and 1.42 (105), and `slow` had 1.93 (38), 1.65 (28) and **2.06** (33).
+
 **An overloaded source.** Five moves had ratios of 8.18 (22), 3.85 (24; the only one with a backoff), 5.27 (22), 6.73 (22) and 3.35 (20). In the whole seconds
 before the cutover, the last three had 1.15, 1.00 and 1.28. In the two seconds after each move, 69 to 99% of the destination's reads were slow.
 The partition's traffic, 120% of what a group can serve, overloads the destination as it did the
@@ -87,5 +89,5 @@ source. No pacing of the move can prevent that. It needs a fair share of reads f
 **Still open.** [docs/performance.md](../docs/performance.md#a-move-on-one-machine) has the latest runs.
 
 - Syncs that stay slow for a second whatever the move does then. `pacing.TestKnownIssueSuddenDiskStallExceedsLatencyLimit` shows it.
-- The overloaded source, one of three moves on `slow` (2.06 for reads), and a host with much steal time. None has a test.
+- The overloaded source, one of six moves on `slow` (2.06 for reads), and a host with much steal time (5.14 for eight moves at 4 MB/s, with 15%). None has a test.
 - Separate machines were not measured again.
