@@ -34,6 +34,9 @@ func newFakeSummary() *clusterpb.Summary {
 // fakeGroup is three Peer servers on loopback over one real catalog. It has no mover: a test applies
 // the mover's commands.
 type fakeGroup struct {
+	// followerChangesThrough, unless 0, is the checkpoint of the followers' copies. The leader then has no copy.
+	followerChangesThrough uint64
+
 	// beforeNextStatus runs once, when the next GetGroupStatus call arrives.
 	beforeNextStatus atomic.Pointer[func()]
 	// beforeDescription runs when a DescribePartitions call arrives.
@@ -272,7 +275,15 @@ func (n *fakeNode) GetOutgoingMove(
 func (n *fakeNode) WatchStore(_ context.Context, request *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return &clusterpb.StoreReport{CatalogIndex: n.index + 1, Partition: n.catalog.GetPartition(request.Partition)}, nil
+	report := &clusterpb.StoreReport{CatalogIndex: n.index + 1, Partition: n.catalog.GetPartition(request.Partition)}
+	if n.followerChangesThrough != 0 {
+		if report.Store = n.catalog.GetStore(report.Partition.GetStoreId()); n.nodeID != n.leaderNodeID {
+			report.State = &clusterpb.StoreState{
+				AppliedIndex: report.Store.GetLastIndex(), Move: &clusterpb.Checkpoint{ChangesThrough: n.followerChangesThrough},
+			}
+		}
+	}
+	return report, nil
 }
 
 func (n *fakeNode) VerifyStore(

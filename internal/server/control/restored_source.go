@@ -99,11 +99,38 @@ func (s *session) canContinueMove(tracker *moveTracker, record *clusterpb.MoveRe
 	if err != nil {
 		return false, err
 	}
+	state, err := s.fetchCurrentState(ctx, tracker.destination, destination, name)
+	if err != nil {
+		return false, err
+	}
 	// A source commits only an attempt that its destination has prepared, and that it has not unfrozen.
-	incoming, checkpoint := destination.Partition.Incoming, destination.State.GetMove()
+	incoming, checkpoint := destination.Partition.Incoming, state.GetMove()
 	return destination.Partition.State == catalog.Incoming && incoming.Id == tracker.id && !incoming.IsRevoked &&
 		(incoming.PreparedAttempt == 0 || incoming.PreparedAttempt == outgoing.Move.GetUnfrozenAttempt()) &&
 		max(checkpoint.GetChangesThrough(), checkpoint.GetMaxExportIndex()) <= source.Store.GetLastIndex(), nil
+}
+
+// fetchCurrentState returns the state of a copy that has applied every command of the incoming store in leader's
+// report on partition name, or nil if there is no such store. The leader's own copy can be behind or under repair.
+func (s *session) fetchCurrentState(
+	ctx context.Context, target *group, leader *clusterpb.StoreReport, name string,
+) (*clusterpb.StoreState, error) {
+	isCurrent := func(report *clusterpb.StoreReport) bool {
+		return report.Partition.GetStoreId() == leader.Partition.StoreId && report.State.GetRepair() == nil &&
+			report.State.GetAppliedIndex() >= leader.Store.GetLastIndex()
+	}
+	if leader.Partition.State != catalog.Incoming {
+		return nil, nil
+	}
+	if isCurrent(leader) {
+		return leader.State, nil
+	}
+	for _, report := range s.listStoreReports(ctx, target, &clusterpb.WatchStoreRequest{Partition: name}) {
+		if isCurrent(report) {
+			return report.State, nil
+		}
+	}
+	return nil, bulkmoverpb.NewUnavailable("no replica of group %d has a current copy of partition %q", target.id, name)
 }
 
 // fetchCurrentReport returns a report whose catalog has every command that target committed before the call.
