@@ -8,11 +8,12 @@ group](bug-rollback-during-control-outage-gives-two-owners.md).
 
 **Cause.** Only a later answer of the control group ended the wait.
 
-**Fix.** The node itself ends the wait after 25 s.
+**Fix.** The node then waits for the control group, as after any reboot, and `--without-control-group` ends that wait. Ending it after 25 s
+without an answer was tried first: a rolled-back source then served old values although the other group had returned.
 
-**Test.** `TestWaitForTheOtherGroupOfAMoveEndsWithoutTheControlGroup`.
+**Test.** `TestOnlyTheControlGroupOrAnOperatorEndsTheWaitForAWitness`.
 
-**Cost.** The group then starts without that check, as it does when the other group stays down.
+**Cost.** The group is down until the control group returns or an operator acts.
 
 **A sibling.** A destination with 450 ms of delay also kept its source down: each consultation needed a new poll, which outlasted the node's call.
 It now uses the latest poll (`TestWitnessIsConsultedWithoutANewPoll`).

@@ -17,7 +17,7 @@ const (
 	controlCallInterval = 500 * time.Millisecond
 	// controlCallTimeout covers an election in the control group. A node starts this much later without that group.
 	controlCallTimeout = 2 * time.Second
-	// witnessWaitTimeout ends the wait for GroupProgress.awaited_group, whether or not the control group still answers.
+	// witnessWaitTimeout ends the wait for GroupProgress.awaited_group. Only an answer shows that this group is still down.
 	witnessWaitTimeout = 25 * time.Second
 )
 
@@ -25,8 +25,9 @@ const (
 type controlRecord struct {
 	// progress is the latest answer; nil until there is one.
 	progress atomic.Pointer[clusterpb.GroupProgress]
-	// witnessAwaitedAt is when the present wait for an awaited_group began. It is stored before progress.
-	witnessAwaitedAt atomic.Pointer[time.Time]
+	// witnessAwaitedAt is when the present wait for an awaited_group began, and answeredAt the time of the latest answer.
+	// Both are stored before progress.
+	witnessAwaitedAt, answeredAt atomic.Pointer[time.Time]
 	// hasCallEnded is set once any call has been answered or has failed.
 	hasCallEnded atomic.Bool
 	// isChecked is set once the log that this replica started with is known to include all that progress records.
@@ -90,6 +91,7 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			if r.control.progress.Load().GetAwaitedGroup() == 0 {
 				r.control.witnessAwaitedAt.Store(new(time.Now()))
 			}
+			r.control.answeredAt.Store(new(time.Now()))
 			r.control.progress.Store(progress)
 		} else if !r.control.hasCallEnded.Load() && !errors.Is(ctx.Err(), context.Canceled) {
 			r.logger.Warn("cannot check this node's disk against the control group's record; retrying", "error", err)
@@ -97,6 +99,21 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 		r.control.hasCallEnded.Store(true)
 		return nil
 	})
+}
+
+// fetchGroupAddress returns the voters that the control group lists for groupID, or nil if it does not answer.
+func (r *Replica) fetchGroupAddress(ctx context.Context, groupID uint64) *clusterpb.GroupAddress {
+	if r.config.GetGroupProgress == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
+	defer cancel()
+	progress, err := r.config.GetGroupProgress(ctx, &clusterpb.GetGroupProgressRequest{Group: groupID})
+	if err != nil {
+		r.logger.Debug("cannot look up the nodes of another group", "group", groupID, "error", err)
+		return nil
+	}
+	return &clusterpb.GroupAddress{Id: groupID, Nodes: progress.Voters}
 }
 
 // checkControlRecord returns errLostState if the control group's record is ahead of the log that the replica started

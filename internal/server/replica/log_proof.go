@@ -95,16 +95,21 @@ func (r *Replica) markLogProven() error {
 // checkUnprovenLog returns why answers could lack an entry that an unproven log has lost, or "".
 func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 	var absent string
-	switch awaitedGroup := r.control.progress.Load().GetAwaitedGroup(); {
+	awaitedGroup, answeredAt := r.control.progress.Load().GetAwaitedGroup(), r.control.answeredAt.Load()
+	isWitnessAwaited := awaitedGroup != 0 && answeredAt.Sub(*r.control.witnessAwaitedAt.Load()) < witnessWaitTimeout
+	switch {
 	case r.proof.isProven.Load() || answers.hasIndependentLeader || r.peers.getMetadata().AcceptedRestore != nil:
 		return ""
 	case answers.absentNodeID != 0:
 		absent = fmt.Sprintf("node %d is down or has lost its log", answers.absentNodeID)
-	case !r.control.isChecked.Load() && !r.proof.isControlWaived.Load():
+	case r.proof.isControlWaived.Load():
+		return ""
+	case !r.control.isChecked.Load() || isWitnessAwaited && time.Since(*answeredAt) > 2*controlCallTimeout:
 		// Every disk of the group can be old.
 		r.proof.isWaitingForControl.Store(true)
 		absent = "the control group does not answer; a command then needs this group's nodes as its --endpoints"
-	case awaitedGroup != 0 && time.Since(*r.control.witnessAwaitedAt.Load()) < witnessWaitTimeout:
+	case isWitnessAwaited:
+		r.proof.isWaitingForControl.Store(true)
 		return r.reportWait(fmt.Sprintf("it cannot prove that its disk is current, and waits briefly for group %d, "+
 			"which shares a move with its group", awaitedGroup))
 	default:
@@ -117,7 +122,7 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 // WaiveControlCheck lets a replica that waits only for the control group start, and reports whether it was waiting. The
 // replica still checks its log once that group answers.
 func (r *Replica) WaiveControlCheck() bool {
-	if !r.proof.isWaitingForControl.Load() || r.control.progress.Load() != nil {
+	if progress := r.control.progress.Load(); !r.proof.isWaitingForControl.Load() || progress != nil && progress.AwaitedGroup == 0 {
 		return false
 	}
 	r.logger.Warn("an operator has accepted this node's disk without the control group")

@@ -188,7 +188,7 @@ func Open(config Config) (*Replica, error) {
 	r.sender = transport.NewRaftSender(config.Pool, r.Deliver, r.reportSendFailure)
 	moveConfig := r.newMoveConfig()
 	r.moves = move.New(moveConfig)
-	r.scrubber = scrub.New(r.moves, moveConfig, config.ScrubInterval)
+	r.scrubber = scrub.New(r.moves, moveConfig, config.ScrubInterval, r.fetchGroupAddress)
 	snapshot, err := r.log.Snapshot()
 	if err == nil && snapshot.GetMetadata().GetIndex() > 0 {
 		err = r.restoreSnapshot(snapshot)

@@ -128,12 +128,25 @@ func (c storeCopy) listRepairingExporters(ctx context.Context) (peers []exporter
 }
 
 // listSourceExporters returns the nodes that still keep the source's copy of the move that record names.
-func (c storeCopy) listSourceExporters(ctx context.Context, record *clusterpb.PartitionRecord) (sources []exporter) {
+func (c storeCopy) listSourceExporters(ctx context.Context, record *clusterpb.PartitionRecord) []exporter {
 	incoming := record.GetIncoming()
 	if incoming.GetActivatedIndex() == 0 {
 		return nil
 	}
-	for _, address := range incoming.Source.ListAddresses() {
+	sources := c.listKeptCopies(ctx, incoming, incoming.Source)
+	if len(sources) == 0 {
+		// The source's nodes can have been replaced since the activation.
+		if current := c.config.fetchGroupAddress(ctx, incoming.Source.GetId()); current != nil {
+			return c.listKeptCopies(ctx, incoming, current)
+		}
+	}
+	return sources
+}
+
+func (c storeCopy) listKeptCopies(
+	ctx context.Context, incoming *clusterpb.IncomingMove, source *clusterpb.GroupAddress,
+) (sources []exporter) {
+	for _, address := range source.ListAddresses() {
 		request := &clusterpb.GetOutgoingMoveRequest{MoveId: incoming.Id}
 		response, _ := transfer.CallOnce[*clusterpb.GetOutgoingMoveResponse](ctx, c.config.CallPeer, address,
 			request, peerCallTimeout)

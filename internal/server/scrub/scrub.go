@@ -60,6 +60,8 @@ type Scrubber struct {
 type config struct {
 	move.Config
 	Copies *move.Replica
+	// fetchGroupAddress returns a group's present nodes, or nil if they are unknown.
+	fetchGroupAddress func(ctx context.Context, groupID uint64) *clusterpb.GroupAddress
 }
 
 // storeCopy is one copy with what its restore needs.
@@ -72,10 +74,13 @@ func (c storeCopy) getLogger() *slog.Logger { return c.config.Logger.With("store
 
 // New returns a scrubber for copies, which were created with moveConfig and are in a partition.Directory. An
 // interval of 0 selects DefaultInterval.
-func New(copies *move.Replica, moveConfig move.Config, interval time.Duration) *Scrubber {
+func New(
+	copies *move.Replica, moveConfig move.Config, interval time.Duration,
+	fetchGroupAddress func(ctx context.Context, groupID uint64) *clusterpb.GroupAddress,
+) *Scrubber {
 	moveConfig.CallPeer = copies.CallPeer // It rejects the answers of a peer that has another history.
 	return &Scrubber{
-		config: &config{moveConfig, copies}, interval: cmp.Or(interval, DefaultInterval),
+		config: &config{moveConfig, copies, fetchGroupAddress}, interval: cmp.Or(interval, DefaultInterval),
 		periodicLimit: rate.NewLimiter(periodicScrubBytesPerSecond, periodicScrubBytesPerSecond/16),
 		readBackLimit: rate.NewLimiter(readBackBytesPerSecond, periodicScrubBytesPerSecond/16),
 		wakeScrub:     make(chan struct{}, 1), wakeRestores: make(chan struct{}, 1),
