@@ -27,7 +27,15 @@ func checkMoveAmplification(t *testing.T, availableBytes uint64) (violation erro
 		}
 		destination := newDestination(source)
 		destination.engine.SetAvailableDiskBytes(availableBytes)
-		for start := 0; start < chunkCount*keysPerChunk; start += keysPerChunk {
+		computeRatio := func() float64 {
+			writtenBytes := destination.getRewrittenBytes()
+			for _, level := range destination.database.Metrics().Levels {
+				writtenBytes += level.TableBytesIngested
+			}
+			return float64(writtenBytes) / float64(source.GetState().Summary.LogicalBytes)
+		}
+		// The ratio only rises, so the check ends once it is past the limit.
+		for start := 0; start < chunkCount*keysPerChunk && computeRatio() <= maxAmplification; start += keysPerChunk {
 			destination.receive(source.exportChunk(newRange(formatKey(start), formatKey(start+keysPerChunk)), 1<<20))
 			for range keysPerChunk / 10 {
 				source.write(newPut(formatKey(random.IntN(start+keysPerChunk)), generateBytes(random, valueBytes)))
@@ -36,12 +44,10 @@ func checkMoveAmplification(t *testing.T, availableBytes uint64) (violation erro
 		}
 		destination.deferral.renewedAt.Store(nil)
 		destination.engine.compactions.wakeDispatcher()
-		destination.waitForCompactions()
-		writtenBytes := destination.getRewrittenBytes()
-		for _, level := range destination.database.Metrics().Levels {
-			writtenBytes += level.TableBytesIngested
+		if computeRatio() <= maxAmplification {
+			destination.waitForCompactions()
 		}
-		ratio := float64(writtenBytes) / float64(source.GetState().Summary.LogicalBytes)
+		ratio := computeRatio()
 		if t.Logf("the destination wrote %.2f times the partition", ratio); ratio > maxAmplification {
 			violation = fmt.Errorf("the ratio is %.2f; the limit is %.1f", ratio, maxAmplification)
 		}
