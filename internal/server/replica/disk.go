@@ -100,14 +100,15 @@ func (r *Replica) CheckSpaceForStaging(priority clusterpb.Priority) error {
 	if err := r.measureDisk(); err != nil {
 		return err
 	}
-	space := *r.disk.Load()
+	space := r.disk.Load()
+	marginBytes := space.marginBytes
 	if priority == clusterpb.Priority_PRIORITY_REPAIR {
-		space.marginBytes = minMarginBytes
+		marginBytes = minMarginBytes
 	}
-	if space.freeBytes < space.marginBytes {
+	if space.freeBytes < marginBytes {
 		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 			"node %d has %d bytes of free disk space; transfers need more than %d",
-			r.config.NodeID, space.freeBytes, space.marginBytes)
+			r.config.NodeID, space.freeBytes, marginBytes)
 	}
 	return nil
 }
