@@ -18,7 +18,7 @@ node waits until all members have it. Comparing the logs instead fails, because 
 
 At first only a rebooted node compared identities, and a model-run test erased a group with one foreign directory and a restart. The marker in memory now
 holds the identity, and proves no log of another group. The same test found that a group which had formed with mixed releases elected no leader after its
-upgrade. Such a group now gets no identity (`kv.TestGroupThatFormsWithAnEarlierReleaseHasNoIdentity`).
+upgrade. Such a group then got no identity.
 
 ## Test
 
@@ -27,4 +27,4 @@ upgrade. Such a group now gets no identity (`kv.TestGroupThatFormsWithAnEarlierR
 ## Cost
 
 To reuse the paths and addresses of a deleted group, an operator deletes its markers. Two groups that earlier
-releases have formed have the same identity.
+releases had formed kept the same identity until [a later fix](bug-example-earlier-groups-share-identity.md).

@@ -27,8 +27,21 @@ const (
 	termPollInterval = 100 * time.Millisecond
 	// pollsPerMessage spaces the log messages of a node that waits.
 	pollsPerMessage = 100
+	// pollsPerAgreement delays the first such message of agreeOnIdentity, because proposals differ at first.
+	pollsPerAgreement = 10
 	// peerProofTimeout bounds waitForPeerProofs, so that a peer which cannot reach a third member delays no majority.
 	peerProofTimeout = 30 * time.Second
+)
+
+// These tell the operator why a node waits for its peers.
+const (
+	newGroupReason = "a new group forms only with all of its members"
+	rebootReason   = "after a reboot or an upgrade, this node cannot prove that its log is current until all members " +
+		"answer. If a member's log is lost or damaged, and no disk is an old copy, stop it. Then stop this node, give that " +
+		"member a copy of its directory, and start both"
+	lostLogReason = "this node has no log, so it rejoins its group only once all other members run with theirs. If one " +
+		"waits too, follow the steps in its log. If a majority has lost its logs, and you accept the loss of writes, stop " +
+		"all members, give those a copy of a remaining member's directory, and start them"
 )
 
 // currentTermKey is where hashicorp/raft stores its term.
@@ -44,29 +57,23 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	if stored.Term <= bootstrapTerm && (snapshot.Index > 0 || n.Database.MaxVersion() > 0) {
 		return fmt.Errorf("this node has records or a snapshot, but has lost its log. %s", replacementSteps)
 	}
-	if err := n.loadGroupIdentity(transport); err != nil {
+	if err := n.loadGroupIdentity(transport, stored); err != nil {
 		return err
 	}
 	isRebooted, err := n.openMarkers(transport, stored)
 	if err != nil {
 		return err
 	}
-	transport.adoptsIdentity.Store(stored.Term <= bootstrapTerm)
-	defer transport.adoptsIdentity.Store(false)
 	transport.readSuffix = func(previous logPosition) ([]*raft.Log, error) { return n.Log.readSuffix(previous, snapshot) }
 	go transport.dispatchCalls()
 
 	if isRebooted {
+		n.agreeOnIdentity(transport, rebootReason)
 		if err = n.adoptPeerStates(transport); err == nil {
 			stored.Last, err = n.copySuffixes(transport, stored.Last)
 		}
-	} else if stored.Term == 0 && n.waitForPeerTerms(transport, 0) > bootstrapTerm {
-		err = n.adoptProvenPeerStates(transport)
-	} else if transport.hasLostLog.Load() {
-		return fmt.Errorf("no member has a log, but this node had one in %s. Mount or restore the directories. To form a new "+
-			"group instead, stop all members, %s", n.Config.Directory, n.formatAcceptanceSteps())
 	} else if stored.Term == 0 {
-		n.chooseGroupIdentity(transport)
+		err = n.joinWithoutLog(transport)
 	}
 	marker := n.Log.marker
 	if err == nil {
@@ -82,9 +89,8 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	transport.isCopy.Store(false)
 	transport.isUnproven.Store(false)
 	if stored.Term <= bootstrapTerm {
-		n.waitForPeerTerms(transport, bootstrapTerm)
-		if err := n.storeGroupIdentity(transport); err != nil || marker.getState().Term <= bootstrapTerm {
-			return err
+		if n.waitForPeerTerms(transport, bootstrapTerm); marker.getState().Term <= bootstrapTerm {
+			return nil
 		}
 	}
 	if err = n.restrictVotes(transport, stored.Last); err == nil && isRebooted {
@@ -93,12 +99,28 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	return err
 }
 
+// joinWithoutLog returns nil once the node has an identity, and a marker that covers any log that it has lost.
+func (n *Node) joinWithoutLog(transport *guardedTransport) error {
+	hasGroupRun, reason := n.waitForPeerTerms(transport, 0) > bootstrapTerm, newGroupReason
+	if hasGroupRun {
+		reason = lostLogReason
+	} else if transport.hasLostLog.Load() {
+		return fmt.Errorf("no member has a log, but this node had one in %s. Mount or restore the directories. To form a new "+
+			"group instead, stop all members, %s", n.Config.Directory, n.formatAcceptanceSteps())
+	}
+	// The peers can have restarted with other directories in between.
+	if n.agreeOnIdentity(transport, reason) > bootstrapTerm || hasGroupRun {
+		return n.adoptProvenPeerStates(transport)
+	}
+	return nil
+}
+
 // openMarkers raises the marker to stored and to the state of earlier runs, and sets the transport's flags. isRebooted is
 // true if the node has a log, and no marker that proves it.
 func (n *Node) openMarkers(transport *guardedTransport, stored syncedState) (isRebooted bool, _ error) {
 	var groupIdentity *uint64
-	if stored.Term > bootstrapTerm { // Before that, the node may not have adopted it.
-		groupIdentity = new(transport.groupIdentity.Load())
+	if state := transport.identity.Load(); !state.IsProposal {
+		groupIdentity = &state.GroupIdentity
 	}
 	volatile, err := n.Log.marker.openFile(n.Config, groupIdentity)
 	if err != nil {
@@ -114,7 +136,7 @@ func (n *Node) openMarkers(transport *guardedTransport, stored syncedState) (isR
 	if hasLog { // A node without a log must report term 0.
 		stored.raiseTo(earlier)
 	}
-	isRebooted = hasLog && volatile == nil
+	isRebooted = hasLog && (volatile == nil || groupIdentity == nil)
 	isCopy, err := isLogCopied(n.Config)
 	transport.isUnproven.Store(isRebooted || !hasLog)
 	transport.isCopy.Store(isRebooted && isCopy)
@@ -147,11 +169,8 @@ func (n *Node) readStoredState(snapshots raft.SnapshotStore) (state syncedState,
 // adoptPeerStates raises the marker to the state of every other member. Whatever this node has acknowledged, the
 // member that asked for it had stored it first. That shows nothing while the logs of a majority are copies.
 func (n *Node) adoptPeerStates(transport *guardedTransport) error {
-	const reason = "after a reboot or an upgrade, this node cannot prove that its log is current until all members " +
-		"answer. If a member's log is lost or damaged, and no disk is an old copy, stop it. Then stop this node, give that " +
-		"member a copy of its directory, and start both"
 	for pollCount := 0; ; pollCount++ {
-		highest, copyCount := n.collectPeerStates(transport, reason, func(state peerState) bool { return state.Term >= bootstrapTerm })
+		highest, copyCount := n.collectPeerStates(transport, rebootReason, func(state peerState) bool { return state.Term >= bootstrapTerm })
 		if transport.isCopy.Load() {
 			copyCount++
 		}
@@ -169,10 +188,7 @@ func (n *Node) adoptPeerStates(transport *guardedTransport) error {
 // adoptProvenPeerStates is adoptPeerStates for a node that has lost its log. An unproven peer can be an old copy, which
 // lacks the writes that only it and this node had.
 func (n *Node) adoptProvenPeerStates(transport *guardedTransport) error {
-	const reason = "this node has no log, so it rejoins its group only once all other members run with theirs. If one " +
-		"waits too, follow the steps in its log. If a majority has lost its logs, and you accept the loss of writes, stop " +
-		"all members, give those a copy of a remaining member's directory, and start them"
-	highest, _ := n.collectPeerStates(transport, reason, func(state peerState) bool {
+	highest, _ := n.collectPeerStates(transport, lostLogReason, func(state peerState) bool {
 		return state.Term >= bootstrapTerm && !state.IsUnproven
 	})
 	return n.Log.marker.raiseState(highest)
@@ -230,8 +246,7 @@ func (n *Node) restrictVotes(transport *guardedTransport, last logPosition) erro
 
 // waitForPeerTerms returns the highest term of the peers, once one is above bootstrapTerm or each is at least minTerm.
 func (n *Node) waitForPeerTerms(transport *guardedTransport, minTerm uint64) (maxTerm uint64) {
-	const reason = "a new group forms only with all of its members"
-	n.pollPeers(transport, reason, func(state peerState) (isAccepted, isFinal bool) {
+	n.pollPeers(transport, newGroupReason, func(state peerState) (isAccepted, isFinal bool) {
 		maxTerm = max(maxTerm, state.Term)
 		// A member that has lost its log refuses to form a group, so no other may begin to.
 		return state.Term >= minTerm && (!state.HasLostLog || transport.hasLostLog.Load()), state.Term > bootstrapTerm
@@ -239,7 +254,8 @@ func (n *Node) waitForPeerTerms(transport *guardedTransport, minTerm uint64) (ma
 	return maxTerm
 }
 
-// pollPeers asks the other members for their states, until checkState has accepted each or calls one final.
+// pollPeers asks the other members for their states, until checkState has accepted each or calls one final. Once
+// the node has a final identity, it ignores the states of other groups.
 func (n *Node) pollPeers(transport *guardedTransport, reason string, checkState func(peerState) (isAccepted, isFinal bool)) {
 	acceptedIDs := []uint64{n.Config.Self.ID}
 	for pollCount := 0; ; pollCount++ {
@@ -249,9 +265,9 @@ func (n *Node) pollPeers(transport *guardedTransport, reason string, checkState 
 				continue
 			}
 			if state, err := transport.requestState(member.GetRaftServer(), logPosition{}); err == nil {
-				if !transport.checkGroupIdentity(state) {
-					if pollCount%pollsPerMessage == 0 {
-						log.Printf("node %d has the log of another group. Restart each member with its original directory", member.ID)
+				if own := transport.identity.Load(); !own.IsProposal && !state.isOfGroup(own.GroupIdentity) {
+					if pollCount%pollsPerMessage == 0 && !state.IsProposal {
+						log.Printf(otherGroupFormat, member.ID)
 					}
 				} else if isAccepted, isFinal := checkState(state); isFinal {
 					return

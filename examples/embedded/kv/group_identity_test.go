@@ -1,28 +1,84 @@
 package kv
 
 import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
 	"io"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/hashicorp/raft"
 )
 
-// That peer would not adopt the identity, and would count as a member of another group after its upgrade.
-func TestGroupThatFormsWithAnEarlierReleaseHasNoIdentity(t *testing.T) {
-	peer, err := raft.NewTCPTransport("127.0.0.1:0", nil, 1, time.Minute, io.Discard)
+// fakePeer answers each request with its state.
+type fakePeer struct {
+	state        atomic.Pointer[peerState]
+	requestCount atomic.Int64
+}
+
+// addFakePeer adds a member to the group of node.
+func addFakePeer(t *testing.T, node *Node, state peerState) *fakePeer {
+	transport, err := raft.NewTCPTransport("127.0.0.1:0", nil, 1, time.Minute, io.Discard)
 	requireNoError(t, err)
-	defer peer.Close()
+	t.Cleanup(func() { requireNoError(t, transport.Close()) })
+	peer := &fakePeer{}
+	peer.state.Store(&state)
 	go func() {
-		for call := range peer.Consumer() {
-			call.Respond(&raft.AppendEntriesResponse{Term: bootstrapTerm, LastLog: 1}, nil)
+		for call := range transport.Consumer() {
+			state := peer.state.Load()
+			startup, jsonError := json.Marshal(state.startupState)
+			synced, err := binary.Append(nil, binary.BigEndian, state.syncedState)
+			peer.requestCount.Add(1)
+			call.Respond(&raft.AppendEntriesResponse{RPCHeader: raft.RPCHeader{ID: synced, Addr: startup}, Success: true}, errors.Join(err, jsonError))
 		}
 	}()
-	node, address := openTestNode(t, t.TempDir()), netip.MustParseAddrPort(string(peer.LocalAddr()))
-	node.Config.Members = append(node.Config.Members, Member{2, netip.AddrPortFrom(address.Addr(), address.Port()-raftPortOffset)})
-	requireNoError(t, node.joinGroup())
-	if identity, err := node.Log.GetUint64(groupIdentityKey); err != nil || identity != 0 {
-		t.Errorf("the stored identity is %d, with the error %v; expected 0", identity, err)
+	address := netip.MustParseAddrPort(string(transport.LocalAddr()))
+	member := Member{uint64(len(node.Config.Members) + 1), netip.AddrPortFrom(address.Addr(), address.Port()-raftPortOffset)}
+	node.Config.Members = append(node.Config.Members, member)
+	return peer
+}
+
+func newRunningState(groupIdentity uint64) (state peerState) {
+	state.GroupIdentity, state.syncedState = groupIdentity, syncedState{Term: 2, Last: logPosition{2, 5}}
+	return state
+}
+
+// startWaitingJoin calls joinGroup, and requires that it keeps polling peer. The result is that of joinGroup.
+func startWaitingJoin(t *testing.T, node *Node, peer *fakePeer) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- node.joinGroup() }()
+	for peer.requestCount.Load() < 8 {
+		select {
+		case err := <-result:
+			t.Fatalf("joinGroup returned %v, expected it to wait", err)
+		case <-time.After(termPollInterval):
+		}
 	}
+	return result
+}
+
+func TestErasedNodeAdoptsOnlyTheIdentityOfAllPeers(t *testing.T) {
+	node := openTestNode(t, t.TempDir())
+	foreign := addFakePeer(t, node, newRunningState(7))
+	addFakePeer(t, node, newRunningState(8))
+	result := startWaitingJoin(t, node, foreign)
+	foreign.state.Store(new(newRunningState(8)))
+	requireNoError(t, <-result)
+	if identity, err := node.Log.GetUint64(groupIdentityKey); err != nil || identity != 8 {
+		t.Errorf("the stored identity is %d, with the error %v; expected 8", identity, err)
+	}
+}
+
+// The peers that it has formed a group with can return with the directories of another, whose writes it lacks.
+func TestNewMemberKeepsItsIdentityBeforeTheFirstElection(t *testing.T) {
+	node := openTestNode(t, t.TempDir())
+	requireNoError(t, errors.Join(node.Log.Set(groupIdentityKey, binary.BigEndian.AppendUint64(nil, 7)),
+		node.Log.SetUint64(currentTermKey, bootstrapTerm), node.Log.StoreLog(&raft.Log{Index: 1, Term: bootstrapTerm})))
+	peer := addFakePeer(t, node, newRunningState(8))
+	result := startWaitingJoin(t, node, peer)
+	peer.state.Store(new(newRunningState(7)))
+	requireNoError(t, <-result)
 }

@@ -27,6 +27,7 @@ type LogStore struct {
 	// electionStateMutex serializes the calls of setValues.
 	electionStateMutex *sync.Mutex
 	marker             *syncMarker
+	spans              *spanRecorder
 	// isEndDeleted is true from a deletion of the last entry until the next append.
 	isEndDeleted *atomic.Bool
 }
@@ -58,6 +59,7 @@ func (s LogStore) StoreLogs(entries []*raft.Log) error {
 		log.Fatalf("append to the log: %v. If a disk is full, free space and start the node again", err)
 	}
 	s.isEndDeleted.Store(false)
+	s.spans.addEntries(entries...)
 	return nil
 }
 

@@ -57,7 +57,10 @@ func OpenNode(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open and lock the log in %s: %w", config.Directory, err)
 	}
-	log := LogStore{BoltStore: entries, electionStateMutex: &sync.Mutex{}, marker: &syncMarker{}, isEndDeleted: &atomic.Bool{}}
+	log := LogStore{
+		BoltStore: entries, electionStateMutex: &sync.Mutex{}, marker: &syncMarker{}, spans: &spanRecorder{spans: termSpans{}},
+		isEndDeleted: &atomic.Bool{},
+	}
 	if log.endFile, err = os.OpenFile(path+".end", os.O_CREATE|os.O_RDWR, 0o600); err != nil {
 		return nil, errors.Join(err, entries.Close())
 	}

@@ -20,24 +20,21 @@ type guardedTransport struct {
 	// estimatedFloor is at or after the end of the log of each peer of an earlier release. It may be a position that
 	// no log has, so it is neither stored nor passed on.
 	estimatedFloor logPosition
-	// hasEarlierPeer is true once a peer of an earlier release, which reports no startupState, has answered.
-	hasEarlierPeer bool
 	// voteFloor is constant once Raft starts.
 	voteFloor     logPosition
 	isRaftRunning atomic.Bool
 	// restoredPosition is that of the snapshot that was restored last, or nil.
 	restoredPosition atomic.Pointer[logPosition]
 	// These supply the node's startupState.
-	isUnproven, isCopy, adoptsIdentity, hasLostLog atomic.Bool
-	groupIdentity                                  atomic.Uint64
-	readSuffix                                     func(previous logPosition) ([]*raft.Log, error)
+	isUnproven, isCopy, hasLostLog atomic.Bool
+	identity                       atomic.Pointer[identityState]
+	spans                          *spanRecorder
+	readSuffix                     func(previous logPosition) ([]*raft.Log, error)
 }
 
-// startupState is what a member reports besides its syncedState. Once it has started Raft, only GroupIdentity is set.
+// startupState is what a member reports besides its syncedState. Once it has started Raft, only identityState is set.
 type startupState struct {
-	GroupIdentity uint64
-	// AdoptsIdentity is true while a member whose log has seen no election takes its GroupIdentity from its peers.
-	AdoptsIdentity bool
+	identityState
 	// IsUnproven is true while the member needs its peers to learn what it can have acknowledged.
 	IsUnproven bool
 	// IsCopy is true if the log of an unproven member is known to be a copy.
@@ -88,7 +85,6 @@ func (t *guardedTransport) requestState(peer raft.Server, previous logPosition) 
 	if err := t.AppendEntries(peer.ID, peer.Address, request, &response); err != nil {
 		return state, err
 	}
-	t.hasEarlierPeer = t.hasEarlierPeer || !response.Success || len(response.Addr) == 0
 	if !response.Success {
 		t.estimatedFloor = getLaterPosition(t.estimatedFloor, logPosition{response.Term, response.LastLog})
 		return peerState{syncedState: syncedState{Term: response.Term}}, nil
@@ -102,12 +98,9 @@ func (t *guardedTransport) requestState(peer raft.Server, previous logPosition) 
 // encodeState returns the header of a response to requestState.
 func (t *guardedTransport) encodeState(previous logPosition) (header raft.RPCHeader, err error) {
 	// The identity is chosen before the marker is raised, and the marker is complete before the flags are cleared.
-	state := startupState{
-		IsUnproven: t.isUnproven.Load(), IsCopy: t.isCopy.Load(), AdoptsIdentity: t.adoptsIdentity.Load(),
-		HasLostLog: t.hasLostLog.Load(),
-	}
+	state := startupState{IsUnproven: t.isUnproven.Load(), IsCopy: t.isCopy.Load(), HasLostLog: t.hasLostLog.Load()}
 	synced := t.marker.getState()
-	state.GroupIdentity = t.groupIdentity.Load()
+	state.identityState = t.getIdentityState()
 	if previous.Index > 0 && !t.isRaftRunning.Load() {
 		state.Suffix, err = t.readSuffix(previous)
 	}

@@ -1,0 +1,89 @@
+package kv
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
+)
+
+// Two groups use the same terms and indexes, so those do not show whose log a member has. The times do: a leader stamps
+// each entry that it creates, and two groups at the same addresses never have leaders at the same time. So two logs
+// whose entries of one term overlap in time have had the same leader.
+
+// maxTermSpans is the number of terms that a member remembers.
+const maxTermSpans = 64
+
+var termSpansKey = []byte("TermSpans")
+
+// timeSpan holds Unix times in nanoseconds.
+type timeSpan struct{ First, Last int64 }
+
+// termSpans maps a term to the creation times of the entries of it that a log has held.
+type termSpans map[uint64]timeSpan
+
+func (s termSpans) hasOverlap(other termSpans) bool {
+	for term, span := range s {
+		if otherSpan, isPresent := other[term]; isPresent && span.First <= otherSpan.Last && otherSpan.First <= span.Last {
+			return true
+		}
+	}
+	return false
+}
+
+// spanRecorder maintains the termSpans of a log. They outlast its truncation.
+type spanRecorder struct {
+	mutex sync.Mutex
+	spans termSpans
+}
+
+func (r *spanRecorder) addEntries(entries ...*raft.Log) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, entry := range entries {
+		if entry.AppendedAt.IsZero() { // No leader creates the first entry.
+			continue
+		}
+		createdAt := entry.AppendedAt.UnixNano()
+		span, isPresent := r.spans[entry.Term]
+		if !isPresent {
+			span = timeSpan{createdAt, createdAt}
+		}
+		if r.spans[entry.Term] = (timeSpan{min(span.First, createdAt), max(span.Last, createdAt)}); len(r.spans) > maxTermSpans {
+			delete(r.spans, slices.Min(slices.Collect(maps.Keys(r.spans))))
+		}
+	}
+}
+
+func (r *spanRecorder) getSpans() termSpans {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.spans)
+}
+
+// loadSpans adds the last entry to the spans that were stored with the group's identity. If readsAllEntries is set, it
+// continues back to the first entry that it cannot read. It must precede any concurrent use of the log.
+func (s LogStore) loadSpans(readsAllEntries bool) error {
+	encoded, err := s.Get(termSpansKey)
+	if err == nil {
+		err = json.Unmarshal(encoded, &s.spans.spans)
+	}
+	if err != nil && !errors.Is(err, raftboltdb.ErrKeyNotFound) {
+		return err
+	}
+	index, err := s.LastIndex()
+	for ; index > 0; index-- {
+		var entry raft.Log
+		if s.BoltStore.GetLog(index, &entry) != nil {
+			break
+		}
+		if s.spans.addEntries(&entry); !readsAllEntries {
+			break
+		}
+	}
+	return err
+}

@@ -1,0 +1,41 @@
+# Two groups that an earlier release of the embedded example had formed overwrote each other
+
+Found by a model-run test of [the group identity](bug-example-accidental-group.md).
+
+## How it showed
+
+An earlier release formed two groups at the same addresses, the second by accident. After the upgrade, the directories of the first returned one at a
+time among the members of the second. Each lost its log to the higher term, and the records became unreadable.
+
+## Cause
+
+Only a new group chose an identity. Every upgraded group kept 0, so all of them matched.
+
+## Fix
+
+No node starts Raft without an identity. An upgraded log takes one only from a log that has had the same leader. The first fix had rejected a comparison
+of logs, because two groups use the same terms and indexes. They do not use the same times: hashicorp/raft replicates each entry's `AppendedAt`, and two
+groups at the same addresses never have leaders at once. Each member reports the first and last time of each term, and an overlap in one term is the proof.
+
+New groups, erased nodes and upgrades now share one agreement: each member without an identity proposes a random one, takes the best one that it may, and
+keeps it once every peer has reported the same. That replaces the choice by the lowest ID, and the exception for groups of mixed releases.
+
+Rejected:
+
+- Comparing single entries. During a rolling upgrade under load, the peers truncate every entry of the stopped node. A span outlasts the truncation.
+- Comparing logs at every start, and assigning no identity. Any member that had been down for long would be refused, for the lifetime of the group.
+- Letting the lowest upgraded ID choose. Two nodes that are upgraded at once can each see the other as not upgraded, or as not the lowest, and choose twice.
+- Refusing only on a conflict. A small real group and an accidental one that has truncated its log have no index in common.
+
+## Test
+
+`TestDirectoryOfAnEarlierReleaseJoinsOnlyItsOwnGroup` in examples/embedded; its expected-to-fail form showed the deletion of the log.
+`TestMembersAgreeOnAnIdentityOnlyWithinOneGroup` and `TestSpansOutlastATruncationAndARestart` in its package `kv`.
+
+With binaries of bfa0e97 and `-snapshot-entries 32`, the original case left the partition unreadable before the fix, and lost nothing after it. Rolling
+upgrades under writes, also of groups that had formed with mixed releases, lost nothing and needed no operator.
+
+## Cost
+
+A member that is behind all of its peers' logs at the upgrade, or an older backup, cannot be told from another group's, and waits for an operator. The
+first start after the upgrade reads the whole log. A peer that still runs an earlier release reports no times, so a node whose peers all do is not checked.
