@@ -30,7 +30,7 @@ move is completed, and the directory stays usable.
 control/move_witness_test.go, `TestNewLeaderFindsASourceThatWasRolledBackUnnoticed`. The original reproduction now requires the fence, and then accepts the restore.
 It first still failed, because it stops the control group before a new group's progress is first saved. That record is now stored with the move.
 
-**Cost.** After a power loss, a group with a running move waits for the move's other group, until that one's outage has lasted 20 s. Each election causes
+**Cost.** After a power loss, a group with a running move waits for the move's other group. Each election causes
 one more poll of every group, and each unreachable group six relayed calls per second. The catalog and the move's record have new fields.
 
 ## What remains
@@ -41,7 +41,5 @@ both cases, so any rule that serves the second serves the first. That needs an o
 write; or a copy from the last 2 s, by which the record lags. `TestKnownIssueRollbackOfWritesThatNoOtherGroupHasSeenIsServed` shows it. Closing
 it means that a group acknowledges no write without an outside witness, or needs an operator after every power loss.
 
-**Detectable only by waiting.** If the only witness is the other group of a move, and that has been down for over 20 s, the group starts. A second owner
-then stops serving when the witness returns, but the rollback of other partitions goes unnoticed
-(`TestKnownIssueRolledBackSourceStartsWhileItsOnlyWitnessIsDown`). An unlimited wait was rejected: after a power loss, one group without
-a majority would stop every group that it shares a move with, and the undetectable case would remain.
+**Detectable only by waiting.** The first fix let a group start once its only witness had been down for 20 s. It
+[now waits](bug-rollback-starts-without-its-witness.md).

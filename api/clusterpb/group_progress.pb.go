@@ -177,9 +177,9 @@ type GroupProgress struct {
 	// Only in the answer to GetGroupProgress: the recorded voters, in order of ID; empty if the group is not registered.
 	// Only exactly these nodes may form the group again.
 	Voters []*messagepb.NodeAddress `protobuf:"bytes,15,rep,name=voters,proto3" json:"voters,omitempty"`
-	// Only in the answer to a request with is_log_unproven: a group that shares a move with this one, and has yet to say
-	// what it knows of this one's log; 0 if none.
-	AwaitedGroup  uint64 `protobuf:"varint,16,opt,name=awaited_group,json=awaitedGroup,proto3" json:"awaited_group,omitempty"`
+	// Only in the answer to a request with is_log_unproven: the groups, in order, that share a move with this one, and have
+	// yet to say what they know of its log. It is not packed, so that a node that expects a single ID reads the last.
+	AwaitedGroups []uint64 `protobuf:"varint,16,rep,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,11 +277,11 @@ func (x *GroupProgress) GetVoters() []*messagepb.NodeAddress {
 	return nil
 }
 
-func (x *GroupProgress) GetAwaitedGroup() uint64 {
+func (x *GroupProgress) GetAwaitedGroups() []uint64 {
 	if x != nil {
-		return x.AwaitedGroup
+		return x.AwaitedGroups
 	}
-	return 0
+	return nil
 }
 
 type GetGroupProgressRequest struct {
@@ -430,7 +430,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\xd5\x04\n" +
+	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\xdb\x04\n" +
 	"\rGroupProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x127\n" +
@@ -440,8 +440,8 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x12'\n" +
 	"\x0fcommitted_index\x18\a \x01(\x04R\x0ecommittedIndex\x12*\n" +
 	"\x11restored_node_ids\x18\b \x03(\x04R\x0frestoredNodeIds\x121\n" +
-	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x12#\n" +
-	"\rawaited_group\x18\x10 \x01(\x04R\fawaitedGroup\x1an\n" +
+	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x12)\n" +
+	"\x0eawaited_groups\x18\x10 \x03(\x04B\x02\x10\x00R\rawaitedGroups\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xf8\x04\n" +

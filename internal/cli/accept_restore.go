@@ -27,8 +27,9 @@ since. To keep one, save it with "bulkmover node export".
 For group 0, the control group, the command needs no leader. Accept that group first. If it is lost for good, add
 --without-control-group, and pass every node of the data group in --endpoints.
 
-A control group that cannot prove its disks current waits for a report from every data group. To go on without groups
-that are lost, repeat the command for group 0 with --lost-groups, once it has a leader.`,
+A control group that cannot prove its disks current waits for a report from every data group, and such a data group
+waits for the other group of each of its moves. To go on without groups that are lost, run the command for group 0 with
+--lost-groups, once it has a leader.`,
 		Example: "  bulkmover group accept-restore 2 --yes",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation, group uint64) error {
@@ -61,7 +62,7 @@ that are lost, repeat the command for group 0 with --lost-groups, once it has a 
 	cmd.Flags().BoolVar(&isControlGroupLost, "without-control-group", false,
 		"the control group is lost; a group on old disks then serves partitions that were moved away or dropped")
 	cmd.Flags().UintSliceVar(&lostGroups, "lost-groups", nil,
-		"the `IDs` of lost data groups; the control group forgets any partition that only they know of")
+		"the `IDs` of lost data groups; no group waits for them, and a rollback that only they know of goes unnoticed")
 	return cmd
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
@@ -55,29 +54,6 @@ func TestKnownIssueUnavailableGroupThatEveryOtherDiskPredatesIsUnknown(t *testin
 	var violation error
 	if _, err := callLeader(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "later", Group: 1}); err == nil {
 		violation = errors.New(`groups 1 and 3 both own partition "later"`)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-// See journal/bug-rollback-during-control-outage-gives-two-owners.md.
-func TestKnownIssueRolledBackSourceStartsWhileItsOnlyWitnessIsDown(t *testing.T) {
-	c := startRestorableCluster(t)
-	move := c.startWitnessedMove()
-	c.groups[1].setLeader(0)
-	c.groups[2].setLeader(0)
-	for _, server := range c.groups[2].servers {
-		server.Stop()
-	}
-	c.groups[1].runLocked(func() { c.groups[1].index += 100 })
-	freezeIndex := c.prepareMove(move)
-	var progress *clusterpb.GroupProgress
-	waitUntil(t, "the source no longer waits", func() bool {
-		progress = c.fetchProgress(&clusterpb.GetGroupProgressRequest{Group: 1, IsLogUnproven: true})
-		return progress.AwaitedGroup == 0
-	})
-	var violation error
-	if progress.CommittedIndex < freezeIndex {
-		violation = fmt.Errorf("logs that end at index %d may start, although index %d was committed", progress.CommittedIndex, freezeIndex)
 	}
 	knownissue.ExpectFailure(t, violation)
 }

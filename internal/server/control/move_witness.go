@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,12 +15,8 @@ import (
 // do. This file adds that knowledge to the records, before a group starts from disks that can all be old copies.
 // See journal/bug-rollback-during-control-outage-gives-two-owners.md.
 
-const (
-	// witnessCallTimeout is below the timeout of a node's GetGroupProgress call.
-	witnessCallTimeout = 1500 * time.Millisecond
-	// maxWitnessOutage is the duration of an outage after which no starting group waits for the unavailable one.
-	maxWitnessOutage = 20 * time.Second
-)
+// witnessCallTimeout is below the timeout of a node's GetGroupProgress call.
+const witnessCallTimeout = 1500 * time.Millisecond
 
 func (w *progressRecorder) getLogHistory(groupID uint64) *clusterpb.LogHistory {
 	progress := w.getProgress(groupID)
@@ -73,8 +70,8 @@ func (s *session) recordDestinationReport(record *clusterpb.MoveRecord, report *
 }
 
 // consultWitnesses records what the other group of each running move knows of the log of groupID. It returns
-// GroupProgress.awaited_group.
-func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaitedID uint64) {
+// GroupProgress.awaited_groups: each such group that has not answered, unless an operator has declared it lost.
+func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaitedIDs []uint64) {
 	witnesses := map[*clusterpb.MoveRecord]*group{}
 	s.mutex.RLock()
 	for id, tracker := range s.trackers {
@@ -93,18 +90,20 @@ func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaited
 	ctx, cancel := s.newCallContext(ctx, witnessCallTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	var firstAwaited sync.Once
+	var resultMutex sync.Mutex
 	for record, witness := range witnesses {
 		calls.Go(func() {
 			isAnswered := s.consultWaitingLogs(record, witness, groupID) ||
-				witness.getLatestPoll().isAnswered && s.consultLeader(ctx, record, witness) == nil
-			if since, isDown := s.getOutages()[witness.id]; !isAnswered && (!isDown || time.Since(since) < maxWitnessOutage) {
-				firstAwaited.Do(func() { awaitedID = witness.id })
+				witness.getLatestPoll().hasLeader && s.consultLeader(ctx, record, witness) == nil
+			if !isAnswered && !s.getGroupRecord(witness).IsDeclaredLost {
+				resultMutex.Lock()
+				defer resultMutex.Unlock()
+				awaitedIDs = insertSorted(awaitedIDs, witness.id)
 			}
 		})
 	}
 	calls.Wait()
-	return awaitedID
+	return slices.Compact(awaitedIDs)
 }
 
 // consultWaitingLogs returns true if a majority of witness has not started either, and has sent what its logs hold.

@@ -1,7 +1,10 @@
 package control
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -35,7 +38,7 @@ func TestUnprovenSourceIsCheckedAgainstItsDestination(t *testing.T) {
 			request := &clusterpb.GetGroupProgressRequest{Group: 1, IsLogUnproven: true}
 			waitUntil(t, "a new leader waits for group 2", func() bool {
 				c.log.changeLeader()
-				return c.fetchProgress(request).AwaitedGroup == 2
+				return slices.Equal(c.fetchProgress(request).AwaitedGroups, []uint64{2})
 			})
 			if hasLeader {
 				c.resumeGroup(2)
@@ -48,7 +51,7 @@ func TestUnprovenSourceIsCheckedAgainstItsDestination(t *testing.T) {
 					}
 				}
 				progress := c.fetchProgress(request)
-				return progress.AwaitedGroup == 0 && progress.CommittedIndex >= freezeIndex
+				return len(progress.AwaitedGroups) == 0 && progress.CommittedIndex >= freezeIndex
 			})
 		})
 	}
@@ -127,4 +130,55 @@ func TestWitnessIsConsultedWithoutANewPoll(t *testing.T) {
 	// No poller serves this copy of the group.
 	witness := &group{id: polled.id, leader: polled.leader, latest: polled.getLatestPoll()}
 	waitUntil(t, "the witness has answered", func() bool { return current.consultLeader(t.Context(), record, witness) == nil })
+}
+
+// waitForAwaitedGroups waits until a node of group 1 with an unproven log must wait for exactly expectedIDs.
+func (c *testCluster) waitForAwaitedGroups(expectedIDs ...uint64) {
+	c.t.Helper()
+	waitUntil(c.t, fmt.Sprintf("the awaited groups are %v", expectedIDs), func() bool {
+		return slices.Equal(c.fetchProgress(&clusterpb.GetGroupProgressRequest{Group: 1, IsLogUnproven: true}).AwaitedGroups, expectedIDs)
+	})
+}
+
+func TestRolledBackSourceWaitsWhileItsOnlyWitnessIsDown(t *testing.T) {
+	t.Parallel()
+	for name, endWait := range map[string]func(*testCluster){
+		"declared lost": func(c *testCluster) { c.declareLost(2) },
+		"rebuilt": func(c *testCluster) {
+			c.rebuildGroup(2)
+			c.groups[2].runLocked(func() { c.groups[2].incarnation += 100 })
+			c.resumeGroup(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startRestorableCluster(t)
+			move := c.startWitnessedMove()
+			c.groups[1].setLeader(0)
+			c.groups[2].setLeader(0)
+			c.groups[1].runLocked(func() { c.groups[1].index += 100 })
+			c.prepareMove(move)
+			current := c.waitForSession().session.Load()
+			waitUntil(t, "group 2 is unavailable", func() bool { return current.getOutages().includes(2) })
+			current.mutex.Lock()
+			current.outages = outages{2: time.Now().Add(-24 * time.Hour)}
+			current.mutex.Unlock()
+			requireEqual(t, "the awaited groups after an outage of 24 h", fmt.Sprint(current.consultWitnesses(t.Context(), 1)), "[2]")
+			endWait(c)
+			c.waitForAwaitedGroups()
+		})
+	}
+}
+
+func TestWitnessWhoseRestoreWaitsForTheStartingGroupAnswers(t *testing.T) {
+	c := startRestorableCluster(t)
+	c.startWitnessedMove()
+	restoreRecords, previous := c.backUpRecords(), c.waitForSession().session.Load()
+	c.groups[1].setLeader(0)
+	c.groups[2].setLeader(0)
+	restoreRecords()
+	<-previous.ctx.Done()
+	c.waitForAwaitedGroups(2)
+	c.startRestore(2, func() {})
+	c.requireRestorePending(2)
+	c.waitForAwaitedGroups()
 }

@@ -63,6 +63,8 @@ type group struct {
 type groupPoll struct {
 	startTime  time.Time
 	isAnswered bool
+	// hasLeader also holds for a group whose leader has answered, but serves nothing until its restore is complete.
+	hasLeader bool
 	// status is the immutable answer to this poll or else to the last answered one; nil if none.
 	status *bulkmoverpb.GroupStatus
 }
@@ -123,7 +125,9 @@ func (s *session) runGroupPolls(target *group) {
 		}
 		target.mutex.Lock()
 		previous := target.latest
-		target.latest = groupPoll{startTime: startTime, isAnswered: err == nil, status: cmp.Or(status, previous.status)}
+		target.latest = groupPoll{
+			startTime: startTime, isAnswered: err == nil, hasLeader: status != nil, status: cmp.Or(status, previous.status),
+		}
 		// A waiter that this poll does not satisfy sends another wakeup.
 		select {
 		case <-target.wakeup:

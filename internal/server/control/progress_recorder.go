@@ -260,12 +260,12 @@ func (w RecorderServer) GetGroupProgress(
 	if err := current.addUnknownGroups(request.Registry); err != nil {
 		return nil, err
 	}
-	var awaitedID uint64
+	var awaitedIDs []uint64
 	if request.IsLogUnproven {
-		awaitedID = current.consultWitnesses(ctx, request.Group)
+		awaitedIDs = current.consultWitnesses(ctx, request.Group)
 	}
 	progress := proto.CloneOf(current.recorder.getProgress(request.Group))
-	progress.AwaitedGroup = awaitedID
+	progress.AwaitedGroups = awaitedIDs
 	if target, err := current.getGroup(request.Group); err == nil {
 		progress.Voters = listVoters(current.getGroupRecord(target))
 		if err := current.compareWaitingLogs(target); err != nil {

@@ -102,7 +102,7 @@ func (s *session) compareWaitingLogs(target *group) error {
 	return s.compareInventory(target, nil, startID)
 }
 
-// declareGroupsLost ends the wait for the reports of request.LostGroups.
+// declareGroupsLost ends the wait for the reports of request.LostGroups, and that of the groups that share a move with them.
 func (a *orderedAction) declareGroupsLost(
 	ctx context.Context, request *bulkmoverpb.AcceptRestoreRequest,
 ) (*bulkmoverpb.GroupStatus, error) {

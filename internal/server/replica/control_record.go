@@ -17,17 +17,14 @@ const (
 	controlCallInterval = 500 * time.Millisecond
 	// controlCallTimeout covers an election in the control group. A node starts this much later without that group.
 	controlCallTimeout = 2 * time.Second
-	// witnessWaitTimeout ends the wait for GroupProgress.awaited_group. Only an answer shows that this group is still down.
-	witnessWaitTimeout = 25 * time.Second
 )
 
 // controlRecord is a data replica's view of the control group's record of its logs. See journal/old-disks.md.
 type controlRecord struct {
 	// progress is the latest answer; nil until there is one.
 	progress atomic.Pointer[clusterpb.GroupProgress]
-	// witnessAwaitedAt is when the present wait for an awaited_group began, and answeredAt the time of the latest answer.
-	// Both are stored before progress.
-	witnessAwaitedAt, answeredAt atomic.Pointer[time.Time]
+	// answeredAt is the time of the latest answer. It is stored before progress.
+	answeredAt atomic.Pointer[time.Time]
 	// hasCallEnded is set once any call has been answered or has failed.
 	hasCallEnded atomic.Bool
 	// isChecked is set once the log that this replica started with is known to include all that progress records.
@@ -87,9 +84,6 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 		if progress, err := r.config.GetGroupProgress(ctx, request); err == nil {
 			if progress.Incarnation == request.Incarnation {
 				r.peers.observeRestoreCount(progress.RestoreCount, progress.MembersIndex == 0, progress.RestoredNodeIds...)
-			}
-			if r.control.progress.Load().GetAwaitedGroup() == 0 {
-				r.control.witnessAwaitedAt.Store(new(time.Now()))
 			}
 			r.control.answeredAt.Store(new(time.Now()))
 			r.control.progress.Store(progress)

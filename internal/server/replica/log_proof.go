@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -95,8 +97,9 @@ func (r *Replica) markLogProven() error {
 // checkUnprovenLog returns why answers could lack an entry that an unproven log has lost, or "".
 func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 	var absent string
-	awaitedGroup, answeredAt := r.control.progress.Load().GetAwaitedGroup(), r.control.answeredAt.Load()
-	isWitnessAwaited := awaitedGroup != 0 && answeredAt.Sub(*r.control.witnessAwaitedAt.Load()) < witnessWaitTimeout
+	// isChecked is set after the first answer is stored, so it must be read first.
+	isChecked := r.control.isChecked.Load()
+	witnessIDs, answeredAt := r.control.progress.Load().GetAwaitedGroups(), r.control.answeredAt.Load()
 	switch {
 	case r.proof.isProven.Load() || answers.hasIndependentLeader || r.peers.getMetadata().AcceptedRestore != nil:
 		return ""
@@ -104,14 +107,13 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 		absent = fmt.Sprintf("node %d is down or has lost its log", answers.absentNodeID)
 	case r.proof.isControlWaived.Load():
 		return ""
-	case !r.control.isChecked.Load() || isWitnessAwaited && time.Since(*answeredAt) > 2*controlCallTimeout:
+	case !isChecked || len(witnessIDs) > 0 && time.Since(*answeredAt) > 2*controlCallTimeout:
 		// Every disk of the group can be old.
 		r.proof.isWaitingForControl.Store(true)
 		absent = "the control group does not answer; a command then needs this group's nodes as its --endpoints"
-	case isWitnessAwaited:
+	case len(witnessIDs) > 0:
 		r.proof.isWaitingForControl.Store(true)
-		return r.reportWait(fmt.Sprintf("it cannot prove that its disk is current, and waits briefly for group %d, "+
-			"which shares a move with its group", awaitedGroup))
+		return r.reportWait(describeWitnessWait(witnessIDs))
 	default:
 		return ""
 	}
@@ -119,10 +121,23 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 		"waits because %s. %s", absent, r.describeOverride()))
 }
 
+// describeWitnessWait returns the wait reason for GroupProgress.awaited_groups. No timeout ends that wait, because only
+// those groups may know that the disks of this one are old.
+func describeWitnessWait(groupIDs []uint64) string {
+	var ids []string
+	for _, id := range groupIDs {
+		ids = append(ids, strconv.FormatUint(id, 10))
+	}
+	return fmt.Sprintf("it cannot prove that its disk is current, as after a restart of its host, and waits for group %[1]s, "+
+		"which shares a move with its group. Start those nodes. To go on without them, run "+
+		"'bulkmover group accept-restore 0 --yes --lost-groups %[1]s'. If the running nodes' disks are older copies, "+
+		"that loses acknowledged writes, and can serve a partition that has been moved away", strings.Join(ids, ","))
+}
+
 // WaiveControlCheck lets a replica that waits only for the control group start, and reports whether it was waiting. The
 // replica still checks its log once that group answers.
 func (r *Replica) WaiveControlCheck() bool {
-	if progress := r.control.progress.Load(); !r.proof.isWaitingForControl.Load() || progress != nil && progress.AwaitedGroup == 0 {
+	if progress := r.control.progress.Load(); !r.proof.isWaitingForControl.Load() || progress != nil && len(progress.AwaitedGroups) == 0 {
 		return false
 	}
 	r.logger.Warn("an operator has accepted this node's disk without the control group")

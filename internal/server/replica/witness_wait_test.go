@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -11,17 +12,15 @@ func TestOnlyTheControlGroupOrAnOperatorEndsTheWaitForAWitness(t *testing.T) {
 	t.Parallel()
 	r, _ := newTestReplica(t, []*clusterpb.Member{{NodeId: 1, ReplicaId: getTestReplicaID(1), Voter: true}})
 	r.proof.isProven.Store(false)
-	r.control.progress.Store(&clusterpb.GroupProgress{AwaitedGroup: 2})
-	awaitedAt := time.Now().Add(-time.Hour)
-	r.control.witnessAwaitedAt.Store(&awaitedAt)
-
-	r.control.answeredAt.Store(new(awaitedAt.Add(witnessWaitTimeout)))
-	if reason := r.checkUnprovenLog(peerAnswers{}); reason != "" {
-		t.Errorf("after an answer at the timeout, the wait reason is %q", reason)
-	}
-	r.control.answeredAt.Store(&awaitedAt)
-	if r.checkUnprovenLog(peerAnswers{}) == "" {
-		t.Error("the wait ended on an outdated answer")
+	r.control.progress.Store(&clusterpb.GroupProgress{AwaitedGroups: []uint64{2, 3}})
+	for expectedText, answeredAt := range map[string]time.Time{
+		"'bulkmover group accept-restore 0 --yes --lost-groups 2,3'": time.Now().Add(time.Hour),
+		"the control group does not answer":                          time.Now().Add(-time.Hour),
+	} {
+		r.control.answeredAt.Store(&answeredAt)
+		if reason := r.checkUnprovenLog(peerAnswers{}); !strings.Contains(reason, expectedText) {
+			t.Errorf("after an answer at %v, the wait reason is %q; expected %q", answeredAt, reason, expectedText)
+		}
 	}
 	if !r.WaiveControlCheck() || r.checkUnprovenLog(peerAnswers{}) != "" {
 		t.Error("an operator cannot end the wait")
