@@ -144,6 +144,11 @@ func (s *session) updateHistories(tracker *moveTracker, record *clusterpb.MoveRe
 			return nil
 		}
 	}
+	// A frozen source can still apply a commit that rests on the destination's abandoned history. If it is not frozen now,
+	// only the present history can prepare its next attempt.
+	if report, err := s.fetchCurrentReport(tracker.source, record.Move.Partition); err != nil || report.Partition.GetState() != catalog.Serving {
+		return err
+	}
 	if canContinue, err := s.canContinueMove(tracker, record); !canContinue {
 		return err
 	}

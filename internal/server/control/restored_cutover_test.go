@@ -50,3 +50,25 @@ func TestRecordsFromBeforeARevocationCancelTheCommittedMove(t *testing.T) {
 	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
 	c.requireSourceIsOnlyOwner(move)
 }
+
+// The source's log can hold the commit, unapplied, for as long as that group has no majority.
+func TestCommitThatAppliesAfterTheRestoreOfItsDestinationIsReverted(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startWitnessedMove()
+	restoreDestination := c.backUpCatalog(2)
+	const abandonedIndex = 1000
+	commit := &clusterpb.CommitMove{
+		MoveId: move.Id, Attempt: c.prepareMove(move), Summary: newFakeSummary(), DestinationIndex: abandonedIndex,
+	}
+	c.restoreGroup(2, restoreDestination)
+	current := c.waitForSession().session.Load()
+	current.mutex.RLock()
+	tracker, record := current.trackers[move.Id], current.moves[move.Id]
+	current.mutex.RUnlock()
+	requireNoError(t, current.updateHistories(tracker, record))
+
+	c.applyCommand(1, &clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: commit}})
+	c.requireSourceIsOnlyOwner(move)
+	requireEqual(t, "whether the restored group needs an index of its abandoned history",
+		current.recorder.getProgress(2).CommittedIndex >= abandonedIndex, false)
+}
