@@ -157,7 +157,8 @@ type IndexedWrite struct {
 // and must leave it in place.
 type PathFunc func(*clusterpb.File) string
 
-// A Storage, Store or View wraps these errors to ask for a recovery. After any other error, the step is retried.
+// A Storage, Store or View wraps these errors to ask for a recovery. After any other error, the step is retried, so a
+// mutation that returns one must leave no visible effect. If a commit can be visible although its sync has failed, end the process instead.
 var (
 	// ErrDamaged marks an error that was caused by corrupt or missing files, after which the store must be replaced.
 	ErrDamaged = errors.New("store is damaged")

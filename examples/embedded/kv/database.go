@@ -38,6 +38,28 @@ func exitAfterFailedWrite(cause string) {
 		"is faulty: %s", cause, restorationSteps)
 }
 
+// CheckCommit takes the error of a commit, and returns it if Badger has written nothing. Any other error ends the
+// process: after a failed sync, reads return the transaction's writes, although the disk may lack them.
+func CheckCommit(err error) error {
+	if err != nil && !errors.Is(err, badger.ErrTxnTooBig) && !errors.Is(err, badger.ErrBlockedWrites) {
+		exitAfterFailedWrite(fmt.Sprintf("a commit has failed: %v", err))
+	}
+	return err
+}
+
+// UpdateDatabase is DB.Update with CheckCommit, so an error means that the database is unchanged.
+func UpdateDatabase(database *badger.DB, update func(*badger.Txn) error) error {
+	var updateError error
+	err := database.Update(func(transaction *badger.Txn) error {
+		updateError = update(transaction)
+		return updateError
+	})
+	if updateError != nil || errors.Is(err, badger.ErrDBClosed) {
+		return err
+	}
+	return CheckCommit(err)
+}
+
 // exitAfterPanic is deferred around reads of tables. Badger panics at some damage. net/http would recover from that,
 // and the node would keep leading.
 func exitAfterPanic() {

@@ -4,6 +4,8 @@ import (
 	"log"
 
 	"github.com/dgraph-io/badger/v4"
+
+	"example.com/embedded/kv"
 )
 
 // flushMarkerKey belongs to no store, because no store has ID 0.
@@ -14,7 +16,7 @@ var flushMarkerKey = newPrefix(0)
 func (s storage) prepareFiles() error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
-	if err := s.database.Update(func(update *badger.Txn) error { return update.Set(flushMarkerKey, nil) }); err != nil {
+	if err := kv.UpdateDatabase(s.database, func(update *badger.Txn) error { return update.Set(flushMarkerKey, nil) }); err != nil {
 		return err
 	}
 	if err := s.database.DropPrefix(flushMarkerKey); err != nil {

@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -55,10 +56,10 @@ func (s *store) writeChunk(chunk *clusterpb.Chunk, getPath move.PathFunc) error 
 	defer batch.Cancel()
 	for _, record := range records {
 		if err := batch.Set(slices.Concat(prefix, record.Key), record.Value); err != nil {
-			return err
+			return cmp.Or(kv.CheckCommit(batch.Error()), err) // A full batch commits by itself.
 		}
 	}
-	return batch.Flush()
+	return kv.CheckCommit(batch.Flush())
 }
 
 // readRecords returns the records of file, which may be nil.

@@ -47,7 +47,7 @@ type mutation struct {
 func updateDatabase(database *badger.DB, flushMutex *sync.RWMutex, update func(*badger.Txn) error) error {
 	flushMutex.RLock()
 	defer flushMutex.RUnlock()
-	return database.Update(update)
+	return kv.UpdateDatabase(database, update)
 }
 
 func (s *store) runMutation(next *clusterpb.StoreState, mutate func(mutation) error) error {
