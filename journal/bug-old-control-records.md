@@ -62,3 +62,12 @@ creations, drops, moves and lookup misses wait 2 s for announcements.
 While it is down or cut off, this is the [rollback of every disk](bug-rollback-of-every-disk.md)
 (`TestKnownIssueUnavailableGroupThatEveryOtherDiskPredatesIsUnknown`). Once it announces itself, one of two partitions with the same name is quarantined.
 Likewise, successors of the control nodes that are down during the restore, and start later, are found out only by the first operation of either control group.
+
+**No fix is possible while that group is down.** Compare a cluster that loses power at the moment of the copies, and never has the later group. Every running
+node has the same disk, memory and messages in both. Creations must be accepted in the first, so they are in the second. A second attempt considered three other records:
+
+- Adding a group could first write to every other one. It already does, and the restore undoes that write too.
+- The nodes' configuration could list the groups. It would be restored with the machines, and adding a group would need a change on every control node.
+- An operator could confirm the list of groups after each power loss. That ends unattended recovery, and someone who has overlooked a group confirms as well.
+
+What follows the group's return [is fixed](bug-move-deletes-quarantined-copy.md).

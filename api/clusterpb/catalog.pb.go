@@ -639,8 +639,10 @@ type IncomingMove struct {
 	CommittedSummary *Summary `protobuf:"bytes,21,opt,name=committed_summary,json=committedSummary,proto3" json:"committed_summary,omitempty"`
 	// Set by QuarantinePartition, together with is_revoked. id can then be that of a creation.
 	IsQuarantined bool `protobuf:"varint,22,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From QuarantinePartition.
+	ProtectedThroughId uint64 `protobuf:"varint,23,opt,name=protected_through_id,json=protectedThroughId,proto3" json:"protected_through_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *IncomingMove) Reset() {
@@ -748,6 +750,13 @@ func (x *IncomingMove) GetIsQuarantined() bool {
 		return x.IsQuarantined
 	}
 	return false
+}
+
+func (x *IncomingMove) GetProtectedThroughId() uint64 {
+	if x != nil {
+		return x.ProtectedThroughId
+	}
+	return 0
 }
 
 // MoveSpec is the control group's request to a source group.
@@ -2841,10 +2850,12 @@ type QuarantinePartition struct {
 	// The command has no effect unless this creation or move made the group the owner.
 	OperationId uint64 `protobuf:"varint,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// The partition's owner and its epoch, for redirects; absent if there is none.
-	Owner         *GroupAddress `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	OwnerEpoch    uint64        `protobuf:"varint,4,opt,name=owner_epoch,json=ownerEpoch,proto3" json:"owner_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner      *GroupAddress `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	OwnerEpoch uint64        `protobuf:"varint,4,opt,name=owner_epoch,json=ownerEpoch,proto3" json:"owner_epoch,omitempty"`
+	// No move up to this ID replaces or discards the copy, because it can have started before the quarantine.
+	ProtectedThroughId uint64 `protobuf:"varint,5,opt,name=protected_through_id,json=protectedThroughId,proto3" json:"protected_through_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *QuarantinePartition) Reset() {
@@ -2901,6 +2912,13 @@ func (x *QuarantinePartition) GetOwner() *GroupAddress {
 func (x *QuarantinePartition) GetOwnerEpoch() uint64 {
 	if x != nil {
 		return x.OwnerEpoch
+	}
+	return 0
+}
+
+func (x *QuarantinePartition) GetProtectedThroughId() uint64 {
+	if x != nil {
+		return x.ProtectedThroughId
 	}
 	return 0
 }
@@ -3029,7 +3047,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vStoreRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xe9\x03\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x9b\x04\n" +
 	"\fIncomingMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06source\x18\x02 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x06source\x12%\n" +
@@ -3042,7 +3060,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"is_revoked\x18\x14 \x01(\bR\tisRevoked\x12J\n" +
 	"\x11committed_summary\x18\x15 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x10committedSummary\x12%\n" +
-	"\x0eis_quarantined\x18\x16 \x01(\bR\risQuarantined\"\xf9\x01\n" +
+	"\x0eis_quarantined\x18\x16 \x01(\bR\risQuarantined\x120\n" +
+	"\x14protected_through_id\x18\x17 \x01(\x04R\x12protectedThroughId\"\xf9\x01\n" +
 	"\bMoveSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12D\n" +
@@ -3222,13 +3241,14 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
 	"\x10CreationIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe3\x01\n" +
 	"\x13QuarantinePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x04R\voperationId\x128\n" +
 	"\x05owner\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x05owner\x12\x1f\n" +
 	"\vowner_epoch\x18\x04 \x01(\x04R\n" +
-	"ownerEpoch\"u\n" +
+	"ownerEpoch\x120\n" +
+	"\x14protected_through_id\x18\x05 \x01(\x04R\x12protectedThroughId\"u\n" +
 	"\vForgetNames\x12(\n" +
 	"\x10ended_through_id\x18\x01 \x01(\x04R\x0eendedThroughId\x12\x1d\n" +
 	"\n" +

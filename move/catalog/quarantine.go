@@ -21,6 +21,14 @@ func (c *Catalog) quarantinePartition(command *clusterpb.QuarantinePartition) {
 		State: Incoming, StoreId: record.StoreId, HighestId: record.HighestId, RevokedMoveId: id,
 		Epoch: command.OwnerEpoch + 1, Redirect: proto.CloneOf(command.Owner),
 		// A group gives up only a copy that is not prepared.
-		Incoming: &clusterpb.IncomingMove{Id: id, PreparedAttempt: math.MaxUint64, IsRevoked: true, IsQuarantined: true},
+		Incoming: &clusterpb.IncomingMove{
+			Id: id, PreparedAttempt: math.MaxUint64, IsRevoked: true, IsQuarantined: true,
+			ProtectedThroughId: command.ProtectedThroughId,
+		},
 	}
+}
+
+// isProtectedFrom reports whether record has a quarantined copy that the move with id must leave in place.
+func isProtectedFrom(record *clusterpb.PartitionRecord, id uint64) bool {
+	return record.GetIncoming().GetIsQuarantined() && id <= record.Incoming.ProtectedThroughId
 }

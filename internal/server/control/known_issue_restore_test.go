@@ -35,22 +35,7 @@ func TestKnownIssueCancellationKeepsAPartitionSuspendedWhileItsDestinationIsDown
 // See journal/bug-old-control-records.md.
 func TestKnownIssueUnavailableGroupThatEveryOtherDiskPredatesIsUnknown(t *testing.T) {
 	c := startRestorableCluster(t)
-	restores := []func(){c.backUpRecords(), c.backUpCatalog(1), c.backUpCatalog(2)}
-	added := startFakeGroup(t, 3, c.log)
-	mustCall(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: added.id, Nodes: added.nodes})
-	c.groups[1].setLeader(0)
-	c.groups[2].setLeader(0)
-	// No update of a registry may be in flight at the restore.
-	waitUntil(t, "neither group answers", func() bool { return !c.pollGroup(1).isAnswered && !c.pollGroup(2).isAnswered })
-	c.createPartition("later", added.id)
-	added.setLeader(0)
-	previous := c.waitForSession().session.Load()
-	for _, restoreDisks := range restores {
-		restoreDisks()
-	}
-	<-previous.ctx.Done()
-	c.resumeGroup(1)
-	c.resumeGroup(2)
+	c.addForgottenGroup(func() { c.createPartition("later", 3) })
 	var violation error
 	if _, err := callLeader(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "later", Group: 1}); err == nil {
 		violation = errors.New(`groups 1 and 3 both own partition "later"`)

@@ -50,6 +50,8 @@ type ownerSurvey struct {
 	isComplete bool
 	// checkedTerms has the result of getCheckedTerm for each group; 0 if it has not answered.
 	checkedTerms map[*group]uint64
+	// highestID is the highest ID of an operation that the records or an answering group know.
+	highestID uint64
 }
 
 func (s *session) runOwnerChecks() {
@@ -101,7 +103,7 @@ func (s *session) checkServingOwners() (comparedTerms map[*group]uint64, err err
 		if err := s.recordOwner(name, slices.MaxFunc(claims, compareClaims)); err != nil {
 			return nil, err
 		}
-		err = errors.Join(err, s.quarantineSupersededCopies(name, claims))
+		err = errors.Join(err, s.quarantineSupersededCopies(name, claims, second.highestID))
 	}
 	return nil, err
 }
@@ -136,7 +138,7 @@ func (s *session) checkOwners() error {
 	isStable, errs := first.isComplete && second.isComplete, []error{}
 	for name, claims := range second.claims {
 		if slices.Equal(claims, first.claims[name]) {
-			errs = append(errs, s.quarantineSupersededCopies(name, claims))
+			errs = append(errs, s.quarantineSupersededCopies(name, claims, second.highestID))
 		} else {
 			isStable = false
 		}
@@ -154,6 +156,7 @@ func (s *session) checkOwners() error {
 func (s *session) surveyOwners() ownerSurvey {
 	s.mutex.RLock()
 	groups := slices.SortedFunc(maps.Values(s.groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })[1:]
+	lastID := s.lastID
 	s.mutex.RUnlock()
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
@@ -169,6 +172,7 @@ func (s *session) surveyOwners() ownerSurvey {
 	calls.Wait()
 	survey := ownerSurvey{
 		claims: map[string][]ownerClaim{}, unfencedCounts: map[*group]uint64{}, checkedTerms: map[*group]uint64{}, isComplete: true,
+		highestID: lastID,
 	}
 	for index, target := range groups {
 		status, record := statuses[index], s.getGroupRecord(target)
@@ -177,6 +181,7 @@ func (s *session) surveyOwners() ownerSurvey {
 			survey.isComplete = survey.isComplete && record.IsDeclaredLost
 			continue
 		}
+		survey.highestID = max(survey.highestID, status.Inventory.GetHighestOperationId())
 		restoreCount, suspendedNames := s.recorder.getProgress(target.id).RestoreCount, status.Inventory.GetSuspendedPartitions()
 		if s.needsFence(status) || len(suspendedNames) > 0 && status.RestoreCount == restoreCount {
 			survey.unfencedCounts[target] = restoreCount
@@ -195,8 +200,8 @@ func (s *session) surveyOwners() ownerSurvey {
 	return survey
 }
 
-// quarantineSupersededCopies leaves at most one of the claims to partition name.
-func (s *session) quarantineSupersededCopies(name string, claims []ownerClaim) error {
+// quarantineSupersededCopies leaves at most one of the claims to partition name. No move up to highestID deletes the others.
+func (s *session) quarantineSupersededCopies(name string, claims []ownerClaim, highestID uint64) error {
 	// Old records still know what has become of the operations that they have sent.
 	candidates := slices.DeleteFunc(slices.Clone(claims), func(claim ownerClaim) bool {
 		return claim.isRestoring && claim.operationID <= s.getGroupRecord(claim.owner).GetLastId() &&
@@ -218,6 +223,7 @@ func (s *session) quarantineSupersededCopies(name string, claims []ownerClaim) e
 		errs = append(errs, claim.owner.proposeCommand(s.ctx, &clusterpb.Command{Kind: &clusterpb.Command_QuarantinePartition{
 			QuarantinePartition: &clusterpb.QuarantinePartition{
 				Partition: name, OperationId: claim.operationID, Owner: winnerAddress, OwnerEpoch: winner.epoch,
+				ProtectedThroughId: highestID,
 			},
 		}}))
 	}

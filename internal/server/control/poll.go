@@ -49,6 +49,8 @@ type group struct {
 	registryUpdate sync.Once
 	// otherControlNodes is the result of findOtherControlGroup for the group's latest report. session.mutex guards it.
 	otherControlNodes []*bulkmoverpb.NodeAddress
+	// duplicate is nil until another group has announced itself with this one's ID.
+	duplicate atomic.Pointer[duplicateGroup]
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex

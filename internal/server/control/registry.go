@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -119,12 +120,34 @@ func (w RecorderServer) AnnounceGroup(ctx context.Context, status *bulkmoverpb.G
 	if err := current.checkDataGroup(status.Id); err != nil {
 		return nil, err
 	}
-	if target := current.groups[status.Id]; isOwnGroup && !target.getLatestPoll().isAnswered {
+	target := current.groups[status.Id]
+	if nodes := listMembers(status); current.isOwnRegistry(registry) && recorded.Incarnation != 0 &&
+		status.Incarnation != recorded.Incarnation && status.PartitionCount > 0 && !hasSameNodes(nodes, target.record.Nodes) {
+		target.duplicate.Store(&duplicateGroup{nodes: nodes, partitionCount: status.PartitionCount, announcedAt: time.Now()})
+	}
+	if isOwnGroup && !target.getLatestPoll().isAnswered {
 		unknownNodes := slices.DeleteFunc(listMembers(status),
 			func(node *bulkmoverpb.NodeAddress) bool { return containsNode(target.record.Nodes, node.Id) })
 		target.caller.SetAddresses(slices.Concat(listCallAddresses(target.record), listPeerAddresses(target.id, unknownNodes)))
 	}
 	return &bulkmoverpb.Empty{}, nil
+}
+
+// duplicateGroup is the latest announcement of a group that restored records forgot, and whose ID they have assigned again.
+type duplicateGroup struct {
+	nodes          []*bulkmoverpb.NodeAddress
+	partitionCount uint64
+	announcedAt    time.Time
+}
+
+// describeDuplicate returns a conflict for the status, or "" unless a second group with the ID of g is running.
+func (g *group) describeDuplicate() string {
+	duplicate := g.duplicate.Load()
+	if duplicate == nil || time.Since(duplicate.announcedAt) > minOutageDuration {
+		return ""
+	}
+	return fmt.Sprintf("Nodes %s form a second group %d, which serves %d partitions that the directory does not assign to it. "+
+		"Stop them; 'bulkmover node export' lists and saves those partitions.", formatNodes(duplicate.nodes), g.id, duplicate.partitionCount)
 }
 
 // findOtherControlGroup returns the control nodes of registry that are no members of this control group, and follow a

@@ -129,6 +129,11 @@ func (s *session) addRestoreConflicts(statuses []*bulkmoverpb.GroupStatus) {
 			conflicts = append(conflicts, fmt.Sprintf("Group %d has stopped serving %d of its partitions, which another group "+
 				"owns too or which were dropped; 'bulkmover node export' lists and saves its copies.", status.Id, count))
 		}
+		if target := s.groups[status.Id]; target != nil {
+			if conflict := target.describeDuplicate(); conflict != "" {
+				conflicts = append(conflicts, conflict)
+			}
+		}
 		if len(conflicts) > 0 {
 			statuses[index] = proto.CloneOf(status)
 			statuses[index].Conflicts = append(statuses[index].Conflicts, conflicts...)

@@ -60,3 +60,26 @@ func TestRestoredControlGroupFindsAGroupWhoseNodesWereAllReplaced(t *testing.T) 
 	c.newRecordSet("later", sourceGroup)
 	records.checkRecords(sourceGroup)
 }
+
+func TestGroupThatReturnsAfterItsPartitionWasCreatedAgainLeavesBothCopies(t *testing.T) {
+	c := startCluster(t)
+	restores := []func(){c.backUpGroup(controlGroup), c.backUpGroup(sourceGroup), c.backUpGroup(destinationGroup)}
+	restoredIDs := slices.Concat(listInitialMembers(controlGroup), listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))
+	added, err := c.StartGroup()
+	c.requireNoError(err)
+	c.waitUntilRecorded(c.getLeader(added))
+	c.newRecordSet("later", added).putRecord("key", "first")
+	c.applyToNodes(c.KillNode, listInitialMembers(added)...)
+	for _, restoreGroup := range restores {
+		restoreGroup()
+	}
+	c.applyToNodes(c.rebootHost, restoredIDs...)
+	c.applyToNodes(c.StartNode, restoredIDs...)
+	c.client = c.newClient()
+	second := c.newRecordSet("later", sourceGroup)
+	second.putRecord("key", "second")
+
+	c.applyToNodes(c.StartNode, listInitialMembers(added)...)
+	c.waitForConflict(fmt.Sprintf("Group %d has stopped serving 1 of", added))
+	c.checkQuarantine(second, added, sourceGroup, "first")
+}
