@@ -1562,8 +1562,10 @@ type StoreReport struct {
 	RestoreCount uint64 `protobuf:"varint,40,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// The records of the copy's digest that its latest rescan could not read because of damage. Absent if there were none.
 	UnreadableRecords *Summary `protobuf:"bytes,41,opt,name=unreadable_records,json=unreadableRecords,proto3" json:"unreadable_records,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether has_damaged_table, and the attempts to restore the damage from other copies are not failing.
+	IsRestoring   bool `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1762,6 +1764,13 @@ func (x *StoreReport) GetUnreadableRecords() *Summary {
 		return x.UnreadableRecords
 	}
 	return nil
+}
+
+func (x *StoreReport) GetIsRestoring() bool {
+	if x != nil {
+		return x.IsRestoring
+	}
+	return false
 }
 
 // ChangeBacklog measures the writes to a store after a log index.
@@ -2866,7 +2875,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpeak_lag\x18\x06 \x01(\x01R\apeakLag\x12\x1f\n" +
 	"\vlag_seconds\x18\a \x01(\x01R\n" +
 	"lagSeconds\x12!\n" +
-	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\xfc\b\n" +
+	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\x9f\t\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2895,7 +2904,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"is_lagging\x18  \x01(\bR\tisLagging\x12#\n" +
 	"\rrestore_count\x18( \x01(\x04R\frestoreCount\x12L\n" +
-	"\x12unreadable_records\x18) \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x11unreadableRecordsJ\x04\b\x1f\x10 \"\x81\x01\n" +
+	"\x12unreadable_records\x18) \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x11unreadableRecords\x12!\n" +
+	"\fis_restoring\x18* \x01(\bR\visRestoringJ\x04\b\x1f\x10 \"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +

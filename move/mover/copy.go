@@ -49,7 +49,7 @@ type copyState struct {
 	rateLimit          rateLimit
 	changeEstimate     changeEstimate
 	repairPauseStartAt time.Time
-	// allBlockedSince is zero unless a majority is live and no replica can apply.
+	// allBlockedSince is zero unless a majority is live and every replica is blocked.
 	allBlockedSince time.Time
 	// changesLostAt is zero unless every exporter lacks the changes after the checkpoint.
 	changesLostAt time.Time

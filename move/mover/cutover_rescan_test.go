@@ -48,3 +48,25 @@ func TestMoveAbortsIfDamageBlocksTheRescanOfEveryDestinationReplica(t *testing.T
 		}
 	}
 }
+
+// Each replica has another damaged block, and fetches its replacement slowly.
+func TestMoveWaitsForTheRestoresOfItsDestinationUntilTheyFail(t *testing.T) {
+	const moveID, nodeID = 5, 4
+	calls := transfer.NewCalls(time.Unix(1, 0))
+	m := New(calls, Config{}, &clusterpb.OutgoingMove{Spec: &clusterpb.MoveSpec{Id: moveID, Destination: &clusterpb.GroupAddress{}}})
+	report := &clusterpb.StoreReport{
+		State: &clusterpb.StoreState{}, HasDamagedTable: true, WaitingForFile: true,
+		Members: []*clusterpb.Member{{NodeId: nodeID, Voter: true}},
+	}
+	m.destination.latest = report
+	m.destination.watcher.Replicas = []*transfer.WatchedReplica{{NodeID: nodeID, IsLive: true, Report: report}}
+	for _, isRestoring := range []bool{true, false} {
+		report.IsRestoring = isRestoring
+		m.detectLostFile()
+		calls.Now = calls.Now.Add(2 * lostFileTimeout)
+		m.detectLostFile()
+		if (m.abortReason == "") != isRestoring {
+			t.Fatalf("with IsRestoring %t, the reason to abort is %q", isRestoring, m.abortReason)
+		}
+	}
+}

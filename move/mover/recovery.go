@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// lostFileTimeout is how long every replica may be unable to apply before the move aborts.
+	// lostFileTimeout is how long every replica may be blocked before the move aborts.
 	lostFileTimeout = time.Minute
 	// restartDelay is how long a restart of the copy waits for a source replica that is down, whose change
 	// index may make it unnecessary.
@@ -113,18 +113,25 @@ func (m *Mover) isStoreReplaced() bool {
 		latest.Partition.StoreId != m.session.GetConfig().ReceiverStoreID
 }
 
-// detectLostFile aborts the move if the destination has given it up, or if no replica can apply it.
+// detectLostFile aborts the move if the destination has given it up, or if every replica is blocked: it can neither
+// apply the move nor restore its damage.
 func (m *Mover) detectLostFile() {
 	if incoming := m.destination.latest.Partition.GetIncoming(); incoming.GetId() == m.move.Spec.Id && incoming.Failure != "" {
 		m.abortMove("the destination gave the move up: %s", incoming.Failure)
 	}
 	// A replica that is down is not waited for: one that was wiped cannot rejoin while the others lag.
-	canApply := func(replica *transfer.WatchedReplica) bool {
+	canProgress := func(replica *transfer.WatchedReplica) bool {
+		if replica.GetState() == nil {
+			return false
+		}
 		// A table that stays damaged stops a change batch, or the rescan that the cutover waits for.
-		return replica.GetState() != nil && !replica.Report.WaitingForFile && !replica.Report.HasDamagedTable
+		if replica.Report.HasDamagedTable {
+			return replica.Report.IsRestoring && !replica.Report.IsDisputed // A disputed copy attempts no restore.
+		}
+		return !replica.Report.WaitingForFile
 	}
 	switch {
-	case slices.ContainsFunc(m.destination.watcher.Replicas, canApply),
+	case slices.ContainsFunc(m.destination.watcher.Replicas, canProgress),
 		!m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return replica.IsLive }):
 		m.copy.allBlockedSince = time.Time{}
 	case m.copy.allBlockedSince.IsZero():

@@ -22,6 +22,8 @@ const (
 	restoreExportTimeout = time.Minute
 	// The delay after a failed restore doubles up to maxRestoreBackoff.
 	maxRestoreBackoff = 10 * time.Second
+	// A store's restores count as failing once that delay has reached failingRestoreBackoff.
+	failingRestoreBackoff = 5 * time.Second
 	// maxRestoreChunkCount bounds the temporary files of a restore, and the rewriting that delays the store's queue. A
 	// table of an upper level can span the whole partition, so its range is replaced in pieces of this many chunks.
 	maxRestoreChunkCount = 16
@@ -45,12 +47,13 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 			if store == nil || local.IsDisputed() {
 				continue
 			}
+			previous := previousRetries[local.GetID()]
+			store.SetRestoreFailing(previous.backoff >= failingRestoreBackoff)
 			if store.GetDamagedTableCount() == 0 {
 				local.removeUnlistedFiles(store)
 				local.trimChangeIndex(ctx, store)
 				continue
 			}
-			previous := previousRetries[local.GetID()]
 			if time.Now().Before(previous.at) {
 				retries[local.GetID()] = previous
 			} else if err := s.restoreStore(ctx, local, store); err != nil && ctx.Err() == nil {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,8 @@ type damagedTables struct {
 	fileNumbers map[uint64]bool
 	// foundAt is when the latest of them was found.
 	foundAt time.Time
+	// isRestoreFailing is the latest argument of SetRestoreFailing.
+	isRestoreFailing atomic.Bool
 }
 
 // Damage lists the parts of a store that its damaged tables make unreadable. The rest of the store is exact.
@@ -81,6 +84,10 @@ func (s *Store) GetDamagedTableCount() int {
 	defer s.damagedTables.mutex.Unlock()
 	return len(s.damagedTables.fileNumbers)
 }
+
+// SetRestoreFailing records whether the attempts to restore the damaged tables keep failing. A move to this store
+// waits for its restores until they do.
+func (s *Store) SetRestoreFailing(isFailing bool) { s.damagedTables.isRestoreFailing.Store(isFailing) }
 
 // GetDamageTime returns when a table was last found damaged, or the zero time.
 func (s *Store) GetDamageTime() time.Time {
