@@ -34,4 +34,10 @@ After a reboot, a start waits up to 30 s for a peer that is still comparing logs
 ## Still open
 
 If the third node has lost its term or the end of its log, the other two cannot be told from an old copy and a lagging follower, so they wait for an
-operator (`TestKnownIssuePowerLossThatDestroysOneLogNeedsAnOperator`). They also wait if both of their logs conflict with the damaged node's later one.
+operator (`TestKnownIssuePowerLossThatDestroysOneLogNeedsAnOperator`).
+
+They also wait if the third is restored from a backup, and its marker shows an uncommitted entry that no log has
+(`TestKnownIssueRestoredFormerLeaderStopsARebootedGroup`). Ignoring that marker is unsafe: it looks the same if the entry was committed, and one of the two is restored too.
+
+Both tests then follow the documented steps, and read the last acknowledged write. On real nodes, a destroyed leader with an uncommitted entry needed both steps: the
+copy of a directory, and then the deletion of the markers. [Conflicting logs](bug-example-conflicting-logs-wait.md) no longer need an operator.

@@ -42,7 +42,24 @@ Rejected:
 One more unsynced write for each append. Moving the directories of a majority to other machines at once needs the operator's acceptance.
 So can a return to a group after another group has used its addresses.
 
+## Images on other machines
+
+A block snapshot keeps the creation time, and an image of a whole machine also brings its own marker directory. `log.birth` therefore now also holds a hash of
+`/etc/machine-id` and of the firmware's machine UUID. `TestMajorityOfImagesOnOtherMachinesIsDetected` read the earlier value before that. Real nodes with another
+`/etc/machine-id` waited too; the test machine has no UUID, so that half is untested. Taking a missing persistent marker for another machine was rejected: it
+misses whole images, and stops every group whose `/var/tmp` a reboot empties.
+
 ## Still open
 
-A majority that is restored from block snapshots, with its marker directories restored or lost too, has exactly the state of one that lost power at the
-time of the snapshots. No member can detect that. `TestKnownIssueMajorityOfRestoredMachineImagesIsServed` shows it.
+`TestKnownIssueMajorityOfRestoredMachineImagesIsServed` shows images that are restored on the same machines. No rule can detect that. Take two histories that are
+equal up to a moment at which A and B are imaged, and C is cut off or down:
+
+1. A and B lose power at that moment, and start again.
+2. A and B acknowledge a write, are restored from the images, and start again.
+
+Every byte that A, B and C can read is the same in both, except for clocks, and the first outage can be as long as the second. So a group that serves in the first
+history serves the earlier value in the second. Only a witness outside the group could tell them apart, and the example has none.
+
+The remaining choice is to serve in neither. That was tried, by counting every rebooted log as a copy. It ends the wrong answer, but not the loss, which the restore
+has caused. It also makes every power loss of two nodes an outage until an operator confirms it, and so failed the four tests of such recoveries that were run.
+It was not kept. The bulkmover node has the same limit if its control group is restored too.

@@ -23,6 +23,11 @@ func newPowerLossFixture(t *testing.T) oldDiskFixture {
 
 // appendUncommittedEntries makes the log of a killed node the longest, as that of a leader which has reached no follower.
 func appendUncommittedEntries(t *testing.T, node *testNode, entryCount int) {
+	appendEntriesOfTerm(t, node, entryCount, 0)
+}
+
+// appendEntriesOfTerm is appendUncommittedEntries for the leader of term, or of the last entry's term if that is higher.
+func appendEntriesOfTerm(t *testing.T, node *testNode, entryCount int, term uint64) {
 	opened, err := kv.OpenNode(kv.Config{Directory: node.getDirectory()})
 	requireNoError(t, err)
 	var last raft.Log
@@ -30,7 +35,7 @@ func appendUncommittedEntries(t *testing.T, node *testNode, entryCount int) {
 	requireNoError(t, errors.Join(err, opened.Log.GetLog(lastIndex, &last)))
 	var entries []*raft.Log
 	for offset := range uint64(entryCount) {
-		entries = append(entries, &raft.Log{Index: lastIndex + 1 + offset, Term: last.Term, Type: raft.LogBarrier})
+		entries = append(entries, &raft.Log{Index: lastIndex + 1 + offset, Term: max(term, last.Term), Type: raft.LogBarrier})
 	}
 	requireNoError(t, errors.Join(opened.Log.StoreLogs(entries), opened.Log.Close(), opened.Database.Close()))
 }
@@ -73,6 +78,24 @@ func TestTwoNodesServeAfterAPowerLossHasDamagedTheThird(t *testing.T) {
 			fixture.requireValue("new")
 		})
 	}
+}
+
+// Each node has led one of three terms, and reached no follower.
+func TestTwoNodesServeAlthoughTheirLogsConflictWithTheDamagedThird(t *testing.T) {
+	t.Parallel()
+	fixture := newPowerLossFixture(t)
+	replaceDirectory(t, fixture.intact.getDirectory(), fixture.restored.getDirectory())
+	replaceDirectory(t, fixture.intact.getDirectory(), fixture.lagging.getDirectory())
+	for index, node := range []*testNode{fixture.lagging, fixture.intact, fixture.restored} {
+		term := uint64(1000 + index)
+		appendEntriesOfTerm(t, node, []int{2, 20, 10}[index], term)
+		storeNumber(t, node, "CurrentTerm", term)
+		fixture.deleteMarkers(node, birthMarker)
+	}
+	addDamagedSnapshot(t, fixture.restored)
+	fixture.startNodes(fixture.lagging, fixture.intact)
+	fixture.requireExitWithText(fixture.restored, "until a write succeeds")
+	fixture.requireValue("new")
 }
 
 // The node with the old disk knows of the last write only through the erased one.

@@ -1,6 +1,7 @@
 package embedded_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -57,6 +58,35 @@ func TestRestoredMajorityIsDetectedAfterAReboot(t *testing.T) {
 			fixture.requireValue("old")
 		})
 	}
+}
+
+// restoreMachineImage returns a rebooted node to its backup, without any trace of the restore.
+func (f oldDiskFixture) restoreMachineImage(node *testNode) {
+	logPath := filepath.Join(node.getDirectory(), "log")
+	requireNoError(f.t, os.Rename(logPath, node.getDirectory()+".original")) // It keeps its creation time.
+	f.restoreBackup(node)
+	content, err := os.ReadFile(logPath)
+	requireNoError(f.t, errors.Join(err, os.Rename(node.getDirectory()+".original", logPath), os.WriteFile(logPath, content, 0o600)))
+	f.deleteMarkers(node, volatileMarker, persistentMarker)
+}
+
+func TestMajorityOfImagesOnOtherMachinesIsDetected(t *testing.T) {
+	t.Parallel()
+	fixture := newOldDiskFixture(t)
+	for _, node := range []*testNode{fixture.restored, fixture.intact} {
+		fixture.restoreMachineImage(node)
+		// The marker has the creation time in its first bytes, and then names the machine.
+		const birthTimeBytes = 16
+		path := filepath.Join(node.getDirectory(), "log.birth")
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		for index := birthTimeBytes; index < len(content); index++ {
+			content[index]++
+		}
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+	}
+	fixture.startNodes(fixture.nodes...)
+	fixture.requireNoAnswer(fixture.restored, "2 of 3 members are copies")
 }
 
 func TestRestoreToAnotherPathIsDetected(t *testing.T) {

@@ -39,7 +39,7 @@ const (
 	rebootReason   = "after a reboot or an upgrade, this node cannot prove that its log is current until all members " +
 		"answer. If a member's log is lost or damaged, and no disk is an old copy, stop it. Then stop this node, give that " +
 		"member a copy of its directory, and start both"
-	lostLogReason = "this node has no log, so it rejoins its group only once all other members run with theirs. If one " +
+	lostLogReason = "this node has no log, so it rejoins its group only once all other members run, and a majority with theirs. If one " +
 		"waits too, follow the steps in its log. If a majority has lost its logs, and you accept the loss of writes, stop " +
 		"all members, give those a copy of a remaining member's directory, and start them"
 )
@@ -64,13 +64,14 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	if err != nil {
 		return err
 	}
-	transport.readSuffix = func(previous logPosition) ([]*raft.Log, error) { return n.Log.readSuffix(previous, snapshot) }
+	copier := &suffixCopier{node: n, transport: transport, snapshot: snapshot, last: stored.Last}
+	transport.serveSuffix = copier.serveSuffix
 	go transport.dispatchCalls()
 
 	if isRebooted {
 		n.agreeOnIdentity(transport, rebootReason)
 		if err = n.adoptPeerStates(transport); err == nil {
-			stored.Last, err = n.copySuffixes(transport, stored.Last)
+			stored.Last, err = copier.copySuffixes()
 		}
 	} else if stored.Term == 0 {
 		err = n.joinWithoutLog(transport)
@@ -178,7 +179,7 @@ func (n *Node) adoptPeerStates(transport *guardedTransport) error {
 			return n.Log.marker.raiseState(highest)
 		}
 		if pollCount%pollsPerMessage == 0 {
-			log.Printf("the directories of %d of %d members are copies, which may lack acknowledged writes. If you accept the loss "+
+			log.Printf("the directories of %d of %d members are copies, or on other machines, and may lack acknowledged writes. If you accept the loss "+
 				"of any later writes, stop all members, %s", copyCount, len(n.Config.Members), n.formatAcceptanceSteps())
 		}
 		time.Sleep(termPollInterval)
@@ -187,11 +188,26 @@ func (n *Node) adoptPeerStates(transport *guardedTransport) error {
 
 // adoptProvenPeerStates is adoptPeerStates for a node that has lost its log. An unproven peer can be an old copy, which
 // lacks the writes that only it and this node had.
+//
+// Other members can lack their logs too, as long as every majority includes one that has its own. Those members can have
+// committed entries until they were seen without a log, so only states that were all collected after that count.
 func (n *Node) adoptProvenPeerStates(transport *guardedTransport) error {
-	highest, _ := n.collectPeerStates(transport, lostLogReason, func(state peerState) bool {
-		return state.Term >= bootstrapTerm && !state.IsUnproven
-	})
-	return n.Log.marker.raiseState(highest)
+	erasedIDs := map[raft.ServerID]bool{n.Config.Self.GetRaftServer().ID: true}
+	for {
+		knownCount := len(erasedIDs)
+		highest, _ := n.collectPeerStates(transport, lostLogReason, func(state peerState) bool {
+			if state.Term > 0 {
+				return !state.IsUnproven
+			}
+			if len(erasedIDs) < len(n.Config.Members)/2 {
+				erasedIDs[state.memberID] = true
+			}
+			return erasedIDs[state.memberID]
+		})
+		if len(erasedIDs) == knownCount {
+			return n.Log.marker.raiseState(highest)
+		}
+	}
 }
 
 // collectPeerStates waits for a state of each other member for which isUsable holds. It returns their maximum, and the

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/hashicorp/raft"
 )
@@ -38,20 +39,88 @@ func (s LogStore) readSuffix(previous, snapshot logPosition) (entries []*raft.Lo
 	return entries, err
 }
 
-// copySuffixes appends the peers' entries after last, which is the end of the log, and returns the new end.
-func (n *Node) copySuffixes(transport *guardedTransport, last logPosition) (logPosition, error) {
-	for _, member := range n.Config.Members {
-		for member.ID != n.Config.Self.ID && last.isBefore(n.Log.marker.getState().Last) {
-			state, err := transport.requestState(member.GetRaftServer(), last)
-			if err != nil || len(state.Suffix) == 0 { // The vote floor makes the node wait for a leader instead.
+// logSuffix answers a request for the entries after a position.
+type logSuffix struct {
+	Suffix []*raft.Log
+	// LastTerm is that of the last entry of the log that Suffix is from. It is 0 if that log can supply nothing before
+	// the position either.
+	LastTerm uint64
+}
+
+// suffixCopier exchanges entries with the peers until Raft starts.
+type suffixCopier struct {
+	node      *Node
+	transport *guardedTransport
+	snapshot  logPosition
+	// mutex keeps a response from mixing replaced and new entries. Only replaceSuffix changes last, the end of the log.
+	mutex sync.Mutex
+	last  logPosition
+}
+
+func (c *suffixCopier) serveSuffix(previous logPosition) (answer logSuffix, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if answer.Suffix, err = c.node.Log.readSuffix(previous, c.snapshot); len(answer.Suffix) > 0 || previous.Index > c.snapshot.Index {
+		answer.LastTerm = c.last.Term
+	}
+	return answer, err
+}
+
+// copySuffixes takes the entries that the log lacks from each peer, and returns the new end. If that fails, the vote
+// floor makes the node wait for a leader instead.
+func (c *suffixCopier) copySuffixes() (logPosition, error) {
+	for _, member := range c.node.Config.Members {
+		for member.ID != c.node.Config.Self.ID && c.last.isBefore(c.node.Log.marker.getState().Last) {
+			entries := c.fetchSuffix(member)
+			if len(entries) == 0 {
 				break
 			}
-			if err := n.Log.StoreLogs(state.Suffix); err != nil {
-				return last, err
+			if err := c.replaceSuffix(entries); err != nil {
+				return c.last, err
 			}
-			entry := state.Suffix[len(state.Suffix)-1]
-			last = logPosition{entry.Term, entry.Index}
 		}
 	}
-	return last, nil
+	return c.last, nil
+}
+
+// fetchSuffix returns entries of member that follow the end of the log, or that begin with a conflict. As in Raft, an
+// entry is replaced only if it conflicts with the log of a later leader, which has every entry that can be committed.
+func (c *suffixCopier) fetchSuffix(member Member) []*raft.Log {
+	var replaced logPosition // It follows previous in this log.
+	for previous := c.last; ; {
+		state, err := c.transport.requestState(member.GetRaftServer(), previous)
+		if err != nil || !state.isOfGroup(c.transport.identity.Load().GroupIdentity) {
+			return nil
+		}
+		isLater := state.LastTerm > c.last.Term
+		if len(state.Suffix) > 0 && (previous == c.last || isLater && state.Suffix[0].Term != replaced.Term) {
+			return state.Suffix
+		}
+		if !isLater || previous.Index <= max(c.snapshot.Index, 1) {
+			return nil
+		}
+		if replaced, previous = previous, c.snapshot; replaced.Index-1 > c.snapshot.Index {
+			var entry raft.Log
+			if c.node.Log.GetLog(replaced.Index-1, &entry) != nil {
+				return nil
+			}
+			previous = logPosition{entry.Term, entry.Index}
+		}
+	}
+}
+
+// replaceSuffix makes entries the end of the log.
+func (c *suffixCopier) replaceSuffix(entries []*raft.Log) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entries[0].Index <= c.last.Index {
+		if err := c.node.Log.DeleteRange(entries[0].Index, c.last.Index); err != nil {
+			return err
+		}
+	}
+	if err := c.node.Log.StoreLogs(entries); err != nil {
+		return err
+	}
+	c.last = logPosition{entries[len(entries)-1].Term, entries[len(entries)-1].Index}
+	return nil
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,8 +21,8 @@ import (
 // survive a reboot. Each can show that a log is old, and neither proves that it is current:
 //   - The persistent marker repeats the syncMarker on a disk, outside the node's directory. It exposes any restore of
 //     that directory on the same machine. It is not synced, so a power loss can lower it.
-//   - The birth marker, inside the directory, holds the log file's creation time. It exposes a copy of the files, on any
-//     machine.
+//   - The birth marker, inside the directory, holds the log file's creation time and identifies the machine. It exposes a
+//     copy of the files anywhere, and a disk or its image on another machine.
 
 func openMarkerFile(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_CREATE|os.O_RDWR|syscall.O_NOFOLLOW, 0o600)
@@ -63,28 +64,40 @@ func (s LogStore) hasEntryAfter(instant time.Time) bool {
 	return err == nil && s.GetLog(lastIndex, &entry) == nil && entry.AppendedAt.After(instant)
 }
 
-// readLogBirthTime returns the encoded creation time of the log. It is zero on a file system that stores none.
-func readLogBirthTime(config Config) ([]byte, error) {
+// machineIDPaths identify the installed system, and the physical or virtual machine. Only root can read the second.
+var machineIDPaths = []string{"/etc/machine-id", "/sys/class/dmi/id/product_uuid"}
+
+// readLogOrigin returns the encoded creation time of the log, which is zero on a file system that stores none, and
+// then a hash of the machine's IDs.
+func readLogOrigin(config Config) ([]byte, error) {
 	var status unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, filepath.Join(config.Directory, logFileName), 0, unix.STATX_BTIME, &status); err != nil {
 		return nil, fmt.Errorf("read the log's creation time: %w", err)
 	}
-	return binary.Append(nil, binary.BigEndian, status.Btime)
+	var machineIDs []byte
+	for _, path := range machineIDPaths {
+		id, _ := os.ReadFile(path) // A missing or unreadable file identifies nothing.
+		machineIDs = append(machineIDs, id...)
+	}
+	birthTime, err := binary.Append(nil, binary.BigEndian, status.Btime)
+	machineHash := sha256.Sum256(machineIDs)
+	return append(birthTime, machineHash[:]...), err
 }
 
-// isLogCopied reports whether the log is another file than at the latest writeBirthMarker.
+// isLogCopied reports whether the log is another file, or on another machine, than at the latest writeBirthMarker.
 func isLogCopied(config Config) (bool, error) {
 	recorded, err := os.ReadFile(config.getBirthMarkerPath())
 	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
 	}
-	actual, statusError := readLogBirthTime(config)
-	return len(recorded) > 0 && !bytes.Equal(recorded, actual), errors.Join(err, statusError)
+	actual, statusError := readLogOrigin(config)
+	// The marker of an earlier release ends after the creation time.
+	return !bytes.HasPrefix(actual, recorded), errors.Join(err, statusError)
 }
 
 // writeBirthMarker overwrites the marker in place, so that a crash leaves its earlier or its new content.
 func writeBirthMarker(config Config) error {
-	birthTime, err := readLogBirthTime(config)
+	origin, err := readLogOrigin(config)
 	if err != nil {
 		return err
 	}
@@ -92,6 +105,6 @@ func writeBirthMarker(config Config) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(birthTime)
+	_, err = file.Write(origin)
 	return errors.Join(err, file.Sync(), file.Close())
 }

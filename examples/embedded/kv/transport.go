@@ -29,7 +29,7 @@ type guardedTransport struct {
 	isUnproven, isCopy, hasLostLog atomic.Bool
 	identity                       atomic.Pointer[identityState]
 	spans                          *spanRecorder
-	readSuffix                     func(previous logPosition) ([]*raft.Log, error)
+	serveSuffix                    func(previous logPosition) (logSuffix, error)
 }
 
 // startupState is what a member reports besides its syncedState. Once it has started Raft, only identityState is set.
@@ -41,13 +41,13 @@ type startupState struct {
 	IsCopy bool
 	// HasLostLog is true while a member has no log, although its markers show that it had one.
 	HasLostLog bool
-	// Suffix holds entries that follow the position in the request.
-	Suffix []*raft.Log
+	logSuffix
 }
 
 type peerState struct {
 	syncedState
 	startupState
+	memberID raft.ServerID
 }
 
 // Consumer implements raft.Transport.
@@ -85,9 +85,10 @@ func (t *guardedTransport) requestState(peer raft.Server, previous logPosition) 
 	if err := t.AppendEntries(peer.ID, peer.Address, request, &response); err != nil {
 		return state, err
 	}
-	if !response.Success {
+	if state.memberID = peer.ID; !response.Success {
 		t.estimatedFloor = getLaterPosition(t.estimatedFloor, logPosition{response.Term, response.LastLog})
-		return peerState{syncedState: syncedState{Term: response.Term}}, nil
+		state.Term = response.Term
+		return state, nil
 	}
 	if _, err = binary.Decode(response.ID, binary.BigEndian, &state.syncedState); err == nil && len(response.Addr) > 0 {
 		err = json.Unmarshal(response.Addr, &state.startupState)
@@ -102,7 +103,7 @@ func (t *guardedTransport) encodeState(previous logPosition) (header raft.RPCHea
 	synced := t.marker.getState()
 	state.identityState = t.getIdentityState()
 	if previous.Index > 0 && !t.isRaftRunning.Load() {
-		state.Suffix, err = t.readSuffix(previous)
+		state.logSuffix, err = t.serveSuffix(previous)
 	}
 	if err == nil {
 		header.Addr, err = json.Marshal(state)
