@@ -67,8 +67,9 @@ func (r *Replica) RemoveMember(ctx context.Context, nodeID, sequenceNumber uint6
 	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, member, sequenceNumber)
 }
 
-// changeMember makes one configuration change. If it changes the voters, a majority of the new ones
-// must be current, so that the change costs neither availability nor the last copies of a store.
+// changeMember makes one configuration change. If it changes the voters, a majority of the new ones must follow the
+// log, so that the change costs no availability. Only a removal takes stores out of the group, so only for that must
+// the majority's stores be current too. They can be waiting for the stores of the member that joins.
 func (r *Replica) changeMember(
 	ctx context.Context, action clusterpb.ChangeMember_Action, member *clusterpb.Member, sequenceNumber uint64,
 ) error {
@@ -87,15 +88,17 @@ func (r *Replica) changeMember(
 	if _, err := preview.Apply(0, proto.CloneOf(command)); err != nil {
 		return err
 	}
-	changeType := raftpb.ConfChangeRemoveNode
+	changeType, isCurrent := raftpb.ConfChangeRemoveNode, r.hasCurrentCatalog
 	switch action {
+	case clusterpb.ChangeMember_ACTION_REMOVE_MEMBER:
+		isCurrent = r.isCaughtUp
 	case clusterpb.ChangeMember_ACTION_ADD_LEARNER:
 		changeType = raftpb.ConfChangeAddLearnerNode
 	case clusterpb.ChangeMember_ACTION_PROMOTE:
 		changeType = raftpb.ConfChangeAddNode
 	}
 	if (member.Voter || changeType == raftpb.ConfChangeAddNode) &&
-		!catalog.HasMajority(preview.GetMembers(), r.isCaughtUp) {
+		!catalog.HasMajority(preview.GetMembers(), isCurrent) {
 		return bulkmoverpb.NewUnavailable("after this change to node %d, no majority of group %d would be current",
 			member.NodeId, r.config.Group)
 	}

@@ -64,6 +64,12 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	return status
 }
 
+// hasCurrentCatalog reports whether member's replica is live and near the end of the log. Only a leader may call it.
+func (r *Replica) hasCurrentCatalog(member *clusterpb.Member) bool {
+	return member.NodeId == r.config.NodeID ||
+		r.peers.getStatus(member) != nil && r.peers.getPeer(member.NodeId).isCatalogCurrent
+}
+
 // isCaughtUp reports whether member's replica is live, near the end of the log and lacks no store.
 func (r *Replica) isCaughtUp(member *clusterpb.Member) bool {
 	if member.NodeId == r.config.NodeID {

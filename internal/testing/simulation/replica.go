@@ -243,6 +243,7 @@ func (n *node) runLeaderTasks() {
 			return
 		}
 	}
+	followsLog := func(peer *node) bool { return n.canReach(peer) && peer.isCatalogCurrent() }
 	for position, member := range n.members {
 		peer := n.group.nodes[position]
 		change := &clusterpb.ChangeMember{NodeId: peer.id, ReplicaId: member.ReplicaId}
@@ -251,7 +252,7 @@ func (n *node) runLeaderTasks() {
 			continue
 		case member.ReplicaId == 0:
 			change.Action, change.ReplicaId = clusterpb.ChangeMember_ACTION_ADD_LEARNER, peer.replicaID
-		case member.ReplicaId != peer.replicaID && n.hasQuorum(n.isCurrent):
+		case member.ReplicaId != peer.replicaID && n.hasQuorum(followsLog):
 			change.Action = clusterpb.ChangeMember_ACTION_RETIRE_REPLICA
 		case member.ReplicaId == peer.replicaID && !member.Voter && n.isCurrent(peer):
 			change.Action = clusterpb.ChangeMember_ACTION_PROMOTE
