@@ -73,6 +73,12 @@ func getOwningOperationID(record *clusterpb.PartitionRecord) uint64 {
 	return cmp.Or(record.GetIncoming().GetId(), record.GetStoreId())
 }
 
+// IsOwnedSinceBefore reports whether the group of record owns a copy that it had before move moveID. If that move
+// has completed into the group, a restore has brought the copy back, and it lacks the writes that the move delivered.
+func IsOwnedSinceBefore(record *clusterpb.PartitionRecord, moveID uint64) bool {
+	return (record.GetState() == Serving || record.GetState() == Frozen) && getOwningOperationID(record) < moveID
+}
+
 // getAssignedEpoch reports whether the directory assigns to the group the partition that operationID concerns, and not
 // only a later one of the same name.
 func getAssignedEpoch(

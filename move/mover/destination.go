@@ -168,5 +168,5 @@ func (d *destination) isReadBackByEveryReplica() bool {
 // isMoveSuperseded reports whether the destination has since dropped the partition or moved it.
 func (d *destination) isMoveSuperseded() bool {
 	record := d.latest.GetPartition()
-	return record.GetHighestId() > d.moveID && record.Incoming.GetId() != d.moveID
+	return record.GetHighestId() > d.moveID && record.Incoming.GetId() != d.moveID && !catalog.IsOwnedSinceBefore(record, d.moveID)
 }

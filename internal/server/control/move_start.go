@@ -249,6 +249,8 @@ func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
 	case s.entries[move.Partition].GetCompletedMoveId() != id:
 		return nil, bulkmoverpb.NewInvalid("move %d is not the latest completed move of partition %q",
 			id, move.Partition)
+	case s.describeNewerKeptCopy(id) != "":
+		return nil, bulkmoverpb.NewInvalid("move %d cannot be reversed: %s", id, s.describeNewerKeptCopy(id))
 	case move.Options.KeepSourceMs == 0 ||
 		!isSourceRetained(record) && (hasExpired || s.checkDataGroup(move.SourceGroup) != nil):
 		return nil, bulkmoverpb.NewInvalid(

@@ -163,6 +163,12 @@ func (a *orderedAction) updateMove(
 	if err != nil {
 		return nil, err
 	}
+	if request.KeepSourceMs != nil && *request.KeepSourceMs == 0 {
+		if err := a.releaseNewerKeptCopy(ctx, request.Id); err != nil {
+			return nil, newOutcomeUnknown("the update of move %d is recorded, but its source has not confirmed the release: %s",
+				request.Id, getMessage(err))
+		}
+	}
 	return a.waitForUpdate(ctx, request, revision)
 }
 

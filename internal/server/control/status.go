@@ -112,7 +112,12 @@ func (s *session) addMissingPartitions(statuses []*bulkmoverpb.GroupStatus, grou
 func (s *session) addRestoreConflicts(statuses []*bulkmoverpb.GroupStatus) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	unreportedIDs := s.listUnreportedGroups()
+	unreportedIDs, keptCopies := s.listUnreportedGroups(), map[uint64]string{}
+	for id := range s.trackers {
+		if description := s.describeNewerKeptCopy(id); description != "" {
+			keptCopies[id] = description
+		}
+	}
 	for index, status := range statuses {
 		var conflicts []string
 		if status.Id == controlGroupID && len(unreportedIDs) > 0 {
@@ -128,6 +133,11 @@ func (s *session) addRestoreConflicts(statuses []*bulkmoverpb.GroupStatus) {
 		if count := status.Inventory.GetQuarantinedCount(); count > 0 {
 			conflicts = append(conflicts, fmt.Sprintf("Group %d has stopped serving %d of its partitions, which another group "+
 				"owns too or which were dropped; 'bulkmover node export' lists and saves its copies.", status.Id, count))
+		}
+		for _, id := range slices.Sorted(maps.Keys(keptCopies)) {
+			if s.trackers[id].destination.id == status.Id {
+				conflicts = append(conflicts, "The "+keptCopies[id]+".")
+			}
 		}
 		if target := s.groups[status.Id]; target != nil {
 			if conflict := target.describeDuplicate(); conflict != "" {

@@ -42,6 +42,8 @@ type moveTracker struct {
 	sourceRevision uint64
 	// isSourceRebuilt means that the source of a move with a pending abort answers without the partition.
 	isSourceRebuilt bool
+	// isKeptCopyNewer means that the move has completed, and that its restored destination serves an earlier copy.
+	isKeptCopyNewer bool
 	// reservationTime is when a poll first showed that the destination holds the move; zero before.
 	reservationTime time.Time
 }
@@ -369,7 +371,7 @@ func (s *session) updateRetention(
 	ctx context.Context, tracker *moveTracker, record *clusterpb.MoveRecord, outgoing *clusterpb.OutgoingMove,
 ) error {
 	if outgoing != nil && !outgoing.Finished {
-		return s.releaseForgottenMove(ctx, tracker, record.Move)
+		return errors.Join(s.releaseForgottenMove(ctx, tracker, record.Move), s.compareKeptCopy(tracker, record))
 	}
 	// The source forgets the partition's latest move only in a rebuild or a restore, and then its redirect too.
 	if entry := s.getEntry(record.Move.Partition); outgoing == nil && entry.GetCompletedMoveId() == tracker.id {
