@@ -20,11 +20,16 @@ groups at the same addresses never have leaders at once. Each member reports the
 New groups, erased nodes and upgrades now share one agreement: each member without an identity proposes a random one, takes the best one that it may, and
 keeps it once every peer has reported the same. That replaces the choice by the lowest ID, and the exception for groups of mixed releases.
 
+At first the spans were stored only at a start. A model-run test restarted an upgraded leader whose last entry was uncommitted: it then knew only that instant of
+its term, and its peers refused it. They are now also stored before the first entry of each term (`TestSpansOfTermsAfterTheStartOutlastARestart`). Reading the
+whole log at each start would let a damaged old entry stop a node before it has answered its rebooted peers.
+
 Rejected:
 
 - Comparing single entries. During a rolling upgrade under load, the peers truncate every entry of the stopped node. A span outlasts the truncation.
 - Comparing logs at every start, and assigning no identity. Any member that had been down for long would be refused, for the lifetime of the group.
 - Letting the lowest upgraded ID choose. Two nodes that are upgraded at once can each see the other as not upgraded, or as not the lowest, and choose twice.
+- Letting two overlapping logs serve without a third that they cannot recognize. If that is another group's, and one of the two is an old copy, writes are lost.
 - Refusing only on a conflict. A small real group and an accidental one that has truncated its log have no index in common.
 
 ## Test
@@ -37,5 +42,6 @@ upgrades under writes, also of groups that had formed with mixed releases, lost 
 
 ## Cost
 
-A member that is behind all of its peers' logs at the upgrade, or an older backup, cannot be told from another group's, and waits for an operator. The
-first start after the upgrade reads the whole log. A peer that still runs an earlier release reports no times, so a node whose peers all do is not checked.
+A member that is behind all of its peers' logs at the upgrade, or an older backup, cannot be told from another group's, and waits for an operator. If all
+members are upgraded at once, the whole group waits with it. Each term needs one more sync, and the first start after the upgrade reads the whole log.
+A peer that still runs an earlier release reports no times, so a node whose peers all do is not checked.

@@ -3,7 +3,6 @@ package kv
 import (
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"log"
 	"math/rand/v2"
@@ -91,13 +90,11 @@ func (t *guardedTransport) getIdentityState() identityState {
 
 // storeGroupIdentity stores the final identity, and the spans by which other logs can adopt it.
 func (n *Node) storeGroupIdentity(transport *guardedTransport) error {
-	state := transport.getIdentityState()
-	spans, err := json.Marshal(state.TermSpans)
-	if err != nil {
+	if err := n.Log.storeSpans(); err != nil {
 		return err
 	}
-	values := map[string][]byte{string(groupIdentityKey): binary.BigEndian.AppendUint64(nil, state.GroupIdentity), string(termSpansKey): spans}
-	return errors.Join(n.Log.setValues(values), n.Log.marker.setGroupIdentity(state.GroupIdentity))
+	identity := transport.identity.Load().GroupIdentity
+	return errors.Join(n.Log.Set(groupIdentityKey, binary.BigEndian.AppendUint64(nil, identity)), n.Log.marker.setGroupIdentity(identity))
 }
 
 // agreeOnIdentity returns once the node's identity is final, with the highest term that a peer has reported.

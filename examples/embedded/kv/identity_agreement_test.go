@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -65,5 +66,20 @@ func TestSpansOutlastATruncationAndARestart(t *testing.T) {
 	requireNoError(t, node.Log.StoreLog(&raft.Log{Index: 4, Term: 2, AppendedAt: time.Unix(0, 40)}))
 	if spans := transport.getIdentityState().TermSpans; len(spans) != 1 || spans[2] != (timeSpan{10, 40}) {
 		t.Errorf("the spans are %v, expected 10 to 40 in term 2", spans)
+	}
+}
+
+// The last entry alone can be an uncommitted one, which no peer has.
+func TestSpansOfTermsAfterTheStartOutlastARestart(t *testing.T) {
+	node, transport := openTestNode(t, t.TempDir()), &guardedTransport{}
+	requireNoError(t, node.loadGroupIdentity(transport, syncedState{}))
+	requireNoError(t, node.storeGroupIdentity(transport))
+	for index := range uint64(4) {
+		requireNoError(t, node.Log.StoreLog(&raft.Log{Index: index + 1, Term: 2 + index/2, AppendedAt: time.Unix(0, int64(10*index+10))}))
+	}
+	node.Log.spans = &spanRecorder{spans: termSpans{}}
+	requireNoError(t, node.loadGroupIdentity(transport, syncedState{Term: 3, Last: logPosition{3, 4}}))
+	if spans, expected := transport.getIdentityState().TermSpans, (termSpans{2: {10, 20}, 3: {30, 40}}); !maps.Equal(spans, expected) {
+		t.Errorf("the spans are %v, expected %v", spans, expected)
 	}
 }

@@ -48,7 +48,13 @@ func (s LogStore) StoreLogs(entries []*raft.Log) error {
 		stored[index] = new(*entry)
 		stored[index].Extensions = computeChecksum(entry)
 	}
-	err := s.BoltStore.StoreLogs(stored)
+	var err error
+	if s.spans.addEntries(entries...) {
+		err = s.storeSpans()
+	}
+	if err == nil {
+		err = s.BoltStore.StoreLogs(stored)
+	}
 	if len(entries) == 0 || err != nil && !s.isEndDeleted.Load() {
 		return err
 	}
@@ -59,7 +65,6 @@ func (s LogStore) StoreLogs(entries []*raft.Log) error {
 		log.Fatalf("append to the log: %v. If a disk is full, free space and start the node again", err)
 	}
 	s.isEndDeleted.Store(false)
-	s.spans.addEntries(entries...)
 	return nil
 }
 

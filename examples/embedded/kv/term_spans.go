@@ -41,7 +41,7 @@ type spanRecorder struct {
 	spans termSpans
 }
 
-func (r *spanRecorder) addEntries(entries ...*raft.Log) {
+func (r *spanRecorder) addEntries(entries ...*raft.Log) (hasNewTerm bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, entry := range entries {
@@ -51,12 +51,13 @@ func (r *spanRecorder) addEntries(entries ...*raft.Log) {
 		createdAt := entry.AppendedAt.UnixNano()
 		span, isPresent := r.spans[entry.Term]
 		if !isPresent {
-			span = timeSpan{createdAt, createdAt}
+			span, hasNewTerm = timeSpan{createdAt, createdAt}, true
 		}
 		if r.spans[entry.Term] = (timeSpan{min(span.First, createdAt), max(span.Last, createdAt)}); len(r.spans) > maxTermSpans {
 			delete(r.spans, slices.Min(slices.Collect(maps.Keys(r.spans))))
 		}
 	}
+	return hasNewTerm
 }
 
 func (r *spanRecorder) getSpans() termSpans {
@@ -65,8 +66,18 @@ func (r *spanRecorder) getSpans() termSpans {
 	return maps.Clone(r.spans)
 }
 
-// loadSpans adds the last entry to the spans that were stored with the group's identity. If readsAllEntries is set, it
-// continues back to the first entry that it cannot read. It must precede any concurrent use of the log.
+// storeSpans is called at each start, and before the first entry of each term. So only the end of the last term is
+// missing from the stored spans, and the log's last entry has that.
+func (s LogStore) storeSpans() error {
+	encoded, err := json.Marshal(s.spans.getSpans())
+	if err != nil {
+		return err
+	}
+	return s.Set(termSpansKey, encoded)
+}
+
+// loadSpans adds the last entry to the stored spans. If readsAllEntries is set, it continues back to the first entry
+// that it cannot read. It must precede any concurrent use of the log.
 func (s LogStore) loadSpans(readsAllEntries bool) error {
 	encoded, err := s.Get(termSpansKey)
 	if err == nil {
