@@ -1952,9 +1952,12 @@ type AbortMove struct {
 	Spec   *MoveSpec              `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The destination has applied a RevokeIncoming with prevents_activation. The command then also reverts a commit.
-	IsRevoked     bool `protobuf:"varint,3,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRevoked bool `protobuf:"varint,3,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	// The command is refused with REASON_NOT_FOUND if the group has neither the move nor its partition. The destination
+	// discards its copy after any recorded abort, and that copy can then be the only one.
+	RequiresPartition bool `protobuf:"varint,4,opt,name=requires_partition,json=requiresPartition,proto3" json:"requires_partition,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AbortMove) Reset() {
@@ -2004,6 +2007,13 @@ func (x *AbortMove) GetReason() string {
 func (x *AbortMove) GetIsRevoked() bool {
 	if x != nil {
 		return x.IsRevoked
+	}
+	return false
+}
+
+func (x *AbortMove) GetRequiresPartition() bool {
+	if x != nil {
+		return x.RequiresPartition
 	}
 	return false
 }
@@ -3154,12 +3164,13 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x13destination_summary\x18\x04 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x12destinationSummary\x12/\n" +
 	"\x14left_behind_node_ids\x18\x05 \x03(\x04R\x11leftBehindNodeIds\x12-\n" +
 	"\x12preserves_incoming\x18\x0f \x01(\bR\x11preservesIncoming\x12+\n" +
-	"\x11destination_index\x18\x10 \x01(\x04R\x10destinationIndex\"v\n" +
+	"\x11destination_index\x18\x10 \x01(\x04R\x10destinationIndex\"\xa5\x01\n" +
 	"\tAbortMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"\x96\x01\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked\x12-\n" +
+	"\x12requires_partition\x18\x04 \x01(\bR\x11requiresPartition\"\x96\x01\n" +
 	"\rMarkDelivered\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1d\n" +
 	"\n" +

@@ -124,8 +124,11 @@ func (c *Catalog) commitMove(command *clusterpb.CommitMove) error {
 
 func (c *Catalog) abortMove(command *clusterpb.AbortMove) error {
 	spec := command.GetSpec()
-	move := c.state.Moves[spec.GetId()]
+	move, state := c.state.Moves[spec.GetId()], c.state.Partitions[spec.GetPartition()].GetState()
 	switch {
+	case move == nil && command.GetRequiresPartition() && state != Serving && state != Frozen:
+		return messagepb.NewRefusal(messagepb.Refusal_REASON_NOT_FOUND, nil,
+			"this group has neither move %d nor partition %q", spec.GetId(), spec.GetPartition())
 	case move == nil && spec.GetId() <= c.getHighestID(spec.GetPartition()):
 		return newEndedRefusal(spec.GetId())
 	case move == nil:

@@ -135,16 +135,19 @@ func (s *session) deliverPendingAbort(
 	tracker *moveTracker, record *clusterpb.MoveRecord, spec *clusterpb.MoveSpec,
 ) error {
 	receiver, command := tracker.source, newAbortCommand(spec, record.AbortReason)
-	command.GetAbortMove().IsRevoked = record.IsRevocationStarted
+	command.GetAbortMove().IsRevoked, command.GetAbortMove().RequiresPartition = record.IsRevocationStarted, true
 	if s.isDroppedSince(record.Move) {
 		receiver, command = tracker.destination, newDiscardCommand(spec.Partition, tracker.id)
 	} else if isRebuilt, err := s.hasSourceLostPartition(tracker, spec.Partition); isRebuilt || err != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		tracker.isSourceRebuilt = isRebuilt
+		s.setSourceRebuilt(tracker, isRebuilt)
 		return err
 	}
 	rejection := receiver.proposeCommand(s.ctx, command)
+	if getReason(rejection) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+		// The read has seen an earlier partition of this name or its redirect, or has preceded a restore.
+		s.setSourceRebuilt(tracker, true)
+		return nil
+	}
 	if rejection != nil && !isRejected(rejection) {
 		return rejection
 	}
@@ -155,6 +158,12 @@ func (s *session) deliverPendingAbort(
 		}
 	}
 	return s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) { edited.IsAbortPending = false })
+}
+
+func (s *session) setSourceRebuilt(tracker *moveTracker, isRebuilt bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tracker.isSourceRebuilt = isRebuilt
 }
 
 // reopenUnrevokedMoves makes the loaded moves run again that an earlier release aborted without their sources. It did

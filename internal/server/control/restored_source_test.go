@@ -86,3 +86,29 @@ func TestSourceCopyIsReleasedAfterARestoredDestinationHasForgottenTheLaterMove(t
 	c.resumeGroup(3)
 	waitUntil(t, "the copy is released", func() bool { return c.groups[1].getMove(first.Id).Finished })
 }
+
+// The epochs of a name start again with each creation.
+func TestRedirectOfADroppedPartitionDoesNotDiscardTheOnlyCopyOfItsSuccessor(t *testing.T) {
+	c := startRestorableCluster(t)
+	first := c.completeMove(c.startMove("p", 2, nil))
+	c.releaseSource(first)
+	waitUntil(t, "the release is recorded", func() bool { return !c.getMove(first.Id).Progress.SourceRetained })
+	restoreSource := c.backUpCatalog(1)
+	mustCall(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "p"})
+	c.createPartition("p", 1)
+	move := c.startMove("p", 2, nil)
+	c.prepareMove(move)
+	c.stopGroup(1)
+	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
+	restoreSource()
+	c.resumeGroup(1)
+	current := c.waitForSession().session.Load()
+	waitUntil(t, "the tracker has reached the source", func() bool {
+		current.mutex.RLock()
+		defer current.mutex.RUnlock()
+		return current.trackers[move.Id] == nil || current.trackers[move.Id].isSourceRebuilt
+	})
+	requireEqual(t, "whether the source has an abort that the destination would obey", c.groups[1].getMove(move.Id) != nil, false)
+	mustCall(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "p"})
+	waitUntil(t, "the drop deletes the copy", func() bool { return c.groups[2].getPartition("p").State == catalog.Absent })
+}
