@@ -8,11 +8,14 @@ destination stayed down. After 25 s the source served the moved partition, and t
 **Cause.** [The check against a move's other group](bug-rollback-during-control-outage-gives-two-owners.md) had two timeouts, 20 s in the control
 leader and 25 s in the node, so that one group without a majority would not stop others after a power loss.
 
-**Fix.** Both are deleted. The wait ends when the witness answers, through a leader or a majority of its waiting logs. A rebuilt witness answers too,
+**Fix.** Both are deleted. The wait ends when the witness answers, through a leader or its waiting logs. A rebuilt witness answers too,
 and a removed one has no move. `status` and the node's log name every awaited group, the command `group accept-restore 0 --yes --lost-groups IDS`, and its risk.
 
 The timeouts had hidden a deadlock. A witness whose accepted restore waited for the starting group's report counted as silent, although its leader
 answered. It is now asked (`TestWitnessWhoseRestoreWaitsForTheStartingGroupAnswers`).
+
+A model-run test of the fix found a second one. With two voters in each group, one rebooted voter of each waited forever: its log was no majority, and its running peer
+sent none. Half of the voters now suffice, because they intersect every majority (`TestOneWaitingLogAnswersForAWitnessWithTwoVoters`).
 
 **Rejected.** Naming `accept-restore` for the waiting group. It works, and the manual recommends it for disks that are copies. But after a power loss of
 the whole cluster it completes only after `--lost-groups` as well, and it suspends the moving partition even on current disks.

@@ -106,7 +106,8 @@ func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaited
 	return slices.Compact(awaitedIDs)
 }
 
-// consultWaitingLogs returns true if a majority of witness has not started either, and has sent what its logs hold.
+// consultWaitingLogs returns true if at least half of the voters of witness have not started either, and have sent what
+// their logs hold. One of those logs has each committed entry. If fewer wait, the others can elect a leader.
 func (s *session) consultWaitingLogs(record *clusterpb.MoveRecord, witness *group, groupID uint64) bool {
 	voters, reports, logCount := listVoters(s.getGroupRecord(witness)), s.recorder.listFenceReports(witness.id), 0
 	for _, voter := range voters {
@@ -115,7 +116,7 @@ func (s *session) consultWaitingLogs(record *clusterpb.MoveRecord, witness *grou
 			logCount++
 		}
 	}
-	return logCount > len(voters)/2
+	return logCount > 0 && 2*logCount >= len(voters)
 }
 
 func (s *session) consultLeader(ctx context.Context, record *clusterpb.MoveRecord, witness *group) error {

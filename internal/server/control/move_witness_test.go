@@ -182,3 +182,21 @@ func TestWitnessWhoseRestoreWaitsForTheStartingGroupAnswers(t *testing.T) {
 	c.requireRestorePending(2)
 	c.waitForAwaitedGroups()
 }
+
+// The witness's other voter runs, so it sends no log, and it cannot lead alone.
+func TestOneWaitingLogAnswersForAWitnessWithTwoVoters(t *testing.T) {
+	c := startRestorableCluster(t)
+	c.startWitnessedMove()
+	nodes := c.groups[2].nodes
+	c.applyCommand(2, &clusterpb.Command{Kind: &clusterpb.Command_ChangeMember{
+		ChangeMember: &clusterpb.ChangeMember{Action: clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, NodeId: nodes[2].Id},
+	}})
+	waitUntil(t, "a poll has recorded the membership", func() bool { return len(c.pollGroup(2).status.GetNodes()) == 2 })
+	c.groups[1].setLeader(0)
+	c.groups[2].setLeader(0)
+	c.waitForAwaitedGroups(2)
+	waitUntil(t, "group 2 has answered", func() bool {
+		c.fetchProgress(&clusterpb.GetGroupProgressRequest{Group: 2, NodeId: nodes[0].Id, FenceReason: "unproven", LogEnd: &clusterpb.LogPosition{}})
+		return len(c.fetchProgress(&clusterpb.GetGroupProgressRequest{Group: 1, IsLogUnproven: true}).AwaitedGroups) == 0
+	})
+}
