@@ -25,7 +25,8 @@ list of entries, so its length and the entry's offset are also checked. [Compact
 
 `DamageAtRestIsNotServed` and `DamageInUseIsNotServed` of `movetest.TestStorage`.
 
-The reproduction of a damaged value now writes with the earlier release, which has a value log, and then upgrades.
+The reproduction of a damaged value now writes with the earlier release, which has a value log, and then upgrades. Unchanged, it finds no value to damage.
+`TestReadOfADamagedValueLogEndsTheProcess` covers that case.
 `TestDamageToAnOpenTableGivesNoWrongResult` in examples/embedded/kv overwrites each part of an open table, and changes each bit of its index.
 
 ## Cost
