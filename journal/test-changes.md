@@ -125,3 +125,10 @@ This section is by the model that made the changes.
 - `TestRateApproachesTheDisksCapacityWithinTheLatencyLimit` requires 70% of the capacity instead of 84%. It measures 73 to 86%, with the slow start.
 - With rare stalls from another cause, `TestLatencyFromAnotherCauseCostsAtMostATenthOfTheRate` skips the first 90 s, in which one seed kept 69% of its rate.
 - The model of rare stalls lasted for 6 MB of every 200, which is 3% of the time at any rate. Its stall now lasts 25 ms, as it did at the former rate.
+
+## Review of `de1e6cf` and `a430dd1`
+
+This is a model-labelled review, by a model that wrote neither. `checkMoveAmplification` is as strict as before. Its numerator only rises and its
+denominator is constant, so it ends early only when it has already failed. `a430dd1` changes no test, and compares the same values.
+
+`TestCompactionsDoNotAmplifyAMoveUnderWrites` measured 1.32 to 1.41 in 60 runs, four at a time on two cores of a busy machine.
