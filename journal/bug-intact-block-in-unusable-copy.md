@@ -39,7 +39,7 @@ number and then by file number, and the receiver's digest refuses a wrong guess 
 **Size.** The candidates were limited to 512 MiB, and a union, which was built in memory, to 64 MiB. A union is now built chunk by chunk, and the
 candidates may take a quarter of the free disk space (`TestMergedChunksHoldTheNewestVersionOfEachKey`,
 `TestCandidatesAreLimitedOnlyByTheFreeDiskSpace`). With separate processes, one of 600 MB with 15,040 damaged blocks had not ended after 400 s:
-each scan searches the whole list of those blocks for every table that it opens. That is open.
+see [its fix](bug-many-damaged-blocks-stall-recovery.md).
 
 **Limits.** One digest covers the whole store, so the proof is all or nothing. It fails if a candidate that it needs has an outdated record, or if
 a block of the store is intact nowhere (`TestKnownIssueLostBlockPreventsTheReconstructionOfAnother`). Nothing is deleted then, and

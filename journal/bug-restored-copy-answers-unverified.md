@@ -37,6 +37,4 @@ unreadable for hours, and checks nothing that the restore itself does.
 hours for 2 TB. With a block that is lost everywhere, a restart repeats that scan. The comparison is then no stronger than that of
 digests: it misses a fault that removes the same records from every running replica.
 
-**Still open.** The records between lost blocks are restored one piece at a time, and each piece starts the rescan again. With 100 lost blocks, a partition
-of 10 MB was unavailable for 83 and 96 s on a busy machine (`scenario.TestKnownIssueEachLostBlockRestartsTheRescan`). Skipping every piece that adds no record would avoid that. It is not built, because the
-rest of a table would then count as damaged even after its last block has been recovered.
+The outage was [shortened later](bug-restores-prolong-rescan-outage.md).

@@ -77,10 +77,10 @@ func (c *StoreReplica) rescanStore(ctx context.Context) error {
 	var scanned *clusterpb.Summary
 	c.FillReport(nil, report)
 	omitter, canOmit := view.(DamageOmitter)
-	skipsDamage := canOmit && report.HasDamagedTable
+	skipsDamage, pacer := canOmit && report.HasDamagedTable, c.startRescanPacer(ctx, period)
 	if skipsDamage {
-		scanned, err = omitter.ComputeReadableSummary(ctx, c.newScanPacer())
-	} else if scanned, err = c.scanView(ctx, period, view); err == nil && isRequested && scanned.HasSameRecords(state.Summary) {
+		scanned, err = omitter.ComputeReadableSummary(ctx, pacer)
+	} else if scanned, err = c.scanView(ctx, period, view, pacer); err == nil && isRequested && scanned.HasSameRecords(state.Summary) {
 		err = c.checkFiles(ctx, view)
 	}
 	if view.Close(); err != nil || c.usable.Load() != period {
@@ -112,11 +112,13 @@ func (c *StoreReplica) newScanPacer() pacing.Pacer {
 
 // scanView returns the summary of the records in view, which is of the store of period. If they differ from the
 // view's own summary, the store stops serving, also after a restart, and is replaced.
-func (c *StoreReplica) scanView(ctx context.Context, period *usablePeriod, view View) (*clusterpb.Summary, error) {
+func (c *StoreReplica) scanView(
+	ctx context.Context, period *usablePeriod, view View, pacer pacing.Pacer,
+) (*clusterpb.Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	scanned, err := view.ComputeSummary(ctx, c.newScanPacer())
+	scanned, err := view.ComputeSummary(ctx, pacer)
 	if err != nil {
 		c.recordDamage(period, err)
 		return nil, err

@@ -40,8 +40,14 @@ func (s *unreadableStore) OpenView() (move.View, error) {
 
 func (unreadableView) OmitDamage() {}
 
-func (unreadableView) ComputeReadableSummary(context.Context, pacing.Pacer) (*clusterpb.Summary, error) {
-	return &clusterpb.Summary{}, nil
+// ComputeReadableSummary asks pacer for one byte until it is admitted.
+func (unreadableView) ComputeReadableSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
+	for isAdmitted := false; !isAdmitted && ctx.Err() == nil; {
+		attemptContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		isAdmitted = pacer.Wait(attemptContext, 1) == nil
+		cancel()
+	}
+	return &clusterpb.Summary{}, ctx.Err()
 }
 
 // twoPeerGroup has the peers 2 and 3.
@@ -115,6 +121,29 @@ func TestCopyWithLostRecordsServesOnlyIfAMajorityLacksTheSame(t *testing.T) {
 			requireKeyCount(t, local.GetReplica(), historyPartition, summary.KeyCount)
 			updateState(t, local, func(state *clusterpb.StoreState) { state.PendingRescanCount++ })
 			requireRefusedRead(t, local.GetReplica())
+		})
+	}
+}
+
+func TestRescanHasAMinimumRateOnlyWhileNoCopyServes(t *testing.T) {
+	t.Parallel()
+	for name, isLagging := range map[string]bool{"a peer serves": false, "no peer serves": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			peer := &clusterpb.StoreReport{State: &clusterpb.StoreState{}, HasFullCoverage: true, IsLagging: isLagging}
+			local := openRestoredCopy(t, &[2]*clusterpb.StoreReport{peer})
+			// Another job uses the regular rate of the next hours.
+			budget := local.GetReplica().GetConfig().Budget
+			requireNoError(t, budget.NewReadPacer(&clusterpb.ExportRequest{}).Wait(t.Context(), 1<<40))
+			timeout, expected := time.Minute, error(nil)
+			if !isLagging {
+				timeout, expected = 3*time.Second, context.DeadlineExceeded
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			if err := local.RescanStore(ctx); !errors.Is(err, expected) {
+				t.Errorf("the rescan returned %v; expected %v", err, expected)
+			}
 		})
 	}
 }

@@ -91,7 +91,7 @@ func (c *StoreReplica) verifySnapshot(ctx context.Context, index uint64) (*clust
 		return nil, err
 	}
 	defer c.replica.verificationSlots.Release(1)
-	scanned, err := c.scanView(ctx, period, view)
+	scanned, err := c.scanView(ctx, period, view, c.newScanPacer())
 	if err == nil && scanned.HasSameRecords(view.GetState().Summary) {
 		err = c.checkFiles(ctx, view)
 	}

@@ -81,7 +81,18 @@ func Subtract(set Set, ranges ...*clusterpb.KeyRange) Set {
 }
 
 // Add returns the union of set and the ranges.
-func Add(set Set, ranges ...*clusterpb.KeyRange) Set {
-	complement := Subtract(Subtract(NewFull(), set...), ranges...)
-	return Subtract(NewFull(), complement...)
+func Add(set Set, ranges ...*clusterpb.KeyRange) (union Set) {
+	members := slices.DeleteFunc(slices.Concat(set, ranges), IsEmpty)
+	slices.SortFunc(members, func(a, b *clusterpb.KeyRange) int { return bytes.Compare(a.GetStart(), b.GetStart()) })
+	var last *clusterpb.KeyRange
+	for _, member := range members {
+		switch {
+		case last == nil || len(last.End) > 0 && bytes.Compare(last.End, member.GetStart()) < 0:
+			last = &clusterpb.KeyRange{Start: member.GetStart(), End: member.GetEnd()}
+			union = append(union, last)
+		case len(last.End) > 0 && isBeforeEnd(last.End, member.GetEnd()):
+			last.End = member.GetEnd()
+		}
+	}
+	return union
 }

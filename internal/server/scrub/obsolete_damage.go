@@ -30,16 +30,17 @@ func (s *Scrubber) runObsoleteChecks(ctx context.Context) {
 			return
 		case local := <-s.obsoleteChecks:
 			startedAt := time.Now()
-			s.checkDamageIsObsolete(ctx, local)
-			_ = notify.Sleep(ctx, obsoleteCheckDelayFactor*time.Since(startedAt))
+			if err := s.checkDamageIsObsolete(ctx, local); !partition.IsEndedByRestore(err) {
+				_ = notify.Sleep(ctx, obsoleteCheckDelayFactor*time.Since(startedAt))
+			}
 		}
 	}
 }
 
-func (s *Scrubber) checkDamageIsObsolete(ctx context.Context, local storeCopy) {
+func (s *Scrubber) checkDamageIsObsolete(ctx context.Context, local storeCopy) error {
 	store := partition.GetUsable(local.StoreReplica)
 	if store == nil {
-		return
+		return nil
 	}
 	isObsolete, err := store.CheckDamageIsObsolete(ctx, s.newReadPacer(local))
 	if err == nil && !isObsolete {
@@ -50,4 +51,5 @@ func (s *Scrubber) checkDamageIsObsolete(ctx context.Context, local storeCopy) {
 	} else if err != nil && ctx.Err() == nil && !errors.Is(err, partition.ErrClosed) {
 		local.getLogger().Error("recovering the damaged key ranges by the digest failed", "error", err)
 	}
+	return err
 }

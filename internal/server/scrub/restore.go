@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 const (
@@ -81,6 +83,9 @@ func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *par
 			s.restoredRangeCount.Add(1)
 		}
 	}
+	if len(damage.Ranges) > 0 && s.mustPostponeRestore(ctx, local) {
+		damage.Ranges, errs = nil, append(errs, errRestorePostponed)
+	}
 	for _, keyRange := range damage.Ranges {
 		if partition.GetUsable(local.StoreReplica) != store {
 			break // A repair follows the previous restore.
@@ -101,44 +106,89 @@ func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *par
 	return err
 }
 
-// restoreRange replaces the first piece of keyRange that some copy can export. ListDamage then returns the rest.
+// restoreRange replaces the pieces of keyRange that lie between keys which no copy can export, or else its first piece.
+// ListDamage then returns the rest.
+//
+// A restore stops the copy from serving until its rescan has ended. So nothing is replaced while keyRange has failed
+// blocks and no copy can export a key of any: the copy can read the other records of keyRange without a restore.
 func (s *Scrubber) restoreRange(
 	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
 ) error {
+	failedRanges, err := store.ListFailedRanges(keyRange)
+	if err != nil {
+		return err
+	}
+	// A write can also fail on a key next to a failed block. It has then stopped the copy already.
+	report := &clusterpb.StoreReport{}
+	if local.FillReport(nil, report); len(failedRanges) == 0 || report.WaitingForFile {
+		failedRanges = keyrange.Set{keyRange}
+	}
 	var firstErr error
-	for start := keyRange.Start; bytes.Compare(start, keyRange.End) < 0; {
-		piece, older := &clusterpb.KeyRange{Start: start, End: keyRange.End}, &olderCopies{isAllowed: true}
-		err := s.restorePiece(ctx, local, store, piece, older)
-		if err != nil && older.isUsed {
-			err = s.restorePiece(ctx, local, store, piece, &olderCopies{})
+	var start []byte
+	followsUnreadableKey := false
+	for _, failed := range failedRanges {
+		for start = selectHigherKey(start, failed.Start); bytes.Compare(start, failed.End) < 0; {
+			piece, err := &clusterpb.KeyRange{Start: start, End: keyRange.End}, error(nil)
+			if firstErr == nil && !bytes.Equal(start, keyRange.Start) {
+				// If the first failed block can be replaced, one piece replaces the keys before it too.
+				piece, err = keyRange, s.checkRangeIsExportable(ctx, local, store, failed)
+			}
+			var end []byte
+			if err == nil {
+				end, err = s.restorePieceFromAnyCopy(ctx, local, store, piece)
+			}
+			unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err)
+			if isUnreadable {
+				end, firstErr = unreadable.NextKey, cmp.Or(firstErr, err)
+			} else if err != nil || !followsUnreadableKey {
+				return err
+			}
+			start, followsUnreadableKey = selectHigherKey(start, end), isUnreadable
 		}
-		if err == nil {
-			s.restoredRangeCount.Add(1)
-			local.getLogger().Info("a damaged key range was replaced")
-			notify.Wake(s.wakeRestores) // The next piece follows at once.
-			return nil
-		}
-		unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err)
-		if !isUnreadable {
-			return err
-		}
-		start, firstErr = unreadable.NextKey, cmp.Or(firstErr, err)
 	}
 	return firstErr
 }
 
-// restorePiece replaces the start of keyRange.
-func (s *Scrubber) restorePiece(
-	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange, older *olderCopies,
+func selectHigherKey(a, b []byte) []byte { return slices.MaxFunc([][]byte{a, b}, bytes.Compare) }
+
+// checkRangeIsExportable returns nil if some copy can export the start of keyRange.
+func (s *Scrubber) checkRangeIsExportable(
+	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
 ) error {
 	restore := store.NewRestore(keyRange)
 	defer restore.Close()
+	return s.fetchMissingRanges(ctx, local, restore, &olderCopies{isAllowed: true})
+}
+
+// restorePieceFromAnyCopy is restorePiece, which it repeats without the older copies if their chunks do not apply.
+func (s *Scrubber) restorePieceFromAnyCopy(
+	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
+) (end []byte, _ error) {
+	older := &olderCopies{isAllowed: true}
+	end, err := s.restorePiece(ctx, local, store, keyRange, older)
+	if err != nil && older.isUsed {
+		end, err = s.restorePiece(ctx, local, store, keyRange, &olderCopies{})
+	}
+	if err == nil {
+		s.restoredRangeCount.Add(1)
+		local.getLogger().Info("a damaged key range was replaced")
+		notify.Wake(s.wakeRestores) // The next piece follows at once.
+	}
+	return end, err
+}
+
+// restorePiece replaces the start of keyRange, and returns the end of that piece.
+func (s *Scrubber) restorePiece(
+	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange, older *olderCopies,
+) (end []byte, _ error) {
+	restore := store.NewRestore(keyRange)
+	defer restore.Close()
 	if err := s.fetchMissingRanges(ctx, local, restore, older); err != nil {
-		return err
+		return nil, err
 	}
 	// This returns early if the damage keeps the copy from applying a write. A replay then brings it to that index.
 	_ = local.Read(ctx, restore.GetMaxIndex(), func(move.Store) error { return nil })
-	return local.RunTask(ctx, store, func(stopServing func()) error {
+	return restore.GetEnd(), local.RunTask(ctx, store, func(stopServing func()) error {
 		if !restore.NeedsRepair() {
 			return restore.Apply()
 		}

@@ -29,7 +29,7 @@ const (
 // the scrub or another read finds the damage again.
 type damagedTables struct {
 	mutex       sync.Mutex
-	fileNumbers map[uint64]bool
+	fileNumbers map[uint64]failedOffsets
 	// foundAt is when the latest of them was found.
 	foundAt time.Time
 	// isRestoreFailing is the latest argument of SetRestoreFailing.
@@ -68,13 +68,24 @@ func (s *Store) markFileDamaged(path string, cause error) error {
 	s.damagedTables.mutex.Lock()
 	defer s.damagedTables.mutex.Unlock()
 	if s.damagedTables.fileNumbers == nil {
-		s.damagedTables.fileNumbers = map[uint64]bool{}
+		s.damagedTables.fileNumbers = map[uint64]failedOffsets{}
 	}
-	if !s.damagedTables.fileNumbers[fileNumber] {
-		s.damagedTables.fileNumbers[fileNumber], s.damagedTables.foundAt = true, time.Now()
+	if s.damagedTables.fileNumbers[fileNumber] == nil {
+		s.damagedTables.fileNumbers[fileNumber], s.damagedTables.foundAt = failedOffsets{}, time.Now()
 		s.logger.Error("a table is damaged", "path", path, "error", cause.Error())
 	}
+	offset := int64(wholeFileOffset)
+	if failure, isLocated := errors.AsType[*tableReadError](cause); isLocated {
+		offset = failure.location.offset
+	}
+	s.damagedTables.fileNumbers[fileNumber].addOffset(offset)
 	return ErrRangeDamaged
+}
+
+func (s *Store) isTableDamaged(fileNumber uint64) bool {
+	s.damagedTables.mutex.Lock()
+	defer s.damagedTables.mutex.Unlock()
+	return s.damagedTables.fileNumbers[fileNumber] != nil
 }
 
 // GetDamagedTableCount returns the number of table files that were found damaged. ListDamage subtracts those
@@ -114,7 +125,7 @@ func (s *Store) ListDamage() (Damage, error) {
 	var runStart []byte
 	var runBytes uint64
 	for _, table := range tables {
-		if !fileNumbers[uint64(table.BackingSSTNum)] {
+		if fileNumbers[uint64(table.BackingSSTNum)] == nil {
 			runBytes = 0
 			continue
 		}
@@ -131,13 +142,14 @@ func (s *Store) ListDamage() (Damage, error) {
 		if !table.Virtual {
 			runBytes += table.Size
 		}
-		damage.Ranges = keyrange.Add(damage.Ranges,
+		damage.Ranges = append(damage.Ranges,
 			&clusterpb.KeyRange{Start: runStart, End: decodeDataKey(getTableUpperBound(table.TableInfo))})
 	}
+	damage.Ranges = keyrange.Add(nil, damage.Ranges...)
 	s.damagedTables.mutex.Lock()
 	defer s.damagedTables.mutex.Unlock()
-	maps.DeleteFunc(s.damagedTables.fileNumbers, func(number uint64, _ bool) bool {
-		return fileNumbers[number] && !isLive[number]
+	maps.DeleteFunc(s.damagedTables.fileNumbers, func(number uint64, _ failedOffsets) bool {
+		return fileNumbers[number] != nil && !isLive[number]
 	})
 	return damage, nil
 }

@@ -23,6 +23,9 @@ const maxCompressionFactor = 8
 // maxOmittedBlockCount bounds the attempts of an export that omits damage.
 const maxOmittedBlockCount = 4096
 
+// maxSkippedBlockCount bounds the damaged blocks that one export passes. Without that, each would cost its caller a request.
+const maxSkippedBlockCount = 256
+
 // ExportChunk builds the chunk that starts at keyRange.Start. It ends before keyRange.End if the
 // file would exceed about maxBytes, with at least one record, or else before a damaged block. The buffer
 // is nil if the chunk has no record; otherwise the caller must release it.
@@ -65,8 +68,7 @@ func (v *View) copyRecords(
 ) (recordCount int, err error) {
 	// sizeBound is an upper bound on the table's size, refreshed only when it reaches maxBytes.
 	sizeBound, logicalBytes := 0, 0
-	bounds, tolerance := newDataBounds(keyRange.Start, keyRange.End), &damageTolerance{omittedBlocks: v.obsoleteBlocks}
-	err = v.scanUncached(bounds, tolerance, meter, func(dataKey, value []byte) (bool, error) {
+	copyRecord := func(dataKey, value []byte) (bool, error) {
 		recordBytes := len(dataKey) + len(value)
 		if sizeBound += recordBytes + storemachine.RecordOverheadBytes; sizeBound > maxBytes {
 			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + storemachine.RecordOverheadBytes
@@ -81,21 +83,26 @@ func (v *View) copyRecords(
 		}
 		recordCount++
 		return true, builder.writer.Set(dataKey, value)
-	})
-	switch end := newDataBounds(nil, keyRange.End).UpperBound; {
-	case err != nil || tolerance.isBelowLimit(end):
-	case tolerance.isBelowLimit(bounds.LowerBound):
-		keyRange.End = bytes.Clone(decodeDataKey(tolerance.limit))
-	case v.omitsDamage && len(tolerance.failedBlocks) > 0 && len(v.obsoleteBlocks) < maxOmittedBlockCount:
-		v.obsoleteBlocks = slices.Concat(v.obsoleteBlocks, tolerance.failedBlocks)
-		return v.copyRecords(builder, keyRange, maxBytes, meter)
-	default:
-		err = v.describeUnreadableKey(keyRange.Start, tolerance.failedBlocks, meter)
 	}
-	if err != nil {
-		return 0, err
+	for start := keyRange.Start; ; {
+		bounds, tolerance := newDataBounds(start, keyRange.End), &damageTolerance{omittedBlocks: v.obsoleteBlocks}
+		if err := v.scanUncached(bounds, tolerance, meter, copyRecord); err != nil {
+			return 0, err
+		}
+		end, hasAdvanced := newDataBounds(nil, keyRange.End).UpperBound, tolerance.isBelowLimit(bounds.LowerBound)
+		switch {
+		case tolerance.isBelowLimit(end) || bytes.Equal(tolerance.limit, end):
+			return recordCount, meter.chargeRemainder()
+		case hasAdvanced && (!v.omitsDamage || v.omittedBlockCount >= maxSkippedBlockCount):
+			keyRange.End = bytes.Clone(decodeDataKey(tolerance.limit))
+			return recordCount, meter.chargeRemainder()
+		case hasAdvanced || v.omitsDamage && len(tolerance.failedBlocks) > 0 && v.omittedBlockCount < maxOmittedBlockCount:
+			v.obsoleteBlocks = newBlockSet(v.obsoleteBlocks, tolerance.failedBlocks)
+			start, v.omittedBlockCount = decodeDataKey(tolerance.limit), v.omittedBlockCount+len(tolerance.failedBlocks)
+		default:
+			return 0, v.describeUnreadableKeys(&clusterpb.KeyRange{Start: start, End: keyRange.End}, tolerance.failedBlocks, meter)
+		}
 	}
-	return recordCount, meter.chargeRemainder()
 }
 
 // SplitRange divides the start of keyRange into 1 to maxCount contiguous ranges of about targetBytes

@@ -8,11 +8,33 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
 // maxNewerRecordBytes bounds the records of a move.UnreadableKeyError, apart from its last one.
 const maxNewerRecordBytes = 2 << 20
+
+// describeUnreadableKeys is describeUnreadableKey for the start of keyRange. It continues through the damaged blocks that
+// directly follow, until one has newer records above it.
+func (v *View) describeUnreadableKeys(keyRange *clusterpb.KeyRange, blocks []unreadableBlock, meter *pacingMeter) error {
+	for start, blockCount := keyRange.Start, 1; ; blockCount++ {
+		err := v.describeUnreadableKey(start, blocks, meter)
+		unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err)
+		if !isUnreadable || len(unreadable.NewerRecords) > 0 || blockCount >= maxSkippedBlockCount {
+			return err
+		}
+		if start = unreadable.NextKey; len(start) == 0 || !keyrange.ContainsKey(keyrange.Set{keyRange}, start) {
+			return err
+		}
+		bounds, tolerance := newDataBounds(start, keyRange.End), &damageTolerance{omittedBlocks: v.obsoleteBlocks}
+		scanErr := v.scanAdmitted(bounds, tolerance, func([]byte) bool { return false }, nil)
+		if blocks = tolerance.failedBlocks; scanErr != nil || len(blocks) == 0 || tolerance.isBelowLimit(bounds.LowerBound) {
+			return err
+		}
+	}
+}
 
 // describeUnreadableKey returns the *move.UnreadableKeyError for an export whose start is within one of blocks. It
 // reaches to the end of that block, or to maxNewerRecordBytes.

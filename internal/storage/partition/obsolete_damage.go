@@ -16,6 +16,11 @@ import (
 
 var errDamageChanged = errors.New("a restore has changed the damage")
 
+// IsEndedByRestore reports whether err has ended a scan only because a restore made progress meanwhile.
+func IsEndedByRestore(err error) bool {
+	return errors.Is(err, errDamageChanged) || errors.Is(err, errRangeReplaced)
+}
+
 // CheckDamageIsObsolete reads every record, and reports whether the store needs none of its damaged blocks. If so,
 // later views export its records as if those blocks were empty. It gives up once a restore makes progress.
 func (s *Store) CheckDamageIsObsolete(ctx context.Context, pacer pacing.Pacer) (isObsolete bool, _ error) {
@@ -29,7 +34,7 @@ func (s *Store) CheckDamageIsObsolete(ctx context.Context, pacer pacing.Pacer) (
 		return false, nil
 	}
 	if len(blocks) > 0 {
-		s.obsoleteBlocks.Store(&blocks)
+		s.obsoleteBlocks.Store(new(newBlockSet(nil, blocks)))
 	}
 	return len(blocks) > 0, err
 }
@@ -41,7 +46,7 @@ func (v *View) findObsoleteBlocks(ctx context.Context, pacer pacing.Pacer) ([]un
 	if err != nil || len(blocks) == 0 || hasOverlap(blocks) || v.state.Repair != nil {
 		return nil, err
 	}
-	summary, err := v.computeSummary(ctx, pacer, summaryScanBytes, blocks...)
+	summary, err := v.computeSummary(ctx, pacer, summaryScanBytes, newBlockSet(nil, blocks))
 	if err != nil || !summary.HasSameRecords(v.state.Summary) {
 		return nil, err
 	}
@@ -51,15 +56,17 @@ func (v *View) findObsoleteBlocks(ctx context.Context, pacer pacing.Pacer) ([]un
 // listUnreadableBlocks scans the key ranges of the tables that are known to be damaged.
 func (v *View) listUnreadableBlocks(meter *pacingMeter) (blocks []unreadableBlock, _ error) {
 	damage, err := v.store.ListDamage()
+	var omittedBlocks blockSet
 	for _, keyRange := range damage.Ranges {
 		for start := keyRange.Start; err == nil && bytes.Compare(start, keyRange.End) < 0; {
-			tolerance := &damageTolerance{omittedBlocks: blocks}
+			tolerance := &damageTolerance{omittedBlocks: omittedBlocks}
 			err = v.scanUncached(newDataBounds(start, keyRange.End), tolerance, meter,
 				func(_, value []byte) (bool, error) { return true, meter.addBytes(len(value)) })
 			if tolerance.limit == nil {
 				break
 			}
 			blocks, start = append(blocks, tolerance.failedBlocks...), decodeDataKey(tolerance.limit)
+			omittedBlocks = newBlockSet(omittedBlocks, tolerance.failedBlocks)
 		}
 	}
 	return blocks, err

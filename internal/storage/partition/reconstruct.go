@@ -48,7 +48,7 @@ type candidate struct {
 // reconstruction is the state of one call of ReconstructDamage.
 type reconstruction struct {
 	view   *View
-	blocks []unreadableBlock
+	blocks blockSet
 	meter  *pacingMeter
 	// candidates has, for each damaged range, those with different summaries.
 	candidates                        [][]candidate
@@ -84,9 +84,11 @@ func (s *Store) ReconstructDamage(
 			}
 		}
 	}()
-	if r.blocks, err = view.listUnreadableBlocks(r.meter); err != nil || len(r.blocks) == 0 {
+	blocks, err := view.listUnreadableBlocks(r.meter)
+	if err != nil || len(blocks) == 0 {
 		return nil, err
 	}
+	r.blocks = newBlockSet(nil, blocks)
 	// The scan of the whole store also counts what remains of the damaged ranges, so expected includes that too.
 	expected := proto.CloneOf(view.state.Summary)
 	for _, keyRange := range r.listDamagedRanges() {
@@ -94,20 +96,23 @@ func (s *Store) ReconstructDamage(
 			return nil, err
 		}
 	}
-	scanned, err := view.computeSummary(ctx, pacer, summaryScanBytes, r.blocks...)
+	scanned, err := view.computeSummary(ctx, pacer, summaryScanBytes, r.blocks)
 	if err != nil {
 		return nil, err
 	}
 	return r.selectCandidates(r.candidates, scanned, expected)
 }
 
-func (r *reconstruction) listDamagedRanges() (ranges keyrange.Set) {
-	for _, unreadable := range r.blocks {
-		ranges = keyrange.Add(ranges, &clusterpb.KeyRange{
-			Start: decodeDataKey(unreadable.start), End: r.view.store.findExciseEnd(decodeDataKey(unreadable.end)),
-		})
+func (r *reconstruction) listDamagedRanges() keyrange.Set {
+	var ranges []*clusterpb.KeyRange
+	for _, storedRanges := range r.blocks {
+		for _, stored := range storedRanges {
+			ranges = append(ranges, &clusterpb.KeyRange{
+				Start: decodeDataKey(stored.Start), End: r.view.store.findExciseEnd(decodeDataKey(stored.End)),
+			})
+		}
 	}
-	return ranges
+	return keyrange.Add(nil, ranges...)
 }
 
 // collectCandidates appends the candidates of keyRange, the largest first. It adds to remaining the records that the

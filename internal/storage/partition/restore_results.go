@@ -18,7 +18,7 @@ import (
 
 // readResultsUntilDamage returns the results after position from, up to the first that is unreadable.
 func (v *View) readResultsUntilDamage(from, through uint64) (results []storemachine.StoredResult, _ error) {
-	var omittedBlocks []unreadableBlock
+	var omittedBlocks blockSet
 	for start, end := encodeSegmentKey(through), encodeSegmentKey(from); start != nil && bytes.Compare(start, end) < 0; {
 		tolerance := &damageTolerance{omittedBlocks: omittedBlocks}
 		err := v.scanAdmitted(&pebble.IterOptions{LowerBound: start, UpperBound: end}, tolerance,
@@ -29,7 +29,7 @@ func (v *View) readResultsUntilDamage(from, through uint64) (results []storemach
 		if err != nil {
 			return nil, err
 		}
-		start, omittedBlocks = tolerance.limit, append(omittedBlocks, tolerance.failedBlocks...)
+		start, omittedBlocks = tolerance.limit, newBlockSet(omittedBlocks, tolerance.failedBlocks)
 	}
 	results = slices.DeleteFunc(results, func(result storemachine.StoredResult) bool { return result.Position <= from })
 	slices.SortFunc(results, func(a, b storemachine.StoredResult) int { return cmp.Compare(a.Position, b.Position) })
@@ -60,8 +60,11 @@ func (s *Store) RestoreResults(results []storemachine.StoredResult) error {
 		if view.Close(); err != nil {
 			return err
 		}
+		// A copy at a later log index has more results.
+		restored := slices.DeleteFunc(slices.Concat(results, later),
+			func(result storemachine.StoredResult) bool { return result.Position > expected.GetEnd() })
 		merged, builder := newEmptyState(), &segmentBuilder{}
-		if err := storemachine.MergeResults(merged, expected, slices.Concat(results, later), builder); err != nil {
+		if err := storemachine.MergeResults(merged, expected, restored, builder); err != nil {
 			return err
 		}
 		if !merged.Summary.Results.IsEqual(expected) {

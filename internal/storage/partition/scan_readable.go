@@ -17,17 +17,20 @@ const readableChunkBytes = 4 << 20
 // ScanReadable visits every record that damage leaves readable, in key order, until ctx ends. It returns nil only if
 // they match the view's digest. Otherwise the error names each key range that may lack records.
 func (v *View) ScanReadable(ctx context.Context, visit func(key, value []byte)) error {
-	visited, gaps, err := v.visitReadable(ctx, pacing.Unlimited{}, visit)
-	if err != nil {
-		return err
+	scan := &readableScan{ctx: ctx, view: v, pacer: pacing.Unlimited{}, visit: visit}
+	for start, hasMore := []byte(nil), true; hasMore; hasMore = len(start) > 0 {
+		var err error
+		if start, err = scan.scanStart(&clusterpb.KeyRange{Start: start}); err != nil {
+			return err
+		}
 	}
-	expected := v.state.Summary
+	visited, expected := &scan.visited, v.state.Summary
 	if visited.HasSameRecords(expected) {
 		return nil
 	}
 	errs := []error{fmt.Errorf("the %d readable records have digest %s, expected %d with digest %s",
 		visited.KeyCount, visited.FormatDigest(), expected.KeyCount, expected.FormatDigest())}
-	for _, gap := range gaps {
+	for _, gap := range keyrange.Add(nil, scan.gaps...) {
 		errs = append(errs, fmt.Errorf("%w: [%q, %q)", ErrRangeDamaged, gap.Start, gap.End))
 	}
 	return errors.Join(errs...)
@@ -35,39 +38,48 @@ func (v *View) ScanReadable(ctx context.Context, visit func(key, value []byte)) 
 
 // ComputeReadableSummary implements move.DamageOmitter. It gives up once a restore makes progress.
 func (v *View) ComputeReadableSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
-	summary, _, err := v.visitReadable(ctx, unchangedViewPacer{pacer, v}, func(_, _ []byte) {})
-	return summary, err
+	scan := &readableScan{ctx: ctx, view: v, pacer: unchangedViewPacer{pacer, v}, visit: func(_, _ []byte) {}}
+	if err := v.store.scanFromLastFailure(scan.scanStart); err != nil {
+		return nil, err
+	}
+	return &scan.visited, nil
 }
 
-// visitReadable returns the summary of the visited records, and the key ranges that may have others.
-func (v *View) visitReadable(
-	ctx context.Context, pacer pacing.Pacer, visit func(key, value []byte),
-) (_ *clusterpb.Summary, gaps keyrange.Set, _ error) {
-	var hasher digest.Hasher
-	visited := &clusterpb.Summary{}
+// readableScan visits the records that damage leaves readable.
+type readableScan struct {
+	ctx   context.Context
+	view  *View
+	pacer pacing.Pacer
+	visit func(key, value []byte)
+
+	hasher  digest.Hasher
+	visited clusterpb.Summary
+	// gaps has the key ranges that may have other records.
+	gaps []*clusterpb.KeyRange
+}
+
+// scanStart visits the records of one chunk or one gap at the start of keyRange, and returns the key that follows it.
+func (s *readableScan) scanStart(keyRange *clusterpb.KeyRange) (end []byte, _ error) {
 	visitEntry := func(key, value []byte, isDeleted bool) {
-		if !isDeleted && ctx.Err() == nil {
-			hasher.HashRecord(key, value).AddTo(visited)
-			visit(key, value)
+		if !isDeleted && s.ctx.Err() == nil {
+			s.hasher.HashRecord(key, value).AddTo(&s.visited)
+			s.visit(key, value)
 		}
 	}
-	for start, hasMore := []byte(nil), true; hasMore; hasMore = len(start) > 0 {
-		chunk, buffer, err := v.ExportChunk(ctx, &clusterpb.KeyRange{Start: start}, readableChunkBytes, pacer)
-		if unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable {
-			for _, record := range unreadable.NewerRecords {
+	chunk, buffer, err := s.view.ExportChunk(s.ctx, keyRange, readableChunkBytes, s.pacer)
+	if unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable {
+		for _, record := range unreadable.NewerRecords {
+			// The damaged block can end after keyRange.
+			if keyrange.ContainsKey(keyrange.Set{keyRange}, record.Key) {
 				visitEntry(record.Key, record.Value, record.Delete)
 			}
-			gaps, start = keyrange.Add(gaps, &clusterpb.KeyRange{Start: start, End: unreadable.NextKey}), unreadable.NextKey
-			continue
 		}
-		if buffer != nil {
-			err = v.store.engine.scanTable(buffer, buffer.Size(), visitEntry)
-			buffer.Release()
-		}
-		if err := errors.Join(err, ctx.Err(), v.releaseReplacedTables()); err != nil {
-			return nil, nil, err
-		}
-		start = chunk.Range.End
+		s.gaps = append(s.gaps, &clusterpb.KeyRange{Start: keyRange.Start, End: unreadable.NextKey})
+		return unreadable.NextKey, s.ctx.Err()
 	}
-	return visited, gaps, nil
+	if buffer != nil {
+		err = s.view.store.engine.scanTable(buffer, buffer.Size(), visitEntry)
+		buffer.Release()
+	}
+	return chunk.GetRange().GetEnd(), errors.Join(err, s.ctx.Err(), s.view.releaseReplacedTables())
 }

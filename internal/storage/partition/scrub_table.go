@@ -108,7 +108,7 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 			return err
 		}
 		if err := checkBlock(content, int64(handle.Offset)); err != nil {
-			return err
+			return &tableReadError{err, blockLocation{path, int64(handle.Offset)}}
 		}
 	}
 	return nil

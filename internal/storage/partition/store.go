@@ -44,8 +44,10 @@ type Store struct {
 	// rejectedTables has, by path, why the open found that a file is not the manifest's table. No read uses such a file.
 	rejectedTables map[string]error
 	// obsoleteBlocks is nil until CheckDamageIsObsolete has succeeded.
-	obsoleteBlocks atomic.Pointer[[]unreadableBlock]
+	obsoleteBlocks atomic.Pointer[blockSet]
 	unlistedFiles  *unlistedFileGuard
+	// summaryStart is the key at which the next summary begins its scan. It is nil unless the previous one failed.
+	summaryStart atomic.Pointer[[]byte]
 	// lastRestoreID separates the temporary files of concurrent restores.
 	lastRestoreID atomic.Uint64
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/digest"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -15,23 +16,45 @@ const summaryScanBytes = 64 << 20
 
 // ComputeSummary computes the summary by reading every record. The version is the state's.
 func (v *View) ComputeSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
-	return v.computeSummary(ctx, pacer, summaryScanBytes)
+	return v.computeSummary(ctx, pacer, summaryScanBytes, nil)
+}
+
+// scanFromLastFailure calls scanStart until it has scanned every key once. scanStart scans a part at the start of
+// keyRange, and returns the end of that part.
+//
+// The scan begins where the previous one failed, and wraps around. Each damaged table fails a scan, so scans that all began at
+// the first key would read the start of the store once for each such table.
+func (s *Store) scanFromLastFailure(scanStart func(keyRange *clusterpb.KeyRange) (end []byte, _ error)) error {
+	ranges := keyrange.NewFull()
+	if start := s.summaryStart.Swap(nil); start != nil && len(*start) > 0 {
+		ranges = []*clusterpb.KeyRange{{Start: *start}, {End: *start}}
+	}
+	for _, remaining := range ranges {
+		for hasMore := true; hasMore; hasMore = len(remaining.Start) > 0 && !keyrange.IsEmpty(remaining) {
+			end, err := scanStart(remaining)
+			if err != nil {
+				s.summaryStart.Store(&remaining.Start)
+				return err
+			}
+			remaining = &clusterpb.KeyRange{Start: end, End: remaining.End}
+		}
+	}
+	return nil
 }
 
 // computeSummary takes omittedBlocks as empty.
 func (v *View) computeSummary(
-	ctx context.Context, pacer pacing.Pacer, scanBytes uint64, omittedBlocks ...unreadableBlock,
+	ctx context.Context, pacer pacing.Pacer, scanBytes uint64, omittedBlocks blockSet,
 ) (*clusterpb.Summary, error) {
 	summary := &clusterpb.Summary{Version: v.state.Summary.Version}
 	meter := pacingMeter{ctx: ctx, pacer: pacer}
 	var hasher digest.Hasher
-	for start := []byte{}; start != nil; {
-		bounds, endBytes := newDataBounds(start, nil), summary.LogicalBytes+scanBytes
-		start = nil
+	err := v.store.scanFromLastFailure(func(keyRange *clusterpb.KeyRange) (end []byte, _ error) {
+		bounds, endBytes := newDataBounds(keyRange.Start, keyRange.End), summary.LogicalBytes+scanBytes
 		tolerance := &damageTolerance{omittedBlocks: omittedBlocks}
 		err := v.scanUncached(bounds, tolerance, &meter, func(dataKey, value []byte) (bool, error) {
 			if summary.LogicalBytes >= endBytes {
-				start = bytes.Clone(decodeDataKey(dataKey))
+				end = bytes.Clone(decodeDataKey(dataKey))
 				return false, nil
 			}
 			hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(summary)
@@ -40,15 +63,16 @@ func (v *View) computeSummary(
 		if err == nil && len(tolerance.failedBlocks) > 0 {
 			err = fmt.Errorf("%w: %s cannot be read", ErrRangeDamaged, tolerance.failedBlocks[0].location.path)
 		}
-		if start == nil && tolerance.limit != nil {
-			start = decodeDataKey(tolerance.limit)
-		}
-		if err == nil {
-			err = v.releaseReplacedTables()
-		}
 		if err != nil {
 			return nil, err
 		}
+		if end == nil && tolerance.limit != nil {
+			end = decodeDataKey(tolerance.limit)
+		}
+		return end, v.releaseReplacedTables()
+	})
+	if err != nil {
+		return nil, err
 	}
 	if err := meter.chargeRemainder(); err != nil {
 		return nil, err

@@ -30,7 +30,7 @@ func TestSummaryScanReleasesReplacedTables(t *testing.T) {
 		})
 		finalBytes = getPinnedBytes()
 	})
-	summary, err := view.computeSummary(t.Context(), pacer, 10*sweptValueBytes)
+	summary, err := view.computeSummary(t.Context(), pacer, 10*sweptValueBytes, nil)
 	requireNoError(t, err)
 	if expected := view.GetState().Summary; !summary.HasSameRecords(expected) {
 		t.Errorf("the scan gives {%v}; expected the snapshot's {%v}", summary, expected)

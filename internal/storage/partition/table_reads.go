@@ -63,7 +63,7 @@ type blockLocation struct {
 
 const wholeFileOffset = -1
 
-// tableReadError is a failure to read a table that has been recorded as damage.
+// tableReadError is a failure to read a table that counts as damage.
 type tableReadError struct {
 	error
 	location blockLocation
@@ -76,10 +76,9 @@ func (t *checkedTable) recordFailure(offset int64, err error) error {
 	if err == nil || isResourceError(err) {
 		return err
 	}
-	return &tableReadError{
-		error:    fmt.Errorf("%w: %s: %w", t.store.markFileDamaged(t.path, err), t.path, err),
-		location: blockLocation{t.path, offset},
-	}
+	location := blockLocation{t.path, offset}
+	kind := t.store.markFileDamaged(t.path, &tableReadError{err, location})
+	return &tableReadError{fmt.Errorf("%w: %s: %w", kind, t.path, err), location}
 }
 
 // ReadAt verifies what it reads, which is always one block or the footer. After a mismatch of its own, Pebble computes

@@ -31,7 +31,7 @@ type unreadableBlock struct {
 // damageTolerance makes one scan end where damage begins to affect it, instead of failing.
 type damageTolerance struct {
 	// The scan omits these blocks, even if it could read them, and the tables with only records below minSequenceNumber.
-	omittedBlocks     []unreadableBlock
+	omittedBlocks     blockSet
 	minSequenceNumber pebble.SeqNum
 
 	// The scan sets the remaining fields. It has passed every stored key below position, and passes none from limit
@@ -69,15 +69,14 @@ func (t *damageTolerance) omitsTable(table pebble.TableInfo, path string) (isOmi
 	if table.LargestSeqNum < t.minSequenceNumber {
 		return true
 	}
-	for _, omitted := range t.omittedBlocks {
-		switch start := getHigherKey(table.Smallest.UserKey, t.position); {
-		case omitted.location.path != path || bytes.Compare(omitted.end, start) <= 0:
-		case bytes.Compare(omitted.start, start) <= 0:
-			isOmitted = true
-			t.lowerLimit(omitted.end)
-		default:
-			t.lowerLimit(omitted.start)
-		}
+	start := getHigherKey(table.Smallest.UserKey, t.position)
+	switch omitted := t.omittedBlocks.findNextRange(path, start); {
+	case omitted == nil:
+	case bytes.Compare(omitted.Start, start) <= 0:
+		isOmitted = true
+		t.lowerLimit(omitted.End)
+	default:
+		t.lowerLimit(omitted.Start)
 	}
 	return isOmitted
 }
@@ -112,11 +111,13 @@ func (t *damageTolerance) openTable(view *View, open reflect.Value, arguments []
 	const metadataIndex = 1
 	metadata := arguments[metadataIndex]
 	table := metadata.Interface().(interface{ TableInfo() pebble.TableInfo }).TableInfo()
-	fileNumber := metadata.Elem().FieldByName("TableBacking").Elem().FieldByName("DiskFileNum").Interface().(fmt.Stringer)
+	fileNumber := metadata.Elem().FieldByName("TableBacking").Elem().FieldByName("DiskFileNum")
+	// Pebble opens the tables of a level until one has a key, so each scan would fail again in every table of a damaged run.
+	isSkipped := !t.isBelowLimit(table.Smallest.UserKey) && view.store.isTableDamaged(fileNumber.Uint())
 	// The zero value of the iterators is an empty table.
 	iterators := reflect.New(open.Type().Out(0)).Elem()
 	var err error
-	if !t.omitsTable(table, view.store.getTableFilePath(fileNumber)) {
+	if !isSkipped && !t.omitsTable(table, view.store.getTableFilePath(fileNumber.Interface().(fmt.Stringer))) {
 		results := open.Call(arguments)
 		iterators.Set(results[0])
 		err, _ = results[1].Interface().(error)

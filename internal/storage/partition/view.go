@@ -20,12 +20,13 @@ type View struct {
 	// snapshot serves point reads instead, if the view is for an export.
 	snapshot *pebble.Snapshot
 	// replacementCount and obsoleteBlocks are the store's from just before the snapshot.
-	obsoleteBlocks   []unreadableBlock
+	obsoleteBlocks   blockSet
 	replacementCount uint64
 	dataKey          []byte
 	value            []byte
 	// omitsDamage makes an export add each block that it fails to read to obsoleteBlocks, and end its write results there.
-	omitsDamage bool
+	omitsDamage       bool
+	omittedBlockCount int
 }
 
 // NewView returns a view of the current state.

@@ -2,21 +2,23 @@ package scenario
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
-// Each replica restores the rest of the damaged table, and no rescan can then match the digest.
+// Each replica restores another block, and no rescan can then match the digest.
 func TestRecordsBesideABlockDamagedInEveryReplicaAreServedAfterAComparison(t *testing.T) {
 	const damagedIndex, maxBlockRecordCount = 500, 20
 	c := startCluster(t, "--scrub-interval", "1s")
 	records, members := c.newDamageRecordSet(), listInitialMembers(destinationGroup)
 	records.moveAndReleaseSource()
 	c.applyToNodes(c.KillNode, members...)
-	for _, nodeID := range members {
+	for position, nodeID := range members {
+		records.damageRecord(nodeID, 100+100*position)
 		records.damageRecord(nodeID, damagedIndex)
 	}
 	c.applyToNodes(c.StartNode, members...)
@@ -54,8 +56,8 @@ func TestOnlyUsableCopyServesTheRecordsBesideItsDamagedBlock(t *testing.T) {
 	}
 }
 
-// Each restore stops the copy from serving until another rescan has ended.
-func TestKnownIssueEachLostBlockRestartsTheRescan(t *testing.T) {
+// A restore of the records around them would stop each copy from serving until a rescan has ended.
+func TestBlocksDamagedInEveryReplicaStartNoRestore(t *testing.T) {
 	const lostBlockCount = 4
 	c := startCluster(t, "--scrub-interval", "1s")
 	records, members := c.newDamageRecordSet(), listInitialMembers(destinationGroup)
@@ -63,14 +65,73 @@ func TestKnownIssueEachLostBlockRestartsTheRescan(t *testing.T) {
 	c.applyToNodes(c.KillNode, members...)
 	for _, nodeID := range members {
 		for position := range lostBlockCount {
-			records.damageRecord(nodeID, 100+100*position)
+			records.damageRecord(nodeID, 100+400*position)
 		}
 	}
 	c.applyToNodes(c.StartNode, members...)
-	var violation error
-	for deadline := time.Now().Add(2 * time.Minute); violation == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
-		count := strings.Count(c.readNodeLog(members[0]), "a damaged key range was replaced")
-		violation = checkCondition(count < lostBlockCount, "%d restores have added no record", count)
+	for _, nodeID := range members {
+		c.waitUntil(func() error {
+			log := c.readNodeLog(nodeID)
+			if strings.Contains(log, "a damaged key range was replaced") {
+				t.Fatalf("node %d has restored a range, which added no record", nodeID)
+			}
+			return checkCondition(slices.ContainsFunc(strings.Split(log, "\n"), func(line string) bool {
+				return strings.Count(line, "no replica has the records") == lostBlockCount
+			}), "node %d has not tried to restore %d blocks", nodeID, lostBlockCount)
+		})
 	}
-	knownissue.ExpectFailure(t, violation)
+	for position := range lostBlockCount {
+		c.waitForRecord(records, formatRecordKey(300+400*position))
+	}
+}
+
+func TestBlockBesideOneDamagedInEveryReplicaIsRestored(t *testing.T) {
+	// A block holds 16 records, and a table about 60.
+	const lostIndex, stride = 500, 17
+	c := startCluster(t, "--scrub-interval", "1s")
+	records, members := c.newDamageRecordSet(), listInitialMembers(destinationGroup)
+	records.moveAndReleaseSource()
+	c.applyToNodes(c.KillNode, members...)
+	for position, index := range []int{lostIndex - stride, lostIndex + stride, lostIndex + 2*stride} {
+		records.damageRecord(members[position], index)
+		records.damageRecord(members[position], lostIndex)
+	}
+	c.applyToNodes(c.StartNode, members...)
+	for position, index := range []int{lostIndex - stride, lostIndex + stride, lostIndex + 2*stride} {
+		c.waitForTableContent(members[position], "stores/*/*.sst", []byte(records.values[formatRecordKey(index)][valueBytes/2:][:32]))
+		c.waitForRecord(records, formatRecordKey(index))
+	}
+}
+
+func TestLastServingCopyPostponesItsRestoreWhileItsPeersRescan(t *testing.T) {
+	const damagedIndex = 500
+	c := startCluster(t, "--scrub-interval", "1s")
+	records, members := c.newDamageRecordSet(), listInitialMembers(destinationGroup)
+	records.moveAndReleaseSource()
+	c.emptyDestinationCaches()
+	lastID, peers := members[0], members[1:]
+	// A rescan then takes about a minute. The scrub reads the first table first.
+	c.applyToNodes(c.KillNode, peers...)
+	for position, nodeID := range peers {
+		records.damageRecord(nodeID, 10+20*position)
+	}
+	c.applyToNodes(c.StartNode, peers...)
+	c.setFaults(faultinject.Faults{ReadDelay: 300 * time.Millisecond}, peers...)
+	for _, nodeID := range peers {
+		c.waitForRestore(nodeID)
+	}
+	records.damageRecord(lastID, damagedIndex)
+	c.waitUntil(func() error {
+		log := c.readNodeLog(lastID)
+		if strings.Contains(log, "a damaged key range was replaced") {
+			t.Fatalf("node %d has stopped the partition for a restore", lastID)
+		}
+		return checkCondition(strings.Contains(log, "the restore is postponed"), "node %d has not found its damage", lastID)
+	})
+	c.waitForRecord(records, formatRecordKey(0))
+	records.putRecord("added", "value")
+
+	c.setFaults(faultinject.Faults{}, peers...)
+	c.waitForRestore(lastID)
+	records.checkRecords(destinationGroup)
 }

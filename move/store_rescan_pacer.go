@@ -1,0 +1,54 @@
+package move
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+const (
+	// outageMinBytesPerSecond is the highest minimum rate that a job gets. The budget doubles it for reads.
+	outageMinBytesPerSecond = 64 << 20
+	outageCheckInterval     = time.Second
+)
+
+// rescanPacer paces a rescan like any scan, but with a minimum rate while no copy of its store serves clients.
+type rescanPacer struct {
+	regular, urgent pacing.Pacer
+	isUrgent        atomic.Bool
+}
+
+// startRescanPacer returns the pacer for a rescan of the store of period. It follows the peers' state until ctx ends.
+func (c *StoreReplica) startRescanPacer(ctx context.Context, period *usablePeriod) pacing.Pacer {
+	pacer := &rescanPacer{
+		regular: c.newScanPacer(),
+		urgent: c.replica.config.Budget.NewReadPacer(
+			&clusterpb.ExportRequest{StoreId: c.id, MinBytesPerSecond: outageMinBytesPerSecond}),
+	}
+	go func() {
+		for notify.Sleep(ctx, outageCheckInterval) == nil {
+			pacer.isUrgent.Store(period.isAwaitingRescan() && !c.hasServingPeer(ctx))
+		}
+	}()
+	return pacer
+}
+
+func (c *StoreReplica) hasServingPeer(ctx context.Context) bool {
+	reports := callPeers[*clusterpb.StoreReport](ctx, c.replica, c.replica.GetPeers().ListAddresses(),
+		&clusterpb.WatchStoreRequest{StoreId: c.id}, confirmationCallTimeout)
+	return slices.ContainsFunc(reports, func(report *clusterpb.StoreReport) bool {
+		return report.GetState() != nil && report.HasFullCoverage && !report.IsLagging
+	})
+}
+
+func (p *rescanPacer) Wait(ctx context.Context, byteCount int) error {
+	if p.isUrgent.Load() {
+		return p.urgent.Wait(ctx, byteCount)
+	}
+	return p.regular.Wait(ctx, byteCount)
+}
