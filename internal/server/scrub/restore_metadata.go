@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -16,21 +15,24 @@ import (
 // evictionDelay is how long a leader with damaged write results lets the restores of its peers run first.
 const evictionDelay = 5 * time.Second
 
-// restoreMetadata replaces the damaged tables that hold no records. Damaged write results need a repair. Without an
-// intact peer they are collected from the damaged copies. If that fails too, the leader evicts them.
+// restoreMetadata replaces the damaged tables that hold no records. Damaged write results are collected from every copy.
+// If that fails, a repair fetches those of a peer that has just exported all of its own. Without one, the leader evicts them.
 func (s *Scrubber) restoreMetadata(ctx context.Context, local storeCopy, store *partition.Store) error {
 	err := local.RunTask(ctx, store, func(func()) error { return store.ResetMetadata() })
 	if !errors.Is(err, partition.ErrRangeDamaged) {
 		return err
 	}
-	peers := local.listPeerExporters(ctx)
-	if !slices.ContainsFunc(peers, func(peer exporter) bool { return peer.isIntact }) {
-		if err = s.restoreResults(ctx, local, store, peers); err == nil {
-			return nil
-		}
-		return errors.Join(fmt.Errorf("the write results are damaged, and no replica is intact: %w", err),
-			s.evictResults(ctx, local, store))
+	if err = s.restoreResults(ctx, local, store, local.listPeerExporters(ctx)); err == nil {
+		return nil
 	}
+	if hasResults, haveAllAnswered := local.checkPeerResults(ctx); !hasResults {
+		err = fmt.Errorf("the write results are damaged, and no replica is intact: %w", err)
+		if haveAllAnswered {
+			err = errors.Join(err, s.evictResults(ctx, local, store))
+		}
+		return err
+	}
+	// That peer is at another log index, and has evicted results that this copy still has, or lacks its latest.
 	return local.RunTask(ctx, store, func(stopServing func()) error {
 		stopServing()
 		return store.DiscardMetadata()
@@ -47,7 +49,7 @@ func (s *Scrubber) evictResults(ctx context.Context, local storeCopy, store *par
 	s.config.Copies.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 		name = current.GetStore(local.GetID()).GetPartition()
 	})
-	if s.findPartition(local.GetID()).GetState() != catalog.Serving || local.mayPeerHaveResults(ctx) {
+	if s.findPartition(local.GetID()).GetState() != catalog.Serving {
 		return nil
 	}
 	local.getLogger().Warn("no replica has the write results intact; they are evicted")
@@ -59,20 +61,28 @@ func (s *Scrubber) evictResults(ctx context.Context, local storeCopy, store *par
 	return err
 }
 
-// mayPeerHaveResults is false only if every peer answers, and none can export its write results.
-func (c storeCopy) mayPeerHaveResults(ctx context.Context) bool {
-	return slices.ContainsFunc(c.config.Copies.GetPeers().ListAddresses(), func(address clusterpb.PeerAddress) bool {
+// checkPeerResults reports whether an undisputed peer can export all of its write results. A report of no damage does not show
+// that, because the peer may not have read them yet.
+func (c storeCopy) checkPeerResults(ctx context.Context) (hasResults, haveAllAnswered bool) {
+	haveAllAnswered = true
+	for _, address := range c.config.Copies.GetPeers().ListAddresses() {
 		report, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, address,
 			&clusterpb.WatchStoreRequest{StoreId: c.GetID()}, peerCallTimeout)
-		if err != nil || report.State == nil {
-			return err != nil
+		if err != nil || report.State == nil || report.IsDisputed {
+			haveAllAnswered = haveAllAnswered && err == nil && !report.IsDisputed
+			continue
 		}
 		// The batch has every result. Its exporter frees the file after a timeout.
-		changes := &clusterpb.ExportRequest_Changes{From: report.State.AppliedIndex}
-		_, err = transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, address, &clusterpb.ExportRequest{
+		changes := &clusterpb.ExportRequest_Changes{From: report.State.AppliedIndex, MaxThrough: report.State.AppliedIndex}
+		response, err := transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, address, &clusterpb.ExportRequest{
 			StoreId: c.GetID(), Kind: &clusterpb.ExportRequest_Changes_{Changes: changes},
 			Priority: clusterpb.Priority_PRIORITY_REPAIR,
 		}, restoreExportTimeout)
-		return err == nil
-	})
+		if response.GetTransfer() != nil {
+			return true, haveAllAnswered
+		}
+		// Without an error, the peer has only trimmed its change index since the report.
+		haveAllAnswered = haveAllAnswered && err != nil
+	}
+	return false, haveAllAnswered
 }

@@ -18,6 +18,10 @@ func (s *Scrubber) restoreResults(ctx context.Context, local storeCopy, store *p
 	exporters := append([]exporter{{address: s.config.Address, storeID: local.GetID()}}, peers...)
 	exporters = append(exporters, local.listSourceExporters(ctx, s.findPartition(local.GetID()))...)
 	exporters = append(exporters, local.listDestinationExporters(ctx)...)
+	for _, address := range s.config.Copies.GetPeers().ListAddresses() {
+		// The store of a peer is superseded if it cannot be opened.
+		exporters = append(exporters, exporter{address: address, storeID: local.GetID(), isSuperseded: true})
+	}
 	var results []storemachine.StoredResult
 	table := store.GetState().Summary.Results
 	for position := table.GetFloor(); position < table.GetEnd(); position = results[len(results)-1].Position {
@@ -76,15 +80,15 @@ func (c storeCopy) fetchResultsFrom(
 ) (results []storemachine.StoredResult, _ error) {
 	report, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, from.address,
 		&clusterpb.WatchStoreRequest{StoreId: from.storeID}, peerCallTimeout)
-	if report.GetState() == nil {
+	if err != nil || report.State == nil && !from.isSuperseded {
 		return nil, err
 	}
 	// A change batch of no log entry holds only results.
-	index := report.State.AppliedIndex
+	index := report.State.GetAppliedIndex()
 	changes := &clusterpb.ExportRequest_Changes{From: index, MaxThrough: index, ResultsFrom: position}
 	response, err := transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, from.address, &clusterpb.ExportRequest{
 		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Changes_{Changes: changes},
-		Priority: clusterpb.Priority_PRIORITY_REPAIR, OmitsDamage: true,
+		Priority: clusterpb.Priority_PRIORITY_REPAIR, OmitsDamage: true, FromSuperseded: from.isSuperseded,
 	}, restoreExportTimeout)
 	file := response.GetTransfer().GetChanges().GetFile()
 	if file == nil {

@@ -27,7 +27,7 @@ func (v *View) ExportChanges(
 	}
 	var buffer *move.Buffer
 	build := func(batch *clusterpb.ChangeBatch, keys []string, maxBytes int) error {
-		segment, err := v.exportResults(batch.ResultsFrom, meter)
+		segment, err := v.exportResults(batch.ResultsFrom, v.state.Summary.Results.GetEnd(), meter)
 		if err == nil {
 			buffer, err = v.buildChangeFile(batch, segment, keys, maxBytes, meter)
 		}

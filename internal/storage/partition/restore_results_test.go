@@ -55,6 +55,8 @@ func TestResultsAreRestoredFromReplicasWithDifferentDamage(t *testing.T) {
 		t.Fatal("the store accepted an altered result")
 	}
 	requireNoError(t, store.RestoreResults(results[:len(results)-1]))
+	laterResult := storemachine.StoredResult{Position: results[len(results)-1].Position + 1}
+	requireNoError(t, store.RestoreResults(append(results, laterResult)))
 	actual, err := store.ApplyWrites(repeated)
 	requireNoError(t, err)
 	expected, err := original.ApplyWrites(repeated)

@@ -86,13 +86,13 @@ func (v *View) readResults(from, through uint64) ([]storemachine.StoredResult, e
 	return newestFirst, err
 }
 
-// exportResults returns one segment with the results after position from, or nil if there are none.
-func (v *View) exportResults(from uint64, meter *pacingMeter) (segment []byte, err error) {
+// exportResults returns one segment with the results in (from, through], or nil if there are none.
+func (v *View) exportResults(from, through uint64, meter *pacingMeter) (segment []byte, err error) {
 	read := v.readResults
 	if v.omitsDamage {
 		read = v.readResultsUntilDamage
 	}
-	results, err := read(from, v.state.Summary.Results.GetEnd())
+	results, err := read(from, through)
 	if err != nil {
 		return nil, err
 	}

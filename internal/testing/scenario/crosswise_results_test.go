@@ -1,0 +1,75 @@
+package scenario
+
+import (
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// moveWithDistantResults moves a partition, and returns two of its writes whose results are blocks apart from each other and from
+// the store's state. Each put "key", which was overwritten since.
+func (c *testCluster) moveWithDistantResults() (records *recordSet, requests []*bulkmoverpb.PutRequest) {
+	records, service := c.newRecordSet("moved", sourceGroup), bulkmoverpb.NewKVClient(c.client)
+	for range 2 {
+		position, err := service.GetWritePosition(c.newContext(), &bulkmoverpb.GetWritePositionRequest{Partition: records.partition})
+		c.requireNoError(err)
+		id := &bulkmoverpb.WriteID{Position: position.WritePosition, Nonce: records.newRandomValue(bulkmoverpb.NonceBytes)}
+		requests = append(requests, &bulkmoverpb.PutRequest{Partition: records.partition, Key: []byte("key"), WriteId: id})
+		_, err = service.Put(c.newContext(), requests[len(requests)-1])
+		c.requireNoError(err)
+		var writers errgroup.Group
+		writers.SetLimit(250)
+		for range 2000 {
+			writers.Go(func() error { return c.client.Put(c.newContext(), records.partition, []byte("key"), nil) })
+		}
+		c.requireNoError(writers.Wait())
+	}
+	records.putRecord("key", "latest")
+	records.moveAndReleaseSource()
+	return records, requests
+}
+
+// repeatWrite requires that request still has its result. It reads the results from its own on.
+func (c *testCluster) repeatWrite(request *bulkmoverpb.PutRequest) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		_, err := bulkmoverpb.NewKVClient(c.client).Put(c.newContext(), request)
+		return err
+	})
+}
+
+// The second replica does not know of its damage when the first needs its write results.
+func TestReplicaKeepsItsIntactWriteResultsBesideAPeerWithUndetectedDamage(t *testing.T) {
+	c, members := startCluster(t), listInitialMembers(destinationGroup)
+	records, requests := c.moveWithDistantResults()
+	c.emptyDestinationCaches()
+	c.applyToNodes(c.KillNode, members[2])
+	c.damagePattern(members[0], requests[1].WriteId.Nonce)
+	c.damagePattern(members[1], requests[0].WriteId.Nonce)
+	c.repeatWrite(requests[1])
+	c.waitForRestore(members[0])
+	c.repeatWrite(requests[0])
+	c.waitForRestore(members[1])
+	records.checkRecords(destinationGroup)
+}
+
+func TestStoreThatCannotBeOpenedSuppliesWriteResults(t *testing.T) {
+	c, members := startCluster(t, "--scrub-interval", "1s"), listInitialMembers(destinationGroup)
+	records, requests := c.moveWithDistantResults()
+	position, err := bulkmoverpb.NewKVClient(c.client).GetWritePosition(c.newContext(),
+		&bulkmoverpb.GetWritePositionRequest{Partition: records.partition})
+	c.requireNoError(err)
+	// The latest result shares its block with the store's state.
+	latest := &bulkmoverpb.WriteID{Position: position.WritePosition, Nonce: records.newRandomValue(bulkmoverpb.NonceBytes)}
+	c.repeatWrite(&bulkmoverpb.PutRequest{Partition: records.partition, Key: []byte("key"), Value: []byte("latest"), WriteId: latest})
+	c.waitForTableContent(members[1], "stores/*/*.sst", latest.Nonce)
+	c.applyToNodes(c.KillNode, members...)
+	c.damagePattern(members[0], requests[0].WriteId.Nonce)
+	c.damagePattern(members[1], latest.Nonce)
+	c.applyToNodes(c.StartNode, members[:2]...)
+	c.waitForRestore(members[0])
+	c.repeatWrite(requests[0])
+	records.checkRecords(destinationGroup)
+}
