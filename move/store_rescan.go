@@ -77,7 +77,9 @@ func (c *StoreReplica) rescanStore(ctx context.Context) error {
 	var scanned *clusterpb.Summary
 	c.FillReport(nil, report)
 	omitter, canOmit := view.(DamageOmitter)
-	skipsDamage, pacer := canOmit && report.HasDamagedTable, c.startRescanPacer(ctx, period)
+	skipsDamage := canOmit && report.HasDamagedTable
+	pacer, stopPacer := c.startRescanPacer(ctx, period)
+	defer stopPacer()
 	if skipsDamage {
 		scanned, err = omitter.ComputeReadableSummary(ctx, pacer)
 	} else if scanned, err = c.scanView(ctx, period, view, pacer); err == nil && isRequested && scanned.HasSameRecords(state.Summary) {

@@ -3,6 +3,7 @@ package move
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,19 +24,21 @@ type rescanPacer struct {
 	isUrgent        atomic.Bool
 }
 
-// startRescanPacer returns the pacer for a rescan of the store of period. It follows the peers' state until ctx ends.
-func (c *StoreReplica) startRescanPacer(ctx context.Context, period *usablePeriod) pacing.Pacer {
+// startRescanPacer returns the pacer for a rescan of the store of period. It follows the peers' state until stop is called.
+func (c *StoreReplica) startRescanPacer(ctx context.Context, period *usablePeriod) (_ pacing.Pacer, stop func()) {
 	pacer := &rescanPacer{
 		regular: c.newScanPacer(),
 		urgent: c.replica.config.Budget.NewReadPacer(
 			&clusterpb.ExportRequest{StoreId: c.id, MinBytesPerSecond: outageMinBytesPerSecond}),
 	}
-	go func() {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
 		for notify.Sleep(ctx, outageCheckInterval) == nil {
 			pacer.isUrgent.Store(period.isAwaitingRescan() && !c.hasServingPeer(ctx))
 		}
-	}()
-	return pacer
+	})
+	return pacer, func() { cancel(); watcher.Wait() }
 }
 
 func (c *StoreReplica) hasServingPeer(ctx context.Context) bool {
