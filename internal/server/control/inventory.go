@@ -175,7 +175,8 @@ func (s *session) collectGarbage(ctx context.Context, target *group, inventory *
 		return
 	}
 	for name, moveID := range inventory.GetIncomingMoveIds() {
-		if s.isCopyObsolete(target.id, name, moveID) {
+		// The discard of a suspended partition would be repeated until the poll's timeout, and only polls end a suspension.
+		if s.isCopyObsolete(target.id, name, moveID) && !slices.Contains(inventory.SuspendedPartitions, name) {
 			_ = target.proposeCommand(ctx, newDiscardCommand(name, moveID))
 		}
 	}

@@ -112,3 +112,24 @@ func TestRedirectOfADroppedPartitionDoesNotDiscardTheOnlyCopyOfItsSuccessor(t *t
 	mustCall(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "p"})
 	waitUntil(t, "the drop deletes the copy", func() bool { return c.groups[2].getPartition("p").State == catalog.Absent })
 }
+
+func TestObsoleteCopyOfASuspendedPartitionDoesNotBlockThePolls(t *testing.T) {
+	c := startRestorableCluster(t)
+	c.createPartition("reused", 2)
+	arrival := c.startMove("reused", 1, nil)
+	c.beginMove(arrival)
+	restoreSource := c.backUpCatalog(1)
+	c.releaseSource(c.completeMove(arrival))
+	mustCall(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "reused"})
+	c.createPartition("reused", 1)
+	moves := []*bulkmoverpb.Move{c.startMove("reused", 2, nil), c.startMove("p", 2, nil)}
+	for _, move := range moves {
+		c.beginMove(move)
+	}
+	c.startRestore(1, restoreSource)
+	c.log.changeLeader() // This ends the calls that began before the restore.
+	c.waitForState(moves[0].Id, stateAborted)
+	waitUntil(t, "the suspensions have ended", func() bool {
+		return c.groups[1].isServing("p") && c.groups[1].getPartition("reused").State == catalog.Absent
+	})
+}
