@@ -1,4 +1,4 @@
-# Scans of moving partitions with large values exceed the memory limit (open)
+# Scans of moving partitions with large values exceed the memory limit
 
 Found by a model-run test of the store.
 
@@ -8,7 +8,12 @@ source node reached 1,054 and 1,116 MiB with a limit of 1 GiB, and 871 MiB witho
 **Cause.** A transfer defers compactions until level 0 has about 14 sublevels. A scan or compaction holds a block of each, and the
 budget assumes about six values.
 
-**Options.** The deferral could end once the sublevels times the largest recent value exceed a share of the limit. That changes
-when the moves of all large values compact, which needs new measurements of foreground latency. No fix was tried.
+**Fix.** A write of a value above 6 MiB suspends its store's deferral for two minutes. Sixteen sublevels of smaller values fit the budget. Change
+batches do not count, so a destination defers as before.
 
-**Test.** `TestKnownIssueTransferDefersTheCompactionOfLargeValues`.
+With separate processes, a limit of 1 GiB and 16 scanning clients, the highest peak of a source node was 1,258 and 1,387 MiB before, and 880 and
+827 MiB after, in alternating runs.
+
+**Test.** `TestTransferDefersNoCompactionOfLargeValues` was expected to fail before.
+
+**Cost.** A source that takes such writes compacts during its move as it does without one. The effect on the move's rate and on latency was not measured.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
 // The measurements behind these values are in journal/large-values.md.
@@ -17,6 +19,9 @@ const (
 	deferralCheckInterval = time.Second
 	// A backlog occupies disk space, so no compaction is deferred with less than this available.
 	minDeferralAvailableBytes = 4 << 30
+	// A scan holds a block of each sublevel, and its memory budget allows for six values of the maximum size. A deferral
+	// builds up to 16 sublevels, so it is suspended while clients write larger values than this.
+	maxDeferredValueBytes = 6 * bulkmoverpb.MaxValueBytes / (deferredStepsPerUrgency * backlogStepSublevels)
 )
 
 // deferralPolicy is shared by the stores of an engine.
@@ -41,6 +46,17 @@ type compactionDeferral struct {
 	*deferralPolicy
 	// renewedAt is when the store last exported or applied a transfer, or nil.
 	renewedAt atomic.Pointer[time.Time]
+	// largeValueAt is when the store last applied a write with a value above maxDeferredValueBytes, or nil.
+	largeValueAt atomic.Pointer[time.Time]
+}
+
+// observeWrite suspends the deferral for decayTime if mutations has a value above maxDeferredValueBytes.
+func (d *compactionDeferral) observeWrite(mutations []*bulkmoverpb.Mutation) {
+	for _, mutation := range mutations {
+		if len(mutation.GetValue()) > maxDeferredValueBytes {
+			d.largeValueAt.Store(new(time.Now()))
+		}
+	}
 }
 
 func (d *compactionDeferral) renewAt(now time.Time) { d.renewedAt.Store(&now) }
@@ -53,8 +69,8 @@ func (d *compactionDeferral) isRenewedWithin(duration time.Duration, now time.Ti
 
 // getStepsPerUrgency returns a value from 1 to deferredStepsPerUrgency.
 func (d *compactionDeferral) getStepsPerUrgency(now time.Time) float64 {
-	renewedAt := d.renewedAt.Load()
-	if renewedAt == nil || d.isDiskLow.Load() {
+	renewedAt, largeValueAt := d.renewedAt.Load(), d.largeValueAt.Load()
+	if renewedAt == nil || d.isDiskLow.Load() || largeValueAt != nil && now.Sub(*largeValueAt) < d.decayTime {
 		return 1
 	}
 	elapsed := max(now.Sub(*renewedAt), 0)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
 func openDeferringStore(t *testing.T) *testStore {
@@ -141,4 +143,21 @@ func TestWaitingStoreRaisesTheRateOfDeferredCompactions(t *testing.T) {
 	if moving.paceWrite(1024); pacer.chargedBytes != 1024>>3 {
 		t.Errorf("1024 bytes were charged as %d, expected %d", pacer.chargedBytes, 1024>>3)
 	}
+}
+
+func TestTransferDefersNoCompactionOfLargeValues(t *testing.T) {
+	const budgetedValueCount = 6
+	t.Parallel()
+	t.Run(deferredSubtestName, func(t *testing.T) {
+		store, value := newSource(t), make([]byte, bulkmoverpb.MaxValueBytes)
+		store.deferral.renewAt(time.Now().Add(time.Hour))
+		for keyIndex := range budgetedValueCount + 1 {
+			store.write(newPut(formatKey(0), nil), newPut(formatKey(keyIndex+1), value))
+			requireNoError(t, store.Flush())
+		}
+		store.waitForCompactions()
+		if count := store.database.Metrics().Levels[0].Sublevels; count > budgetedValueCount {
+			t.Errorf("a scan holds a value of each of %d sublevels; the budget is %d", count, budgetedValueCount)
+		}
+	})
 }

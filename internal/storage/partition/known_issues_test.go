@@ -3,7 +3,6 @@ package partition
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -69,24 +68,4 @@ func TestKnownIssueLongKeyPrefixExceedsRequiredDiskBytes(t *testing.T) {
 		violation = fmt.Errorf("the destination stores %d bytes, and the move required %d", storedBytes, requiredBytes)
 	}
 	knownissue.ExpectFailure(t, violation)
-}
-
-// See journal/bug-deferred-sublevels-exceed-memory-limit.md.
-func TestKnownIssueTransferDefersTheCompactionOfLargeValues(t *testing.T) {
-	const budgetedValueCount = 6
-	t.Parallel()
-	t.Run(deferredSubtestName, func(t *testing.T) {
-		store, value := newSource(t), make([]byte, bulkmoverpb.MaxValueBytes)
-		store.deferral.renewAt(time.Now().Add(time.Hour))
-		for keyIndex := range budgetedValueCount + 1 {
-			store.write(newPut(formatKey(0), nil), newPut(formatKey(keyIndex+1), value))
-			requireNoError(t, store.Flush())
-		}
-		store.waitForCompactions()
-		var violation error
-		if count := store.database.Metrics().Levels[0].Sublevels; count > budgetedValueCount {
-			violation = fmt.Errorf("a scan holds a value of each of %d sublevels; the budget is %d", count, budgetedValueCount)
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
 }

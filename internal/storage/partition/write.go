@@ -38,6 +38,7 @@ func (s *Store) ApplyWrites(writes []IndexedWrite) ([]WriteResult, error) {
 		writer.results.committed = s.newResultFinder(writes)
 		writer.results.uncommitted = make(map[storemachine.WriteID]storemachine.Outcome, len(writes))
 		for position, write := range writes {
+			s.deferral.observeWrite(write.Write.GetMutations())
 			if results[position], err = writer.applyWrite(write); err != nil {
 				return err
 			}
