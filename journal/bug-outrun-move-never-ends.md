@@ -37,3 +37,18 @@ such a move.
 
 A trace of the original case, on four cores, supports that. Its lag fell from 5,100 writes at 27 s to 1,600 at 118 s and 180 at 145 s, and rose
 to 3,000 by 200 s, when the trace ended. A rule that ends it within 120 s must abort a move that has removed two thirds of its backlog, so the periods are unchanged.
+
+**Shorter periods were tried, and not kept.** After the first minute, each period of 20 s had to lower the lag by 9%, which is the same pace. Each cell has six
+simulated seeds under 30 MB/s of writes. A stall cuts the destination's rate to a quarter for 2 to 8 s, every 5 to 40 s.
+
+| The destination receives at | Periods of 60 s | Periods of 20 s |
+| --- | --- | --- |
+| 24 MB/s | 6 abort, after 196 to 197 s | 6 abort, after 96 to 117 s |
+| 27 MB/s | 6 abort, after 195 s | 6 abort, after 95 to 115 s |
+| 29 MB/s | 3 complete, after 104 to 135 s | None completes |
+| 31 MB/s with stalls | 3 complete, after 62 to 132 s | 2 complete |
+| 31, 33 and 35 MB/s; 33 and 35 with stalls | All complete | All complete |
+
+That passes the known issue's test, and aborts four moves that would have completed. It would not pass the original case either. In another trace of it,
+the lag fell from 4,400 writes at 24 s to 590 at 114 s, when the move sent at 16.3 MB/s under 15.4 MB/s of writes. It then stayed near 1,200, and the move aborted with both rates at 203 s.
+Nothing at 120 s told that move from one that was about to complete. Only slowing the writers would end it sooner.

@@ -14,10 +14,14 @@ destination unable to receive.
 
 **Cost.** A paused move sends paced changes during a repair at its source.
 
-**Remaining.** The copy still restarts if the destination cannot receive changes from the first repair to the last. Avoiding that
-needs a repair that copies the change index too, which was not attempted.
-`simulation.TestKnownIssueSourceRepairsRestartAMoveWhoseDestinationCannotReceive` shows it.
+**Remaining.** The copy still restarts if the destination cannot receive changes from the first repair to the last
+(`simulation.TestKnownIssueSourceRepairsRestartAMoveWhoseDestinationCannotReceive`). A move also aborts if the change index overflows while the destination cannot
+receive, or `--max-rate` is below the write rate (`simulation.TestKnownIssueOverflowOfTheChangeIndexAbortsAPausedMove`). Two fixes were built in the simulation, and neither was kept.
 
-A move also aborts if the change index overflows while the destination cannot receive, or `--max-rate` is below the write rate
-(`simulation.TestKnownIssueOverflowOfTheChangeIndexAbortsAPausedMove`). Comparing digests by range, and copying only the ranges that differ, would
-serve both cases. It was not attempted either: a store cannot yet give up a covered range during a move.
+| Attempt | Result |
+| --- | --- |
+| An incremental repair keeps its change index, and lists each batch's keys at the batch's last index. | The first test passes, but `TestRandomFaults` finds a receiver that lacks a write (seed 15). The likely cause is an export that ends inside such a batch, after which another exporter continues past its keys. A replaced disk would still have no index. |
+| After an overflow the copy restarts once, instead of aborting. | The second test passes, but all 60 chunks are copied anew, so nothing is resumed. A move that its writes outrun would be copied twice before it aborts. |
+
+Copying only the ranges whose digests differ would serve the first case, but seldom the second: scattered writes that fill 4 GiB of index change nearly every range of 32 MiB. It also needs a
+store that can give up a covered range during a move, and a repair that copies the change index needs a third kind of transfer. Both change the log's commands or the duties of a host, and were not built.
