@@ -117,7 +117,7 @@ This section is by the model that made the changes.
 | `TestSlowExporterLosesItsChunks` | Restored: the slow exporter gets no new chunk. |
 | `checkRelease` | It already required every replica again. |
 | `admitWrite` | Unchanged. Both of its refusals model limits that a node has. |
-| A window of 8 chunks | Tried. A move then kept 0.58 of its rate beside a slow follower, where `TestMoveKeepsItsRateAroundOneSlowFollower` requires 0.75. It stays 16, with `TestKnownIssueLeaderChangeExportsOverEightChunksAgain`. The staging bounds stay too. |
+| A window of 8 chunks | Tried. A move then kept 0.58 of its rate beside a slow follower, where `TestMoveKeepsItsRateAroundOneSlowFollower` requires 0.75. It stays 16, but [only 8 may be uncommitted](bug-leader-change-repeats-sixteen-chunks.md). |
 | Amplification of 1.5 under writes | Eight real moves of 2 or 3 GB had 1.03 to 1.24. A store of 16 MB with a change batch after each of 40 chunks had 2.6 to 2.9, and up to 7 without deferred compactions: see [the fix](bug-compactions-amplify-small-move.md). |
 
 [The limit on slow requests](bug-move-exceeds-latency-limit.md) changed three model tests, and no limit on latency:

@@ -26,6 +26,9 @@ const (
 	// that is nearly done, for at most repairPause in each repairPausePeriod.
 	repairPause       = 5 * time.Second
 	repairPausePeriod = 20 * time.Second
+	// maxUncommittedChunks bounds what the next mover exports again. The rest of the session's window is for committed
+	// chunks that a replica is still downloading or applying.
+	maxUncommittedChunks = 8
 	// A command of this size takes no more chunks. One inline record can add MaxValueBytes.
 	maxIngestBytes = 8 << 20
 )
@@ -131,6 +134,17 @@ func (m *Mover) stepWindow() bool {
 	m.session.Step(position, m.listExporters(hasChunksLeft), m.listReceivers())
 	m.proposeStagedItems()
 	return true
+}
+
+// countUncommittedChunks returns the number of chunks in flight whose Ingest command is not known to be committed.
+func (m *Mover) countUncommittedChunks() (chunkCount int) {
+	for _, item := range m.session.Items {
+		isCommitted := item.Phase == transfer.Applying && item.Index != 0
+		if item.IsChunk() && item.Phase != transfer.Done && !isCommitted {
+			chunkCount++
+		}
+	}
+	return chunkCount
 }
 
 // listReceivers returns the destination replicas that are sent new files.

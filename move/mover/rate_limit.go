@@ -74,7 +74,8 @@ func (m *Mover) startChunks() {
 		}
 		maxChunkCount = minLimitedChunks + maxRate/cmp.Or(m.config.MaxChunkBytes, transfer.ChunkBytes)
 	}
-	for uint64(m.session.CountChunks()) < maxChunkCount && m.session.StartChunk(keyrange.NewFull(), m.config.MaxChunkBytes) != nil {
+	for uint64(m.session.CountChunks()) < maxChunkCount && m.countUncommittedChunks() < cmp.Or(m.config.LogChunkCount, maxUncommittedChunks) &&
+		m.session.StartChunk(keyrange.NewFull(), m.config.MaxChunkBytes) != nil {
 	}
 }
 

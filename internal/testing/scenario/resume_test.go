@@ -14,6 +14,9 @@ import (
 // windowBytes allows each file 5% above the chunk size for its last record and its index.
 const windowBytes = transfer.WindowChunks * chunkBytes * 105 / 100
 
+// uncommittedBytes is the same for the eight chunks that can be uncommitted.
+const uncommittedBytes = 8 * chunkBytes * 105 / 100
+
 func TestLeaderKillResendsAtMostOneWindow(t *testing.T) {
 	t.Parallel()
 	for name, group := range map[string]uint64{"source": sourceGroup, "destination": destinationGroup} {
@@ -48,15 +51,22 @@ func TestLeaderKillResendsAtMostOneWindow(t *testing.T) {
 			c.waitForCompletion(id)
 			stopTraffic()
 
+			var receivedBytesByNode []uint64
 			for _, node := range slices.DeleteFunc(listInitialMembers(destinationGroup),
 				func(id uint64) bool { return id == leader }) {
 				receivedBytes := c.getReceivedBytes(node)
+				receivedBytesByNode = append(receivedBytesByNode, receivedBytes)
 				t.Logf("node %d received %d bytes, %.1f chunks more than without a fault",
 					node, receivedBytes, (float64(receivedBytes)-float64(baselineBytes))/chunkBytes)
 				if receivedBytes > baselineBytes+windowBytes {
 					t.Errorf("node %d received %d bytes; the limit is %d and a window of %d",
 						node, receivedBytes, baselineBytes, windowBytes)
 				}
+			}
+			// A majority held every committed chunk at the kill, and one of its nodes has survived.
+			if leastBytes := slices.Min(receivedBytesByNode); leastBytes > baselineBytes+uncommittedBytes {
+				t.Errorf("each node received at least %d bytes; the limit is %d and %d of uncommitted chunks",
+					leastBytes, baselineBytes, uncommittedBytes)
 			}
 			c.applyToNodes(c.StartNode, leader)
 			c.checkPartition(model, destinationGroup)

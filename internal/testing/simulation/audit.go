@@ -8,8 +8,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// windowChunks is the promised window. It is not transfer.WindowChunks, so that a change to that fails.
-const windowChunks = 16
+// windowChunks is the promised number of uncommitted chunks. It is not the mover's constant, so that a change to that fails.
+const windowChunks = 8
 
 // callAudit checks the window and the staging rule from the calls of one machine alone.
 type callAudit struct {

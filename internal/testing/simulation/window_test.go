@@ -11,7 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-const windowTestChunks = 3 * windowChunks
+const windowTestChunks = 48
 
 // commitWindowPrefix starts a move, and stops it with a full window of chunks staged and prefixLength of
 // them committed. It returns the withheld calls: the proposal of the rest, and later exports.
@@ -92,5 +92,24 @@ func TestLeaderChangeWithFullWindow(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestLeaderChangeExportsAtMostEightChunksAgain(t *testing.T) {
+	const maxRepeatedCount = 8
+	config := newConfig(1, windowTestChunks)
+	config.bytesPerSecond *= 2
+	s := runScenario(t, config, 20*time.Millisecond, func(s *simulation) {
+		s.holdCalls(func(_ *node, request proto.Message) bool { return asCommand(request).GetIngest() != nil })
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.runFor(3 * time.Second)
+		s.interceptCall = nil
+		leader := move.source.getLeader()
+		leader.crashProcess(false)
+		leader.startProcess()
+		s.waitForCommit(move, time.Minute)
+	})
+	if count := s.counts["chunk exported"] - windowTestChunks; count == 0 || count > maxRepeatedCount {
+		t.Errorf("%d chunks were exported again; expected 1 to %d", count, maxRepeatedCount)
 	}
 }
