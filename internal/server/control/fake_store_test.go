@@ -39,6 +39,8 @@ type memoryLog struct {
 	staleTerm       uint64
 	writeCount      int
 	unprovenStartID uint64
+	// isDiskFull makes every write fail with a refusal.
+	isDiskFull bool
 
 	// faultKind fires when stepCount reaches faultStep.
 	stepCount, faultStep int
@@ -137,6 +139,8 @@ func (s memoryStore) Write(_ context.Context, term uint64, mutations []*bulkmove
 	switch {
 	case term != s.term:
 		return s.NewNotLeaderError()
+	case s.isDiskFull:
+		return newOverloaded("the disk is full")
 	case fault == faultLost:
 		return errInjected
 	case fault == faultDelayed:

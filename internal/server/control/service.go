@@ -93,6 +93,8 @@ type Service struct {
 	// session is the latest session, which may have ended; nil before the first.
 	session  atomic.Pointer[session]
 	sequence sequenceCounter
+	// unresolvedWriteTerm is the term of a failed write that may still apply; 0 once a later write has succeeded.
+	unresolvedWriteTerm atomic.Uint64
 }
 
 // New returns a Service that refuses every call until Run has loaded the records.
@@ -119,7 +121,7 @@ func (s *Service) Run(ctx context.Context) {
 
 func (s *Service) runSession(ctx context.Context, term uint64) {
 	current := newSession(ctx, s.config, term)
-	current.sequence = &s.sequence
+	current.sequence, current.unresolvedWriteTerm = &s.sequence, &s.unresolvedWriteTerm
 	s.sequence.raiseLast(term << sequenceTermShift)
 	defer current.close()
 	current.workers.Go(current.watchLeadership)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -26,6 +27,8 @@ type session struct {
 	loadTime time.Time
 	recorder *progressRecorder
 	sequence *sequenceCounter
+	// unresolvedWriteTerm is the Service's. It is set before the load.
+	unresolvedWriteTerm *atomic.Uint64
 	// announcementDeadline ends the announcementPeriod; zero if the loaded records need none.
 	announcementDeadline time.Time
 
@@ -113,17 +116,26 @@ func (s *session) watchLeadership() {
 	}
 }
 
-// loadRecords reads every record and starts the workers.
-func (s *session) loadRecords() error {
-	// A write that failed earlier in this term may still be in the log, uncommitted, where Load would
-	// not see it. This write commits after it.
+// writeBarrier must precede the load. A write that failed earlier in this term may still be in the log, uncommitted,
+// where Load would not see it. The barrier commits after it. Without such a write, full disks do not prevent the load.
+func (s *session) writeBarrier() error {
 	barrier, err := encodeRecords(map[string]*clusterpb.ControlRecord{
 		loadedTermKey: {Kind: &clusterpb.ControlRecord_LoadedTerm{LoadedTerm: s.term}},
 	})
 	if err != nil {
 		return err
 	}
-	if err := s.writeMutations(barrier); err != nil {
+	err = s.writeMutations(barrier)
+	if getReason(err) == bulkmoverpb.Refusal_REASON_OVERLOADED && s.unresolvedWriteTerm.Load() != s.term {
+		// Each refused transaction ends the session, so this limits the rate of loads.
+		return notify.Sleep(s.ctx, retryInterval)
+	}
+	return err
+}
+
+// loadRecords reads every record and starts the workers.
+func (s *session) loadRecords() error {
+	if err := s.writeBarrier(); err != nil {
 		return fmt.Errorf("write the barrier record: %w", err)
 	}
 	records := newChangeSet(0)
@@ -200,7 +212,13 @@ func (s *session) runTransaction(build func(changes *changeSet) error) error {
 func (s *session) writeMutations(mutations []*bulkmoverpb.Mutation) error {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	return s.Store.Write(ctx, s.term, mutations)
+	err := s.Store.Write(ctx, s.term, mutations)
+	if err == nil {
+		s.unresolvedWriteTerm.Store(0)
+	} else if bulkmoverpb.GetRefusal(err) == nil {
+		s.unresolvedWriteTerm.Store(s.term)
+	}
+	return err
 }
 
 // applyChanges installs durable records in memory and starts the workers that they need.

@@ -26,3 +26,20 @@ func TestKnownIssueControlGroupWithoutFreeSpaceDropsNothing(t *testing.T) {
 	c.limitFreeSpace(freeBytes, listInitialMembers(controlGroup)...)
 	knownissue.ExpectFailure(t, c.tryCommand("partition drop large --yes --retry-timeout 2s"))
 }
+
+func TestControlGroupThatRefusesWritesStillAnswers(t *testing.T) {
+	c := startCluster(t)
+	records, nodeIDs := c.newRecordSet("resident", sourceGroup), listInitialMembers(sourceGroup)
+	records.putRecord("key", "value")
+	c.waitUntilStored()
+	const freeBytes = 1536 << 10
+	c.limitFreeSpace(freeBytes, listInitialMembers(controlGroup)...)
+	if err := c.tryCommand("partition create refused --group %d --retry-timeout 1s", sourceGroup); err == nil {
+		t.Fatalf("a partition was created with %d bytes free", freeBytes)
+	}
+	c.rebootGroups(sourceGroup)
+	c.applyToNodes(c.StartNode, nodeIDs...)
+	c.waitForDirectRead(sourceGroup, records.partition)
+	c.runCommand("get %s key", records.partition)
+	c.runCommand("partition list")
+}
