@@ -43,5 +43,6 @@ upgrades under writes, also of groups that had formed with mixed releases, lost 
 ## Cost
 
 A member that is behind all of its peers' logs at the upgrade, or an older backup, cannot be told from another group's, and waits for an operator. If all
-members are upgraded at once, the whole group waits with it. Each term needs one more sync, and the first start after the upgrade reads the whole log.
+members are upgraded at once, the whole group waits with it (`TestKnownIssueLaggingMemberStopsAGroupThatIsUpgradedAtOnce`).
+Each term needs one more sync, and the first start after the upgrade reads the whole log.
 A peer that still runs an earlier release reports no times, so a node whose peers all do is not checked.

@@ -1,6 +1,7 @@
 package embedded_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"testing"
@@ -35,11 +36,15 @@ func TestReturningDirectoryDoesNotJoinAnAccidentalGroup(t *testing.T) {
 	fixture.requireValue("new")
 }
 
-// storeNumber changes the election state of a killed node.
 func storeNumber(t *testing.T, node *testNode, key string, value uint64) {
+	storeValue(t, node, key, binary.BigEndian.AppendUint64(nil, value))
+}
+
+// storeValue changes the election state of a killed node.
+func storeValue(t *testing.T, node *testNode, key string, value []byte) {
 	opened, err := kv.OpenNode(kv.Config{Directory: node.getDirectory()})
 	requireNoError(t, err)
-	requireNoError(t, errors.Join(opened.Log.SetUint64([]byte(key), value), opened.Log.Close(), opened.Database.Close()))
+	requireNoError(t, errors.Join(opened.Log.Set([]byte(key), value), opened.Log.Close(), opened.Database.Close()))
 }
 
 func TestDirectoryOfAnEarlierReleaseJoinsOnlyItsOwnGroup(t *testing.T) {
