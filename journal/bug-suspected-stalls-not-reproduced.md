@@ -14,3 +14,6 @@ timeout cannot be told from a paused one.
   appending first.
 
 A failed sync still ends the process, by design: the kernel may have discarded the pages, so a later success would prove nothing.
+
+**A learner across an upgrade.** The records of bfa0e97 do not mark learners. A group that announced one, and was lost before its first poll after the upgrade, did not form again from
+its three voters. It did from the four nodes that `status` and the log name, and `node remove` then worked. Nothing can tell which of the four voted, so only the manual changed.

@@ -52,6 +52,9 @@ func (s peerServer) DescribePartitions(
 	if err := s.replica.ConfirmLeader(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.replica.CheckNotRestoring(); err != nil {
+		return nil, err
+	}
 	if request.Partition != "" {
 		return response, describe(request.Partition)
 	}

@@ -107,10 +107,8 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 	if !leader.IsLeader {
 		return move.Result{}, r.NewNotLeaderError()
 	}
-	var isRestoring bool
-	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { isRestoring = r.isRestoring(current) })
-	if isRestoring && catalog.IsMoveCommand(command) {
-		return move.Result{}, r.newRestoringRefusal()
+	if err := r.CheckNotRestoring(); err != nil && catalog.IsMoveCommand(command) {
+		return move.Result{}, err
 	}
 	switch kind := command.Kind.(type) {
 	case *clusterpb.Command_CreatePartition:
@@ -120,6 +118,16 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 		kind.BeginIncoming.MaxStoreCount = uint64(r.config.Resources.StoreCount)
 	}
 	return r.propose(ctx, command, leader.Term, nil)
+}
+
+// CheckNotRestoring returns a refusal while the catalog can still own partitions at stale epochs.
+func (r *Replica) CheckNotRestoring() (refusal error) {
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		if r.isRestoring(current) {
+			refusal = r.newRestoringRefusal()
+		}
+	})
+	return refusal
 }
 
 func (r *Replica) newRestoringRefusal() error {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 // See journal/bug-restore-of-earlier-copy-releases-kept-copy.md.
@@ -40,4 +42,19 @@ func TestKeptCopyOutlastsTheRestoreOfAnEarlierCopyUntilItIsFinalized(t *testing.
 	c.applyToNodes(c.StartNode, keeperID)
 	c.runCommand("move finalize %d", id)
 	c.waitForCleanUp(destinationGroup, 0)
+}
+
+func TestRestoredGroupDescribesNoPartitionBeforeItsFence(t *testing.T) {
+	c := startCluster(t)
+	moved, restoredIDs := c.rollBackControlAndSource()
+	c.applyToNodes(c.StartNode, restoredIDs...)
+	c.acceptControlAndSource()
+	c.waitUntil(func() error {
+		response, err := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(sourceGroup))).
+			DescribePartitions(c.newContext(), &clusterpb.DescribePartitionsRequest{Partition: moved.partition})
+		if err == nil {
+			t.Fatalf("the group described a partition that has moved away: %v", response)
+		}
+		return checkCondition(strings.Contains(err.Error(), "restored from old disks"), "the call failed with %v", err)
+	})
 }
