@@ -46,3 +46,8 @@ a block of the store is intact nowhere (`TestKnownIssueLostBlockPreventsTheRecon
 `node export --superseded` prints the old records. The digest is one equation, and a lost block adds a second unknown to it. Subtracting the
 old store's readable records from its own digest would supply that unknown, but only if it has its state, and no lost key was written since.
 That needs a scan of the superseded store on a peer's request, and is not built. Accepting the candidate without a proof can return an overwritten value.
+
+No fix exists for the general case with this format. Take an old copy, and one later write that the change index no longer lists. In one history it
+changed a key of the block that the old copy has, and in the other a key of the lost block. The surviving blocks differ only in the digest, which
+the lost block's unknown records can explain either way. The old block is current in the second history and wrong in the first. Telling them apart needs
+a digest for each key range.

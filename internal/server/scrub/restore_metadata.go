@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -66,6 +67,12 @@ func (s *Scrubber) evictResults(ctx context.Context, local storeCopy, store *par
 func (c storeCopy) checkPeerResults(ctx context.Context) (hasResults, haveAllAnswered bool) {
 	haveAllAnswered = true
 	for _, address := range c.config.Copies.GetPeers().ListAddresses() {
+		// A node that is only announced has no store.
+		if slices.ContainsFunc(c.config.Copies.GetMembers(), func(member *clusterpb.Member) bool {
+			return member.NodeId == address.GetNodeID() && member.ReplicaId == 0
+		}) {
+			continue
+		}
 		report, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, address,
 			&clusterpb.WatchStoreRequest{StoreId: c.GetID()}, peerCallTimeout)
 		if err != nil || report.State == nil || report.IsDisputed {

@@ -73,3 +73,21 @@ func TestStoreThatCannotBeOpenedSuppliesWriteResults(t *testing.T) {
 	c.repeatWrite(requests[0])
 	records.checkRecords(destinationGroup)
 }
+
+func TestAnnouncedNodeDoesNotPreventTheEvictionOfLostWriteResults(t *testing.T) {
+	c, members := startCluster(t, "--scrub-interval", "1s"), listInitialMembers(destinationGroup)
+	records, requests := c.moveWithDistantResults()
+	announced, err := c.AddNode(destinationGroup)
+	c.requireNoError(err)
+	c.applyToNodes(c.KillNode, announced.ID)
+	c.runCommand("node replace %d --with %d=%s", members[0], announced.ID, announced.Address)
+	c.applyToNodes(c.KillNode, members...)
+	for _, nodeID := range members {
+		c.damagePattern(nodeID, requests[0].WriteId.Nonce)
+	}
+	c.applyToNodes(c.StartNode, members...)
+	for _, nodeID := range members {
+		c.waitForRestore(nodeID)
+	}
+	records.checkRecords(destinationGroup)
+}
