@@ -24,6 +24,11 @@ At first the spans were stored only at a start. A model-run test restarted an up
 its term, and its peers refused it. They are now also stored before the first entry of each term (`TestSpansOfTermsAfterTheStartOutlastARestart`). Reading the
 whole log at each start would let a damaged old entry stop a node before it has answered its rebooted peers.
 
+Another model-run test gave one node the directory of a group that had run beside it. Their times overlapped, and the intact majority replaced its committed entries.
+The overlap had assumed the same addresses without checking them. It now counts only if the stored memberships share an address; an equal first or last time counts
+anywhere. A log whose first entry lists other member IDs is refused, as a snapshot already was (`TestOverlapWithAGroupAtOtherAddressesGivesNoIdentity`,
+`TestLogOfAnEarlierReleaseWithOtherMembersIsRefused`). Two groups with the same IDs and addresses that ran at once, in separate networks, are still taken for one.
+
 Rejected:
 
 - Comparing single entries. During a rolling upgrade under load, the peers truncate every entry of the stopped node. A span outlasts the truncation.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"log"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 )
 
@@ -16,7 +18,7 @@ import (
 //
 // No node starts Raft without a final identity, and a final identity never changes. A node that has none, because its
 // log is empty or of an earlier release, proposes a random one, and then follows identityState.advance. An identity
-// passes from one log with entries to another only if their termSpans overlap.
+// passes from one log with entries to another only if they have had the same leader.
 var groupIdentityKey = []byte("GroupIdentity")
 
 const otherGroupFormat = "node %d has the log of another group. Restart each member with its original directory"
@@ -30,6 +32,24 @@ type identityState struct {
 	// IsEmpty is true for the proposal of a member that has no entry from a leader, and so can join any group.
 	IsEmpty   bool
 	TermSpans termSpans
+	// GroupAddresses are those at which the group of the member's log has run.
+	GroupAddresses []raft.ServerAddress
+}
+
+// hasCommonLeader reports whether two logs are known to have had the same leader. An equal time, in nanoseconds, is that of
+// the same entry. An overlap counts only at a common address, because groups elsewhere can run at the same time.
+func (s identityState) hasCommonLeader(other identityState) bool {
+	hasCommonAddress := slices.ContainsFunc(s.GroupAddresses, func(address raft.ServerAddress) bool {
+		return slices.Contains(other.GroupAddresses, address)
+	})
+	for term, span := range s.TermSpans {
+		otherSpan, isPresent := other.TermSpans[term]
+		isOverlapping := span.First <= otherSpan.Last && otherSpan.First <= span.Last
+		if isPresent && (span.First == otherSpan.First || span.Last == otherSpan.Last || isOverlapping && hasCommonAddress) {
+			return true
+		}
+	}
+	return false
 }
 
 // comparePriority orders final identities first, then the proposals of members with entries, and then the others.
@@ -47,13 +67,13 @@ func (s identityState) comparePriority(other identityState) int {
 }
 
 // advance returns what follows the proposal s, given the answers of peerCount peers to one request each. It takes the
-// identity with the highest priority that it may. That is final if it is the final identity of an overlapping log, or
+// identity with the highest priority that it may. That is final if it is the final identity of a log with the same leader, or
 // if s and every peer already had it.
 func (s identityState) advance(answers []peerState, peerCount int) identityState {
 	source, isUnanimous := s, len(answers) == peerCount
 	for _, peer := range answers {
 		isUnanimous = isUnanimous && peer.isOfGroup(s.GroupIdentity)
-		if peer.GroupIdentity != 0 && (s.IsEmpty || s.TermSpans.hasOverlap(peer.TermSpans)) && peer.comparePriority(source) < 0 {
+		if peer.GroupIdentity != 0 && (s.IsEmpty || s.hasCommonLeader(peer.identityState)) && peer.comparePriority(source) < 0 {
 			source = peer.identityState
 		}
 	}
@@ -84,7 +104,7 @@ func (n *Node) loadGroupIdentity(transport *guardedTransport, stored syncedState
 
 func (t *guardedTransport) getIdentityState() identityState {
 	state := *t.identity.Load()
-	state.TermSpans = t.spans.getSpans()
+	state.TermSpans, state.GroupAddresses = t.spans.getSpans(), t.groupAddresses
 	return state
 }
 

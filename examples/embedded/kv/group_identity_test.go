@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,5 +81,33 @@ func TestNewMemberKeepsItsIdentityBeforeTheFirstElection(t *testing.T) {
 	peer := addFakePeer(t, node, newRunningState(8))
 	result := startWaitingJoin(t, node, peer)
 	peer.state.Store(new(newRunningState(7)))
+	requireNoError(t, <-result)
+}
+
+// storeEarlierLog gives node the log of an earlier release, whose group has the members group.
+func storeEarlierLog(t *testing.T, node *Node, group raft.Configuration) {
+	requireNoError(t, errors.Join(node.Log.SetUint64(currentTermKey, 2), node.Log.BoltStore.StoreLogs([]*raft.Log{
+		{Index: 1, Term: bootstrapTerm, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(group)},
+		{Index: 2, Term: 2, AppendedAt: time.Unix(0, 20)},
+	})))
+}
+
+func TestLogOfAnEarlierReleaseWithOtherMembersIsRefused(t *testing.T) {
+	node := openTestNode(t, t.TempDir())
+	storeEarlierLog(t, node, raft.Configuration{Servers: []raft.Server{{ID: "4", Address: "127.0.0.1:1"}}})
+	if err := node.joinGroup(); err == nil || !strings.Contains(err.Error(), "another group") {
+		t.Errorf("joinGroup returned %v, expected a refusal", err)
+	}
+}
+
+// Two clusters with the same IDs can have leaders in the same term at the same time.
+func TestOverlapWithAGroupAtOtherAddressesGivesNoIdentity(t *testing.T) {
+	node, state := openTestNode(t, t.TempDir()), newRunningState(7)
+	storeEarlierLog(t, node, raft.Configuration{Servers: []raft.Server{{ID: "1", Address: "127.0.0.1:1"}, {ID: "2", Address: "127.0.0.1:2"}}})
+	state.TermSpans = termSpans{2: {10, 30}}
+	peer := addFakePeer(t, node, state)
+	result := startWaitingJoin(t, node, peer)
+	state.TermSpans = termSpans{2: {20, 30}} // The same entry is a proof at any address.
+	peer.state.Store(new(state))
 	requireNoError(t, <-result)
 }

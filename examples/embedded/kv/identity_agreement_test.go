@@ -83,3 +83,15 @@ func TestSpansOfTermsAfterTheStartOutlastARestart(t *testing.T) {
 		t.Errorf("the spans are %v, expected %v", spans, expected)
 	}
 }
+
+func TestOverlapAtACommonAddressShowsACommonLeader(t *testing.T) {
+	own := identityState{TermSpans: termSpans{2: {10, 30}}, GroupAddresses: []raft.ServerAddress{"a", "b"}}
+	for _, test := range []struct {
+		spans    termSpans
+		expected bool
+	}{{termSpans{2: {15, 20}}, true}, {termSpans{2: {30, 40}}, true}, {termSpans{2: {31, 40}}, false}, {termSpans{3: {10, 30}}, false}} {
+		if own.hasCommonLeader(identityState{TermSpans: test.spans, GroupAddresses: []raft.ServerAddress{"b"}}) != test.expected {
+			t.Errorf("with the spans %v, hasCommonLeader did not return %t", test.spans, test.expected)
+		}
+	}
+}

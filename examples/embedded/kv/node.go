@@ -123,6 +123,9 @@ func (n *Node) joinGroup() error {
 	for _, member := range n.Config.Members {
 		group.Servers = append(group.Servers, member.GetRaftServer())
 	}
+	if transport.groupAddresses, err = n.readGroupAddresses(files, group); err != nil {
+		return err
+	}
 	snapshots := checkedSnapshotStore{files, group}
 	bootstrap := func() error { return raft.BootstrapCluster(config, n.Log, n.Log, snapshots, transport, group) }
 	n.transport, n.snapshots = transport, snapshots

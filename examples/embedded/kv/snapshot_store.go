@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/hashicorp/raft"
@@ -22,12 +21,7 @@ type checkedSnapshotStore struct {
 func (s checkedSnapshotStore) checkMetadata(metadata *raft.SnapshotMeta) error {
 	servers := metadata.Configuration.Servers
 	isIntact := strings.HasPrefix(metadata.ID, fmt.Sprintf("%d-%d-", metadata.Term, metadata.Index)) &&
-		metadata.Version == raft.SnapshotVersionMax && metadata.ConfigurationIndex == 1 && len(servers) == len(s.group.Servers)
-	for _, expected := range s.group.Servers {
-		isIntact = isIntact && slices.ContainsFunc(servers, func(server raft.Server) bool {
-			return server.ID == expected.ID && server.Suffrage == expected.Suffrage
-		})
-	}
+		metadata.Version == raft.SnapshotVersionMax && metadata.ConfigurationIndex == 1 && hasSameMembers(metadata.Configuration, s.group)
 	if !isIntact {
 		return fmt.Errorf("the metadata of snapshot %q is damaged, or is not of the group in -members: it has term %d, index %d "+
 			"and the members %v", metadata.ID, metadata.Term, metadata.Index, servers)

@@ -13,7 +13,7 @@ import (
 
 // Two groups use the same terms and indexes, so those do not show whose log a member has. The times do: a leader stamps
 // each entry that it creates, and two groups at the same addresses never have leaders at the same time. So two logs
-// whose entries of one term overlap in time have had the same leader.
+// from those addresses whose entries of one term overlap in time have had the same leader.
 
 // maxTermSpans is the number of terms that a member remembers.
 const maxTermSpans = 64
@@ -25,15 +25,6 @@ type timeSpan struct{ First, Last int64 }
 
 // termSpans maps a term to the creation times of the entries of it that a log has held.
 type termSpans map[uint64]timeSpan
-
-func (s termSpans) hasOverlap(other termSpans) bool {
-	for term, span := range s {
-		if otherSpan, isPresent := other[term]; isPresent && span.First <= otherSpan.Last && otherSpan.First <= span.Last {
-			return true
-		}
-	}
-	return false
-}
 
 // spanRecorder maintains the termSpans of a log. They outlast its truncation.
 type spanRecorder struct {

@@ -29,6 +29,7 @@ type guardedTransport struct {
 	isUnproven, isCopy, hasLostLog atomic.Bool
 	identity                       atomic.Pointer[identityState]
 	spans                          *spanRecorder
+	groupAddresses                 []raft.ServerAddress
 	serveSuffix                    func(previous logPosition) (logSuffix, error)
 }
 
