@@ -80,7 +80,7 @@ type call struct {
 	visited        []*node         // in this round
 	backoff        time.Duration
 	last           outcome
-	lastRefusal    error // the latest that a node sent, other than REASON_NOT_LEADER
+	lastRefusal    error // the latest reason that a node gave, other than REASON_NOT_LEADER
 	mayHaveApplied bool
 	// pathChangeCount counts the attempts that were abandoned for another connection or a relay.
 	pathChangeCount int
@@ -168,7 +168,10 @@ func (c *call) record(ctx context.Context, result outcome) {
 	if result.refusal == nil && c.kind != kindRead {
 		c.mayHaveApplied = true
 	}
-	if result.isAnswered && result.refusal.GetReason() != bulkmoverpb.Refusal_REASON_NOT_LEADER {
+	// The control group sends no refusal for a command that may still apply, but its error has the reason.
+	isUnconfirmed := c.partition == "" && c.kind != kindRead && result.refusal == nil &&
+		status.Code(result.err) == codes.Unavailable
+	if isUnconfirmed || result.isAnswered && result.refusal.GetReason() != bulkmoverpb.Refusal_REASON_NOT_LEADER {
 		c.lastRefusal = result.err
 	}
 	// If the attempt failed only because ctx ended, the previous refusal is the more useful error.

@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -95,7 +98,8 @@ func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply 
 	reused := map[clusterpb.PeerAddress]bool{}
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
-	retryDelay, lastFailure := minRetryDelay, "no node answered"
+	// failures holds the latest error at each address, so that a follower's does not hide the leader's.
+	retryDelay, failures := minRetryDelay, map[clusterpb.PeerAddress]string{}
 	for {
 		if address := c.selectAddress(pending, tried); !address.IsZero() {
 			pending[address], tried[address] = true, true
@@ -128,11 +132,11 @@ func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply 
 			if reused[result.address] && c.selectAddress(nil, reused).IsZero() {
 				return result.err
 			}
-			lastFailure = fmt.Sprintf("%v: %s", result.address, status.Convert(result.err).Message())
+			failures[result.address] = fmt.Sprintf("%v: %s", result.address, status.Convert(result.err).Message())
 		}
 		if err := ctx.Err(); err != nil {
 			return status.Errorf(status.FromContextError(err).Code(), "call %s on the group's leader: %v (%s)",
-				method, err, lastFailure)
+				method, err, cmp.Or(strings.Join(slices.Sorted(maps.Values(failures)), "; "), "no node answered"))
 		}
 	}
 }

@@ -141,6 +141,9 @@ func (a *orderedAction) removeNode(
 	}
 	removal := &bulkmoverpb.RemoveNodeRequest{NodeId: request.NodeId, SequenceNumber: a.sequenceNumber}
 	return a.changeGroup(ctx, target, func(ctx context.Context) error {
+		// The group can refuse for long, and its reason must reach the caller before the caller's own retries end.
+		ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+		defer cancel()
 		_, err := target.leader.RemoveMember(ctx, removal)
 		if getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND {
 			return nil // A concurrent attempt has removed the node.

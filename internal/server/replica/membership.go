@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -102,9 +103,23 @@ func (r *Replica) changeMember(
 		return bulkmoverpb.NewUnavailable("after this change to node %d, no majority of group %d would be current",
 			member.NodeId, r.config.Group)
 	}
+	if member.Voter && action == clusterpb.ChangeMember_ACTION_REMOVE_MEMBER &&
+		!slices.ContainsFunc(preview.GetMembers(), r.isUndamagedVoter) {
+		return bulkmoverpb.NewUnavailable("every other current voter of group %d has a damaged table, so node %d can have "+
+			"the only intact copy of a block; start it, or see docs/lost-quorum.md", r.config.Group, member.NodeId)
+	}
 	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
 	defer cancel()
 	_, err := r.propose(ctx, command, leader.Term,
 		&raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: &member.ReplicaId})
 	return err
+}
+
+// isUndamagedVoter reports whether member is a current voter that knows of no damaged table.
+func (r *Replica) isUndamagedVoter(member *clusterpb.Member) bool {
+	scrub := r.peers.getStatus(member).GetNode().GetScrub()
+	if member.NodeId == r.config.NodeID {
+		scrub = r.scrubber.GetStatus()
+	}
+	return member.Voter && r.isCaughtUp(member) && scrub.GetDamagedTableCount() == 0
 }

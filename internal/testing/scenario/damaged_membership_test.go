@@ -3,7 +3,10 @@ package scenario
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
 // The two voters lag until they have the block, and its only intact copy is on a node that exports nothing while it
@@ -39,4 +42,37 @@ func TestOldDiskRejoinsWhileItsPeersWaitForItsBlock(t *testing.T) {
 	c.waitUntilCurrent(destinationGroup)
 	records.checkRecords(destinationGroup)
 	c.checkReplicas(records.partition, destinationGroup)
+}
+
+// The operator deletes the data directory of a removed node.
+func TestNodeWithTheOnlyIntactBlockIsNotRemoved(t *testing.T) {
+	const damagedIndex = 500
+	c := startCluster(t, "--scrub-interval", "1s")
+	records, members := c.newDamageRecordSet(), listInitialMembers(destinationGroup)
+	records.moveAndReleaseSource()
+	intactNodeID, damagedNodeIDs := members[0], members[1:]
+	c.applyToNodes(c.KillNode, members...)
+	for _, nodeID := range damagedNodeIDs {
+		records.damageRecord(nodeID, damagedIndex)
+	}
+	c.applyToNodes(c.StartNode, damagedNodeIDs...)
+	c.waitUntil(func() error {
+		isReported := func(node *bulkmoverpb.NodeStatus) bool { return node.Current && node.Scrub.GetDamagedTableCount() > 0 }
+		nodes := slices.DeleteFunc(c.getGroupStatus(destinationGroup).Nodes,
+			func(node *bulkmoverpb.NodeStatus) bool { return !isReported(node) })
+		return checkCondition(len(nodes) == len(damagedNodeIDs), "only %v are current and report damage", nodes)
+	})
+	err := c.tryCommand("node remove %d", intactNodeID)
+	if err == nil || !strings.Contains(err.Error(), "damaged table") {
+		t.Fatalf("node remove ended with %v; expected a refusal that names the damage", err)
+	}
+
+	c.applyToNodes(c.StartNode, intactNodeID)
+	for _, nodeID := range damagedNodeIDs {
+		c.waitForRestore(nodeID)
+	}
+	c.allowedExits.Store(intactNodeID, true)
+	c.runCommand("node remove %d", intactNodeID)
+	c.waitUntilExited(intactNodeID)
+	records.checkRecords(destinationGroup)
 }
