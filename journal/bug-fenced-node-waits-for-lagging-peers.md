@@ -11,6 +11,9 @@ The same condition kept an empty disk from starting its copy while a peer was in
 **Fix.** Only a removal takes stores out of the group, so only it needs current stores. A retirement and a promotion need a majority that follows the log.
 The retired ID could not vote any more, because its node had already reported another. The simulation follows the same rule.
 
-**Test.** `scenario.TestOldDiskRejoinsWhileItsPeersWaitForItsBlock`.
+**A regression.** A model-run test of this fix started the node with the only store once with an empty directory. That retired its replica, so its own disk could no longer
+replay the log, and the partition stayed unreadable. A node now asks for no join while a store is lagging on every other voter and is not on its disk.
 
-**Cost.** None known.
+**Tests.** `scenario.TestOldDiskRejoinsWhileItsPeersWaitForItsBlock` and `TestEmptyDirectoryDoesNotRetireTheReplicaWithTheOnlyStore`.
+
+**Cost.** As before, an empty disk cannot join while a partition is lost on both other nodes, until that partition is dropped.

@@ -143,6 +143,8 @@ type Replica struct {
 
 	// membershipMutex serializes configuration changes: raft ignores a second one in progress.
 	membershipMutex sync.Mutex
+	// joinWarning logs the first refusal of checkJoinAbandonsNoStore.
+	joinWarning sync.Once
 	// metadataMutex keeps an older copy of the metadata from being stored after a newer one.
 	metadataMutex sync.Mutex
 	disk          atomic.Pointer[diskSpace]

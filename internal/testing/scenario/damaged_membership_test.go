@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -74,5 +76,42 @@ func TestNodeWithTheOnlyIntactBlockIsNotRemoved(t *testing.T) {
 	c.allowedExits.Store(intactNodeID, true)
 	c.runCommand("node remove %d", intactNodeID)
 	c.waitUntilExited(intactNodeID)
+	records.checkRecords(destinationGroup)
+}
+
+// A node starts with an empty directory, as it does if its volume is not mounted.
+func TestEmptyDirectoryDoesNotRetireTheReplicaWithTheOnlyStore(t *testing.T) {
+	c := startCluster(t)
+	records, members := c.newDamageRecordSet(), listInitialMembers(destinationGroup)
+	records.moveAndReleaseSource()
+	intactNodeID, otherNodeIDs := members[0], members[1:]
+	c.applyToNodes(c.KillNode, intactNodeID)
+	records.putRecord("missed", "value")
+	c.applyToNodes(c.KillNode, otherNodeIDs...)
+	for _, nodeID := range otherNodeIDs {
+		for _, path := range append(c.listFiles(nodeID, "stores/*"), c.listFiles(nodeID, "staging/*")...) {
+			c.requireNoError(os.RemoveAll(path))
+		}
+	}
+	c.applyToNodes(c.StartNode, otherNodeIDs...)
+	for _, nodeID := range otherNodeIDs {
+		c.waitUntil(func() error {
+			return checkCondition(len(c.getReplicaStatus(nodeID).LaggingStoreIds) > 0, "node %d does not lag", nodeID)
+		})
+	}
+
+	directory, volume := c.getNode(intactNodeID).DataDirectory, filepath.Join(t.TempDir(), "volume")
+	c.requireNoError(os.Rename(directory, volume))
+	c.applyToNodes(c.StartNode, intactNodeID)
+	c.waitUntil(func() error {
+		isWaiting := strings.Contains(c.readNodeLog(intactNodeID), "start this node with its earlier disk")
+		return checkCondition(isWaiting || c.getReplicaStatus(intactNodeID).LastLogIndex > 0,
+			"node %d neither waits for its earlier disk nor has joined", intactNodeID)
+	})
+	c.applyToNodes(c.destroyNode, intactNodeID)
+	c.requireNoError(os.Rename(volume, directory))
+	c.applyToNodes(c.StartNode, intactNodeID)
+
+	c.waitUntilCurrent(destinationGroup)
 	records.checkRecords(destinationGroup)
 }
