@@ -51,3 +51,4 @@ A member that is behind all of its peers' logs at the upgrade, or an older backu
 members are upgraded at once, the whole group waits with it (`TestKnownIssueLaggingMemberStopsAGroupThatIsUpgradedAtOnce`).
 Each term needs one more sync, and the first start after the upgrade reads the whole log.
 A peer that still runs an earlier release reports no times, so a node whose peers all do is not checked.
+A member that runs a430dd1 with identity 0, and reboots, takes its upgraded peers for another group, and waits until it is upgraded too.

@@ -42,6 +42,7 @@ func storeNumber(t *testing.T, node *testNode, key string, value uint64) {
 
 // storeValue changes the election state of a killed node.
 func storeValue(t *testing.T, node *testNode, key string, value []byte) {
+	defer blockForks()()
 	opened, err := kv.OpenNode(kv.Config{Directory: node.getDirectory()})
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(opened.Log.Set([]byte(key), value), opened.Log.Close(), opened.Database.Close()))

@@ -28,6 +28,7 @@ func appendUncommittedEntries(t *testing.T, node *testNode, entryCount int) {
 
 // appendEntriesOfTerm is appendUncommittedEntries for the leader of term, or of the last entry's term if that is higher.
 func appendEntriesOfTerm(t *testing.T, node *testNode, entryCount int, term uint64) {
+	defer blockForks()()
 	opened, err := kv.OpenNode(kv.Config{Directory: node.getDirectory()})
 	requireNoError(t, err)
 	var last raft.Log

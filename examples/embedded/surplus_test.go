@@ -22,6 +22,7 @@ import (
 
 // writeRawRecords writes to the database of a killed node, and flushes it.
 func writeRawRecords(t *testing.T, node *testNode, records ...kv.Record) {
+	defer blockForks()()
 	database, err := kv.OpenDatabase(filepath.Join(node.getDirectory(), "data"))
 	requireNoError(t, err)
 	for _, record := range records {
@@ -31,6 +32,7 @@ func writeRawRecords(t *testing.T, node *testNode, records ...kv.Record) {
 }
 
 func hasRawRecord(t *testing.T, node *testNode, key string) bool {
+	defer blockForks()()
 	database, err := kv.OpenDatabase(filepath.Join(node.getDirectory(), "data"))
 	requireNoError(t, err)
 	transaction := database.NewTransaction(false)
