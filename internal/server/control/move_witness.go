@@ -107,13 +107,16 @@ func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaited
 }
 
 // consultWaitingLogs returns true if at least half of the voters of witness have not started either, and have sent what
-// their logs hold. One of those logs has each committed entry. If fewer wait, the others can elect a leader.
+// their logs hold. One of those logs has each committed entry, so a log that is known to be old does not count. If fewer
+// wait, the others can elect a leader, or the witness needs an operator too.
 func (s *session) consultWaitingLogs(record *clusterpb.MoveRecord, witness *group, groupID uint64) bool {
 	voters, reports, logCount := listVoters(s.getGroupRecord(witness)), s.recorder.listFenceReports(witness.id), 0
 	for _, voter := range voters {
 		if report := reports[voter.Id]; report.GetLogEnd() != nil {
 			s.recordWitnessedIndex(record, groupID, report.WitnessedIndexes[record.Move.Id])
-			logCount++
+			if !report.IsLogOld {
+				logCount++
+			}
 		}
 	}
 	return logCount > 0 && 2*logCount >= len(voters)

@@ -75,6 +75,7 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			summary = r.summarizeLog(summary)
 			request.FenceReason, request.LogEnd, request.LogNodeIds = *fenceReason, summary.end, summary.nodeIDs
 			request.Registry, request.WitnessedIndexes = summary.registry, summary.witnessedIndexes
+			request.IsLogOld = r.peers.getMetadata().Fence != nil
 			if r.isWaitingForProof() {
 				request.HighestOperationId = summary.highestOperationID
 			}

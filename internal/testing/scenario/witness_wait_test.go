@@ -16,6 +16,16 @@ func (c *testCluster) waitForWitnessCommand(witnessIDs string) string {
 	return command
 }
 
+// finishMoveAfterOutage repeats the release, which is not confirmed until the control group has seen the outage end.
+func (c *testCluster) finishMoveAfterOutage(id uint64) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		_, err := c.admin.UpdateMove(c.newContext(), &bulkmoverpb.UpdateMoveRequest{Id: id, HoldCutover: new(false)})
+		return err
+	})
+	c.waitForCompletion(id)
+}
+
 // rebootGroups kills every node of groups, and deletes its sync marker.
 func (c *testCluster) rebootGroups(groups ...uint64) {
 	var nodeIDs []uint64
@@ -67,7 +77,7 @@ func TestReportedCommandEndsTheWaitForAWitness(t *testing.T) {
 			moved.checkRecords(sourceGroup)
 
 			c.applyToNodes(c.StartNode, listInitialMembers(destinationGroup)...)
-			c.finishMove(id)
+			c.finishMoveAfterOutage(id)
 			moved.checkRecords(destinationGroup)
 		})
 	}
@@ -85,8 +95,35 @@ func TestClusterWithMovesInBothDirectionsRecoversFromRebootOfEveryHost(t *testin
 	c.waitForWitnessCommand(fmt.Sprint(destinationGroup))
 	c.applyToNodes(c.StartNode, listInitialMembers(destinationGroup)...)
 	for _, id := range ids {
-		c.finishMove(id)
+		c.finishMoveAfterOutage(id)
 	}
 	outgoing.checkRecords(destinationGroup)
 	incoming.checkRecords(sourceGroup)
+}
+
+func TestLogsThatAreFencedAsOldAreNoWitness(t *testing.T) {
+	c := startCluster(t)
+	moved, nodeIDs, oldIDs := c.newRecordSet("moved", sourceGroup), listInitialMembers(sourceGroup), listInitialMembers(destinationGroup)[:2]
+	moved.putRecord("key", "value")
+	c.waitUntilRecorded(nodeIDs...)
+	id := c.startReadyMove(moved.partition, destinationGroup)
+	c.waitUntilStored()
+	c.applyToNodes(c.KillNode, listInitialMembers(controlGroup)...)
+	restores := []func(){c.backUpGroup(sourceGroup)}
+	for _, oldID := range oldIDs {
+		restores = append(restores, c.backUpDisk(oldID))
+		c.waitUntilCurrent(destinationGroup)
+	}
+	c.finishMoveWithoutControl(id)
+	c.waitUntilCurrent(destinationGroup)
+	c.applyToNodes(c.KillNode, oldIDs...)
+	for _, restoreDisks := range restores {
+		restoreDisks()
+	}
+	c.applyToNodes(c.StartNode, slices.Concat(listInitialMembers(controlGroup), oldIDs)...)
+	c.waitUntilFenced("the disk is old", oldIDs...)
+	c.applyToNodes(c.rebootHost, nodeIDs...)
+	c.applyToNodes(c.StartNode, nodeIDs...)
+	c.waitForWitnessCommand(fmt.Sprint(destinationGroup))
+	c.requireSilence(moved.partition, nodeIDs...)
 }
