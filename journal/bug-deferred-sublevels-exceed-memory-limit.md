@@ -14,6 +14,7 @@ batches do not count, so a destination defers as before.
 With separate processes, a limit of 1 GiB and 16 scanning clients, the highest peak of a source node was 1,258 and 1,387 MiB before, and 880 and
 827 MiB after, in alternating runs.
 
-**Test.** `TestTransferDefersNoCompactionOfLargeValues` was expected to fail before.
+**Test.** `TestTransferDefersNoCompactionOfLargeValues` was expected to fail before. Its compactions of 16 MiB values then timed out under the race
+detector, so it now deletes its large value in the same write. It also checks that a value at the limit leaves the deferral in force.
 
 **Cost.** A source that takes such writes compacts during its move as it does without one. The effect on the move's rate and on latency was not measured.

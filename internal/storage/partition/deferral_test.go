@@ -2,13 +2,12 @@ package partition
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
 func openDeferringStore(t *testing.T) *testStore {
@@ -149,15 +148,19 @@ func TestTransferDefersNoCompactionOfLargeValues(t *testing.T) {
 	const budgetedValueCount = 6
 	t.Parallel()
 	t.Run(deferredSubtestName, func(t *testing.T) {
-		store, value := newSource(t), make([]byte, bulkmoverpb.MaxValueBytes)
-		store.deferral.renewAt(time.Now().Add(time.Hour))
-		for keyIndex := range budgetedValueCount + 1 {
-			store.write(newPut(formatKey(0), nil), newPut(formatKey(keyIndex+1), value))
-			requireNoError(t, store.Flush())
-		}
-		store.waitForCompactions()
-		if count := store.database.Metrics().Levels[0].Sublevels; count > budgetedValueCount {
-			t.Errorf("a scan holds a value of each of %d sublevels; the budget is %d", count, budgetedValueCount)
+		for valueBytes, isDeferred := range map[int]bool{maxDeferredValueBytes: true, maxDeferredValueBytes + 1: false} {
+			store := newSource(t)
+			store.deferral.renewAt(time.Now().Add(time.Hour))
+			// The write deletes its value again, because compactions of such values take minutes under the race detector.
+			store.write(newPut(formatKey(0), make([]byte, valueBytes)), newDelete(formatKey(0)))
+			for keyIndex := range budgetedValueCount + 1 {
+				store.write(newPut(formatKey(0), nil), newPut(formatKey(keyIndex+1), nil))
+				requireNoError(t, store.Flush())
+			}
+			store.waitForCompactions()
+			waitUntil(t, fmt.Sprintf("level 0 is deferred=%t after a value of %d bytes", isDeferred, valueBytes), func() bool {
+				return store.database.Metrics().Levels[0].Sublevels > budgetedValueCount == isDeferred
+			})
 		}
 	})
 }
