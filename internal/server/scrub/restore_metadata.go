@@ -26,14 +26,14 @@ func (s *Scrubber) restoreMetadata(ctx context.Context, local storeCopy, store *
 	if err = s.restoreResults(ctx, local, store, local.listPeerExporters(ctx)); err == nil {
 		return nil
 	}
-	if hasResults, haveAllAnswered := local.checkPeerResults(ctx); !hasResults {
+	if hasResults, haveAllAnswered := local.checkPeerResults(ctx, store.GetState().AppliedIndex); !hasResults {
 		err = fmt.Errorf("the write results are damaged, and no replica is intact: %w", err)
 		if haveAllAnswered {
 			err = errors.Join(err, s.evictResults(ctx, local, store))
 		}
 		return err
 	}
-	// That peer is at another log index, and has evicted results that this copy still has, or lacks its latest.
+	// That peer is at a later log index, and has evicted results that this copy still has.
 	return local.RunTask(ctx, store, func(stopServing func()) error {
 		stopServing()
 		return store.DiscardMetadata()
@@ -62,9 +62,9 @@ func (s *Scrubber) evictResults(ctx context.Context, local storeCopy, store *par
 	return err
 }
 
-// checkPeerResults reports whether an undisputed peer can export all of its write results. A report of no damage does not show
-// that, because the peer may not have read them yet.
-func (c storeCopy) checkPeerResults(ctx context.Context) (hasResults, haveAllAnswered bool) {
+// checkPeerResults reports whether an undisputed peer that has applied minIndex can export all of its write results. A report of
+// no damage does not show that, because the peer may not have read them yet. haveAllAnswered is false if a peer may do so later.
+func (c storeCopy) checkPeerResults(ctx context.Context, minIndex uint64) (hasResults, haveAllAnswered bool) {
 	haveAllAnswered = true
 	for _, address := range c.config.Copies.GetPeers().ListAddresses() {
 		// A node that is only announced has no store.
@@ -85,10 +85,10 @@ func (c storeCopy) checkPeerResults(ctx context.Context) (hasResults, haveAllAns
 			StoreId: c.GetID(), Kind: &clusterpb.ExportRequest_Changes_{Changes: changes},
 			Priority: clusterpb.Priority_PRIORITY_REPAIR,
 		}, restoreExportTimeout)
-		if response.GetTransfer() != nil {
+		if response.GetTransfer() != nil && report.State.AppliedIndex >= minIndex {
 			return true, haveAllAnswered
 		}
-		// Without an error, the peer has only trimmed its change index since the report.
+		// Without an error, the peer is behind, or has trimmed its change index since the report.
 		haveAllAnswered = haveAllAnswered && err != nil
 	}
 	return false, haveAllAnswered

@@ -19,8 +19,9 @@ func (s *Scrubber) restoreResults(ctx context.Context, local storeCopy, store *p
 	exporters = append(exporters, local.listSourceExporters(ctx, s.findPartition(local.GetID()))...)
 	exporters = append(exporters, local.listDestinationExporters(ctx)...)
 	for _, address := range s.config.Copies.GetPeers().ListAddresses() {
-		// The store of a peer is superseded if it cannot be opened.
-		exporters = append(exporters, exporter{address: address, storeID: local.GetID(), isSuperseded: true})
+		// A peer that is not usable has a store under repair, or a superseded one, as after a failure to open it.
+		exporters = append(exporters, exporter{address: address, storeID: local.GetID()},
+			exporter{address: address, storeID: local.GetID(), isSuperseded: true})
 	}
 	var results []storemachine.StoredResult
 	table := store.GetState().Summary.Results
@@ -78,14 +79,13 @@ func (c storeCopy) fetchResults(
 func (c storeCopy) fetchResultsFrom(
 	ctx context.Context, store *partition.Store, position uint64, from exporter,
 ) (results []storemachine.StoredResult, _ error) {
-	report, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, from.address,
-		&clusterpb.WatchStoreRequest{StoreId: from.storeID}, peerCallTimeout)
-	if err != nil || report.State == nil && !from.isSuperseded {
+	// This finds a paused node sooner than the export would.
+	if _, err := transfer.CallOnce[*clusterpb.StoreReport](ctx, c.config.CallPeer, from.address,
+		&clusterpb.WatchStoreRequest{StoreId: from.storeID}, peerCallTimeout); err != nil {
 		return nil, err
 	}
-	// A change batch of no log entry holds only results.
-	index := report.State.GetAppliedIndex()
-	changes := &clusterpb.ExportRequest_Changes{From: index, MaxThrough: index, ResultsFrom: position}
+	// A change batch that omits damage holds only results.
+	changes := &clusterpb.ExportRequest_Changes{ResultsFrom: position}
 	response, err := transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, from.address, &clusterpb.ExportRequest{
 		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Changes_{Changes: changes},
 		Priority: clusterpb.Priority_PRIORITY_REPAIR, OmitsDamage: true, FromSuperseded: from.isSuperseded,

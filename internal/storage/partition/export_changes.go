@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -16,6 +17,9 @@ func (v *View) ExportChanges(
 ) (*clusterpb.ChangeBatch, *move.Buffer, error) {
 	v.store.deferral.renewAt(time.Now())
 	meter := &pacingMeter{ctx: ctx, pacer: pacer}
+	if v.omitsDamage {
+		return v.exportReadableResults(request.ResultsFrom, meter)
+	}
 	scan := func(from, through uint64, visit func(index uint64, key []byte, valueBytes int) bool) error {
 		return v.scanChangeRecords(from, through, meter, func(record changeRecord) (bool, error) {
 			hasMore := true
@@ -34,6 +38,18 @@ func (v *View) ExportChanges(
 		return err
 	}
 	batch, err := storemachine.BuildChangeBatch(v.state, request, maxBytes, scan, build)
+	return batch, buffer, err
+}
+
+// exportReadableResults returns a batch with only the write results after position from, up to the first that is unreadable.
+// It needs no log index, which a store under repair does not report, and no end of the results, which a superseded store lacks.
+func (v *View) exportReadableResults(from uint64, meter *pacingMeter) (*clusterpb.ChangeBatch, *move.Buffer, error) {
+	batch := &clusterpb.ChangeBatch{ResultsFrom: max(from, v.state.Summary.Results.GetFloor())}
+	segment, err := v.exportResults(batch.ResultsFrom, math.MaxUint64, meter)
+	if err != nil {
+		return nil, nil, err
+	}
+	buffer, err := v.buildChangeFile(batch, segment, nil, 0, meter)
 	return batch, buffer, err
 }
 

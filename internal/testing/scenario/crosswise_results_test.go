@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -90,4 +91,29 @@ func TestAnnouncedNodeDoesNotPreventTheEvictionOfLostWriteResults(t *testing.T) 
 		c.waitForRestore(nodeID)
 	}
 	records.checkRecords(destinationGroup)
+}
+
+func TestReplicaUnderRepairSuppliesWriteResults(t *testing.T) {
+	const recordCount = 5 * logRetentionBytes / valueBytes
+	c, members := startCluster(t, "--scrub-interval", "1s"), listInitialMembers(destinationGroup)
+	records, requests := c.moveWithDistantResults()
+	lagging, peers := members[0], members[1:]
+	c.applyToNodes(c.KillNode, lagging)
+	records.putRandomRecords(0, recordCount, 1)
+	// The repair needs this record, so it cannot end.
+	pattern := []byte(records.values[formatRecordKey(recordCount/2)][:32])
+	for _, nodeID := range peers {
+		c.waitForTableContent(nodeID, "stores/*/*.sst", pattern)
+	}
+	c.damageAfterTruncation(peers, pattern)
+	c.applyToNodes(c.StartNode, members...)
+	c.waitUntil(func() error {
+		return checkCondition(strings.Contains(c.readNodeLog(lagging), "repair started"), "node %d has started no repair", lagging)
+	})
+	c.applyToNodes(c.KillNode, peers...)
+	for _, nodeID := range peers {
+		c.damagePattern(nodeID, requests[0].WriteId.Nonce)
+	}
+	c.applyToNodes(c.StartNode, peers...)
+	c.repeatWrite(requests[0])
 }
