@@ -19,8 +19,10 @@ to the log end the process.
 **Later fix.** Under 2 MiB, one refused command or one election stopped lookups and the start of rebooted groups, because each load of the records began with a write. That
 write only orders the load after a write of the same term whose outcome is unknown. Without such a write, its refusal is now ignored
 (`TestControlGroupThatRefusesWritesStillAnswers`, `control.TestFullDisksPreventALoadOnlyWhileAWriteMayStillApply`).
+A model-run test then showed that a move which ended restarted the session four times per second, and `status` failed. A session now lasts 5 s after such a refusal
+(`control.TestMoveThatEndsOnFullDisksLeavesTheStatusAvailable`). Keeping it for good was rejected: several workers end at a failed write, and rely on the next load.
 
-**Open.** Under 2 MiB nothing is recorded, so no partition can be dropped (`TestKnownIssueControlGroupWithoutFreeSpaceDropsNothing`). By reading, each refused transaction still
-restarts the session, and after the control group's own power loss every group's report is such a transaction. A drop that skips its record could be undone by a restore, or give
+**Open.** Under 2 MiB nothing is recorded, so no partition can be dropped (`TestKnownIssueControlGroupWithoutFreeSpaceDropsNothing`). The progress of the groups is
+not stored either, as during an outage. By reading, no group's report can be recorded after the control group's own power loss. A drop that skips its record could be undone by a restore, or give
 a name two owners. A reserved file that a node deletes when its disk is full was considered and not built: whatever has filled the disk can take that space too, and the
 records of progress use it up otherwise.

@@ -14,6 +14,9 @@ data groups, which use the real catalog. On real processes, the plain case alrea
 **Fix.** `QuarantinePartition` carries the highest operation ID that the records or any group know, and no move up to it removes the copy. `status` reports a second group
 while that announces itself with partitions and this cluster's registry. A move that an operator starts after the quarantine still replaces the copy.
 
+A model-run test of the fix found that no client reached the returning group's partition if that one won. The redirect had its epoch, which was not above that of the
+directory's other creation. It now is.
+
 **Rejected.** Raising the name's highest ID instead: the group's report would then prove even current records old.
 
 **Tests.** control/returning_group_test.go.

@@ -1,6 +1,11 @@
 package control
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
 
 func TestFullDisksPreventALoadOnlyWhileAWriteMayStillApply(t *testing.T) {
 	t.Parallel()
@@ -15,4 +20,21 @@ func TestFullDisksPreventALoadOnlyWhileAWriteMayStillApply(t *testing.T) {
 	c.log.changeLeader()
 	c.waitForSession()
 	c.requireRoute("p", 1, 1)
+}
+
+func TestMoveThatEndsOnFullDisksLeavesTheStatusAvailable(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, Config{})
+	c.createPartition("p", 1)
+	move := c.startMove("p", 2, nil)
+	c.commitMove(move)
+	current := c.waitForSession().session.Load()
+	c.log.runLocked(func() { c.log.isDiskFull = true })
+	c.markDelivered(move)
+	err := current.editMoveRecord(move.Id, func(record *clusterpb.MoveRecord) { record.Revision++ })
+	requireEqual(t, "the refusal of a transaction", getReason(err), bulkmoverpb.Refusal_REASON_OVERLOADED)
+	requireNoError(t, current.ctx.Err())
+	mustCall(c, (*Service).GetStatus, nil)
+	c.log.runLocked(func() { c.log.isDiskFull = false })
+	c.waitForState(move.Id, stateCompleted)
 }

@@ -218,11 +218,16 @@ func (s *session) quarantineSupersededCopies(name string, claims []ownerClaim, h
 		if claim == winner {
 			continue
 		}
+		redirectEpoch := winner.epoch
+		if entry := s.getEntry(name); winnerAddress != nil && entry.GetGroup() != winnerAddress.Id {
+			// A client follows only a redirect above the epoch of its route, which can belong to another creation.
+			redirectEpoch = max(redirectEpoch, entry.GetEpoch()+1, claim.epoch+1)
+		}
 		s.Logger.Error("quarantining a superseded copy of a partition", "partition", name,
 			"holder_group", claim.owner.id, "owner_group", winnerAddress.GetId())
 		errs = append(errs, claim.owner.proposeCommand(s.ctx, &clusterpb.Command{Kind: &clusterpb.Command_QuarantinePartition{
 			QuarantinePartition: &clusterpb.QuarantinePartition{
-				Partition: name, OperationId: claim.operationID, Owner: winnerAddress, OwnerEpoch: winner.epoch,
+				Partition: name, OperationId: claim.operationID, Owner: winnerAddress, OwnerEpoch: redirectEpoch,
 				ProtectedThroughId: highestID,
 			},
 		}}))

@@ -62,6 +62,10 @@ func TestMoveOfAReturningGroupDoesNotReplaceAQuarantinedCopy(t *testing.T) {
 	c.applyCommand(1, newDiscardCommand("later", move.Id))
 	requireEqual(t, "the store of the second partition", c.groups[1].getPartition("later").StoreId, storeID)
 	c.requireQuarantined("later", 1, 3)
+	route := mustCall(c, (*Service).Lookup, &bulkmoverpb.LookupRequest{Partition: "later"})
+	var refusal error
+	c.groups[1].runLocked(func() { _, refusal = c.groups[1].catalog.ResolveRead("later") })
+	requireEqual(t, "whether a client follows the redirect", bulkmoverpb.GetRefusal(refusal).GetRoute().GetEpoch() > route.Epoch, true)
 }
 
 func TestAbortOfARolledBackMoveDoesNotDiscardAQuarantinedCopy(t *testing.T) {

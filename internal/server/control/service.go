@@ -39,6 +39,8 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// sessionTimeout bounds a call's wait for a new leader to load the records.
 	sessionTimeout = 3 * time.Second
+	// refusedWriteReloadDelay lets a session answer queries while full disks refuse its writes.
+	refusedWriteReloadDelay = 5 * time.Second
 	// callTimeout bounds one call to the Store or to a data group.
 	callTimeout = 10 * time.Second
 )

@@ -127,7 +127,7 @@ func (s *session) writeBarrier() error {
 	}
 	err = s.writeMutations(barrier)
 	if getReason(err) == bulkmoverpb.Refusal_REASON_OVERLOADED && s.unresolvedWriteTerm.Load() != s.term {
-		// Each refused transaction ends the session, so this limits the rate of loads.
+		// The load's own transaction can be refused too, so this limits the rate of loads.
 		return notify.Sleep(s.ctx, retryInterval)
 	}
 	return err
@@ -171,7 +171,8 @@ func (s *session) loadRecords() error {
 
 // runTransaction calls build with the records read-locked, and makes its changes durable and then
 // visible. Transactions are serial. The write does not depend on a caller's context, so a caller
-// that disconnects does not force a reload. A failed write ends the session.
+// that disconnects does not force a reload. A failed write ends the session, after
+// refusedWriteReloadDelay if it was refused as an overload.
 func (s *session) runTransaction(build func(changes *changeSet) error) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -197,7 +198,12 @@ func (s *session) runTransaction(build func(changes *changeSet) error) error {
 		return bulkmoverpb.NewInvalid("%v", err)
 	}
 	if err := s.writeMutations(mutations); err != nil {
-		s.cancel()
+		if getReason(err) == bulkmoverpb.Refusal_REASON_OVERLOADED {
+			// The write never applies, so the memory stays correct. The next session repeats the work that ends here.
+			time.AfterFunc(refusedWriteReloadDelay, s.cancel)
+		} else {
+			s.cancel()
+		}
 		s.Logger.Warn("a write to the control partition failed", "term", s.term, "error", err)
 		if bulkmoverpb.GetRefusal(err) != nil {
 			return err
