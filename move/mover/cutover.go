@@ -252,7 +252,7 @@ func (m *Mover) commitIfPrepared(current *attempt) {
 		return
 	}
 	isPrepared := func(replica *transfer.WatchedReplica) bool {
-		state := m.destination.getState(replica)
+		state := m.destination.getIntactState(replica)
 		if state.GetAppliedIndex() < current.prepareIndex || state.Move.ChangesThrough < current.lastWriteIndex || !storemachine.IsComparable(state.Move) {
 			return false
 		}

@@ -89,6 +89,15 @@ func (d *destination) getState(replica *transfer.WatchedReplica) *clusterpb.Stor
 	return nil
 }
 
+// getIntactState is getState, but returns nil for a copy with known damage. Its summary includes records that it cannot
+// read, so it does not count towards a cutover.
+func (d *destination) getIntactState(replica *transfer.WatchedReplica) *clusterpb.StoreState {
+	if state := d.getState(replica); state != nil && !replica.Report.HasDamagedTable {
+		return state
+	}
+	return nil
+}
+
 // hasApplied reports whether replica is live and has applied the store's commands through index.
 func (d *destination) hasApplied(replica *transfer.WatchedReplica, index uint64) bool {
 	state := d.getState(replica)

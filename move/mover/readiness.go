@@ -27,7 +27,9 @@ func (m *Mover) findReplicaWaitReason() string {
 		}
 	}
 	for _, id := range m.listLaggingNodeIDs() {
-		if m.destination.watcher.Find(id).IsLive {
+		if replica := m.destination.watcher.Find(id); replica.IsLive && replica.Report.HasDamagedTable {
+			return fmt.Sprintf("node %d: damaged table", id)
+		} else if replica.IsLive {
 			return fmt.Sprintf("node %d: catching up", id)
 		}
 	}
@@ -44,8 +46,8 @@ func (m *Mover) listLaggingNodeIDs() (ids []uint64) {
 	return ids
 }
 
-// isCurrent reports whether a destination replica has every chunk, and lacks at most the latest change batch.
+// isCurrent reports whether a destination replica has every chunk intact, and lacks at most the latest change batch.
 func (m *Mover) isCurrent(replica *transfer.WatchedReplica) bool {
-	state := m.destination.getState(replica)
+	state := m.destination.getIntactState(replica)
 	return keyrange.IsFull(state.GetCoverage()) && state.AppliedIndex >= max(m.cutover.previousBatchIndex, m.destination.resumeIndex)
 }
