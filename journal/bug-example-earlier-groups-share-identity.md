@@ -27,7 +27,8 @@ whole log at each start would let a damaged old entry stop a node before it has 
 Another model-run test gave one node the directory of a group that had run beside it. Their times overlapped, and the intact majority replaced its committed entries.
 The overlap had assumed the same addresses without checking them. It now counts only if the stored memberships share an address; an equal first or last time counts
 anywhere. A log whose first entry lists other member IDs is refused, as a snapshot already was (`TestOverlapWithAGroupAtOtherAddressesGivesNoIdentity`,
-`TestLogOfAnEarlierReleaseWithOtherMembersIsRefused`). Two groups with the same IDs and addresses that ran at once, in separate networks, are still taken for one.
+`TestLogOfAnEarlierReleaseWithOtherMembersIsRefused`). That fix skipped logs with an identity, so a neighbor that had been upgraded first still passed
+(`TestLogWithAnIdentityReportsItsOwnGroup`). Two groups with the same IDs and addresses that ran at once, in separate networks, are still taken for one.
 
 Rejected:
 

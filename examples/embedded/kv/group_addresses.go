@@ -1,31 +1,38 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/hashicorp/raft"
 )
 
-// readGroupAddresses returns the addresses at which the group of the node's log has run. For a log without an identity
-// they come from its snapshot or its first entry, whose member IDs must be those of group.
+// readGroupAddresses returns the addresses at which the group of the node's log has run. They come from its snapshot or
+// its first entry, whose member IDs must be those of group. A damaged entry gives none, so that the node can still
+// answer its peers.
 func (n *Node) readGroupAddresses(files raft.SnapshotStore, group raft.Configuration) (addresses []raft.ServerAddress, err error) {
-	stored := group
-	if identity, _ := n.Log.GetUint64(groupIdentityKey); identity == 0 {
-		err = addRecoverySteps(replacementSteps, func() error {
-			var first raft.Log
-			newestFirst, err := files.List()
-			if len(newestFirst) > 0 {
-				stored = newestFirst[0].Configuration // checkedSnapshotStore verifies its members.
-			} else if n.Log.GetLog(1, &first) == nil && first.Type == raft.LogConfiguration {
-				if stored = raft.DecodeConfiguration(first.Data); !hasSameMembers(stored, group) {
-					return fmt.Errorf("%s has the log of another group, with the members %v. Start the node with its original "+
-						"directory", n.Config.Directory, stored.Servers)
-				}
-			}
+	var stored raft.Configuration
+	err = addRecoverySteps(replacementSteps, func() error {
+		newestFirst, err := files.List()
+		if err != nil {
 			return err
-		})
-	}
+		}
+		if len(newestFirst) > 0 {
+			stored = newestFirst[0].Configuration // checkedSnapshotStore verifies its members.
+			return nil
+		}
+		var first raft.Log
+		if err := n.Log.BoltStore.GetLog(1, &first); errors.Is(err, raft.ErrLogNotFound) {
+			stored = group
+		} else if err == nil && first.Type == raft.LogConfiguration && isEntryIntact(1, &first) {
+			if stored = raft.DecodeConfiguration(first.Data); !hasSameMembers(stored, group) {
+				return fmt.Errorf("%s has the log of another group, with the members %v. Start the node with its original "+
+					"directory", n.Config.Directory, stored.Servers)
+			}
+		}
+		return nil
+	})
 	for _, server := range stored.Servers {
 		addresses = append(addresses, server.Address)
 	}

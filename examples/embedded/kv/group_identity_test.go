@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/netip"
 	"strings"
@@ -110,4 +111,17 @@ func TestOverlapWithAGroupAtOtherAddressesGivesNoIdentity(t *testing.T) {
 	state.TermSpans = termSpans{2: {20, 30}} // The same entry is a proof at any address.
 	peer.state.Store(new(state))
 	requireNoError(t, <-result)
+}
+
+// Upgraded peers without an identity would otherwise adopt that of a group which has run beside theirs.
+func TestLogWithAnIdentityReportsItsOwnGroup(t *testing.T) {
+	node := openTestNode(t, t.TempDir())
+	requireNoError(t, node.Log.Set(groupIdentityKey, binary.BigEndian.AppendUint64(nil, 7)))
+	storeEarlierLog(t, node, raft.Configuration{Servers: []raft.Server{{ID: "1", Address: "127.0.0.1:1"}}})
+	for id, expected := range map[raft.ServerID]string{"1": "127.0.0.1:1", "4": "another group"} {
+		group := raft.Configuration{Servers: []raft.Server{{ID: id, Address: "127.0.0.1:2"}}}
+		if result := fmt.Sprint(node.readGroupAddresses(raft.NewInmemSnapshotStore(), group)); !strings.Contains(result, expected) {
+			t.Errorf("with the member ID %s, the result is %s, expected %q", id, result, expected)
+		}
+	}
 }

@@ -37,6 +37,11 @@ func computeChecksum(entry *raft.Log) []byte {
 	return binary.BigEndian.AppendUint32(nil, crc32.Update(crc32.ChecksumIEEE(header), crc32.IEEETable, entry.Data))
 }
 
+// isEntryIntact verifies the stored entry at index. One of an earlier release has no checksum.
+func isEntryIntact(index uint64, entry *raft.Log) bool {
+	return entry.Index == index && (len(entry.Extensions) == 0 || bytes.Equal(entry.Extensions, computeChecksum(entry)))
+}
+
 // StoreLog implements raft.LogStore.
 func (s LogStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
@@ -73,8 +78,7 @@ func (s LogStore) GetLog(index uint64, entry *raft.Log) error {
 	if err := s.BoltStore.GetLog(index, entry); err != nil {
 		return err
 	}
-	// An entry of an earlier release has no checksum.
-	if entry.Index != index || len(entry.Extensions) > 0 && !bytes.Equal(entry.Extensions, computeChecksum(entry)) {
+	if !isEntryIntact(index, entry) {
 		log.Fatalf("log entry %d is damaged. %s", index, replacementSteps)
 	}
 	entry.Extensions = nil
