@@ -18,7 +18,8 @@ A model-run test of the fix found a second one. With two voters in each group, o
 sent none. Half of the voters now suffice, because they intersect every majority (`TestOneWaitingLogAnswersForAWitnessWithTwoVoters`).
 
 Another test found that logs which were fenced as old counted as the witness's answer, although its running voter knew more. They no longer do
-(`TestLogsThatAreFencedAsOldAreNoWitness`). Old logs that nothing has exposed yet still count, as they must after a power loss.
+(`TestLogsThatAreFencedAsOldAreNoWitness`). Nor do logs that wait for an absent voter, which alone could expose them
+(`TestLogsThatWaitForAVoterAreNoWitness`). So a power loss that one host of the witness does not survive now stops both groups until the witness is accepted.
 
 **Rejected.** Naming `accept-restore` for the waiting group. It works, and the manual recommends it for disks that are copies. But after a power loss of
 the whole cluster it completes only after `--lost-groups` as well, and it suspends the moving partition even on current disks.

@@ -304,10 +304,10 @@ type GetGroupProgressRequest struct {
 	// With log_end: the registry there and, by move ID, an index that the move's other group has committed.
 	Registry         *messagepb.GroupRegistry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
 	WitnessedIndexes map[uint64]uint64        `protobuf:"bytes,11,rep,name=witnessed_indexes,json=witnessedIndexes,proto3" json:"witnessed_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// With fence_reason: whether the log is known to be an old copy, or to have diverged. It can lack committed entries.
-	IsLogOld      bool `protobuf:"varint,12,opt,name=is_log_old,json=isLogOld,proto3" json:"is_log_old,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With fence_reason: whether the log is known to be old or divergent, or waits for an absent voter that can show that.
+	MayLackEntries bool `protobuf:"varint,12,opt,name=may_lack_entries,json=mayLackEntries,proto3" json:"may_lack_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetGroupProgressRequest) Reset() {
@@ -417,9 +417,9 @@ func (x *GetGroupProgressRequest) GetWitnessedIndexes() map[uint64]uint64 {
 	return nil
 }
 
-func (x *GetGroupProgressRequest) GetIsLogOld() bool {
+func (x *GetGroupProgressRequest) GetMayLackEntries() bool {
 	if x != nil {
-		return x.IsLogOld
+		return x.MayLackEntries
 	}
 	return false
 }
@@ -453,7 +453,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x0eawaited_groups\x18\x10 \x03(\x04B\x02\x10\x00R\rawaitedGroups\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\x96\x05\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xa2\x05\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -467,9 +467,8 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x0fis_log_unproven\x18\t \x01(\bR\risLogUnproven\x127\n" +
 	"\bregistry\x18\n" +
 	" \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x12p\n" +
-	"\x11witnessed_indexes\x18\v \x03(\v2C.bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntryR\x10witnessedIndexes\x12\x1c\n" +
-	"\n" +
-	"is_log_old\x18\f \x01(\bR\bisLogOld\x1aC\n" +
+	"\x11witnessed_indexes\x18\v \x03(\v2C.bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntryR\x10witnessedIndexes\x12(\n" +
+	"\x10may_lack_entries\x18\f \x01(\bR\x0emayLackEntries\x1aC\n" +
 	"\x15WitnessedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +

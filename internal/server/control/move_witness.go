@@ -107,14 +107,14 @@ func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaited
 }
 
 // consultWaitingLogs returns true if at least half of the voters of witness have not started either, and have sent what
-// their logs hold. One of those logs has each committed entry, so a log that is known to be old does not count. If fewer
-// wait, the others can elect a leader, or the witness needs an operator too.
+// their logs hold. One of those logs has each committed entry, so a log that may lack entries does not count. If fewer
+// count, the others can elect a leader, or the witness itself needs an absent voter or an operator.
 func (s *session) consultWaitingLogs(record *clusterpb.MoveRecord, witness *group, groupID uint64) bool {
 	voters, reports, logCount := listVoters(s.getGroupRecord(witness)), s.recorder.listFenceReports(witness.id), 0
 	for _, voter := range voters {
 		if report := reports[voter.Id]; report.GetLogEnd() != nil {
 			s.recordWitnessedIndex(record, groupID, report.WitnessedIndexes[record.Move.Id])
-			if !report.IsLogOld {
+			if !report.MayLackEntries {
 				logCount++
 			}
 		}

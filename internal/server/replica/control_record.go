@@ -75,7 +75,7 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			summary = r.summarizeLog(summary)
 			request.FenceReason, request.LogEnd, request.LogNodeIds = *fenceReason, summary.end, summary.nodeIDs
 			request.Registry, request.WitnessedIndexes = summary.registry, summary.witnessedIndexes
-			request.IsLogOld = r.peers.getMetadata().Fence != nil
+			request.MayLackEntries = r.peers.getMetadata().Fence != nil || r.proof.isWaitingForVoter.Load()
 			if r.isWaitingForProof() {
 				request.HighestOperationId = summary.highestOperationID
 			}

@@ -31,6 +31,8 @@ type logProof struct {
 	voteFloor *clusterpb.LogEnd
 	// isWaitingForControl is set once only the control group's answer is missing, and isControlWaived by WaiveControlCheck.
 	isWaitingForControl, isControlWaived atomic.Bool
+	// isWaitingForVoter is whether the latest check of the unproven log lacked the answer of a voter.
+	isWaitingForVoter atomic.Bool
 }
 
 // comparePositions orders log positions as Raft orders the ends of logs. A term of 0 is unknown.
@@ -100,8 +102,10 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 	// isChecked is set after the first answer is stored, so it must be read first.
 	isChecked := r.control.isChecked.Load()
 	witnessIDs, answeredAt := r.control.progress.Load().GetAwaitedGroups(), r.control.answeredAt.Load()
+	needsNoCheck := r.proof.isProven.Load() || answers.hasIndependentLeader || r.peers.getMetadata().AcceptedRestore != nil
+	r.proof.isWaitingForVoter.Store(!needsNoCheck && answers.absentNodeID != 0)
 	switch {
-	case r.proof.isProven.Load() || answers.hasIndependentLeader || r.peers.getMetadata().AcceptedRestore != nil:
+	case needsNoCheck:
 		return ""
 	case answers.absentNodeID != 0:
 		absent = fmt.Sprintf("node %d is down or has lost its log", answers.absentNodeID)

@@ -127,3 +127,21 @@ func TestLogsThatAreFencedAsOldAreNoWitness(t *testing.T) {
 	c.waitForWitnessCommand(fmt.Sprint(destinationGroup))
 	c.requireSilence(moved.partition, nodeIDs...)
 }
+
+func TestLogsThatWaitForAVoterAreNoWitness(t *testing.T) {
+	c := startCluster(t)
+	moved, nodeIDs, runningIDs := c.newRecordSet("moved", sourceGroup), listInitialMembers(sourceGroup), listInitialMembers(destinationGroup)[:2]
+	moved.putRecord("key", "value")
+	c.waitUntilRecorded(slices.Concat(nodeIDs, runningIDs)...)
+	id := c.startReadyMove(moved.partition, destinationGroup)
+	c.rebootGroups(allGroups...)
+	c.applyToNodes(c.StartNode, slices.Concat(listInitialMembers(controlGroup), runningIDs)...)
+	c.waitUntilFenced("is down", runningIDs...)
+	c.applyToNodes(c.StartNode, nodeIDs...)
+	c.waitForWitnessCommand(fmt.Sprint(destinationGroup))
+	c.requireSilence(moved.partition, nodeIDs...)
+
+	c.waitUntil(func() error { return c.tryCommand("group accept-restore %d --yes", destinationGroup) })
+	c.finishMoveAfterOutage(id)
+	moved.checkRecords(destinationGroup)
+}
