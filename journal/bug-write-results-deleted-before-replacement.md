@@ -20,11 +20,12 @@ Two more faults showed then:
 failed before. My first version of the former passed without the fix, because both replicas found their damage at their start. Both variants of the
 reproduction passed in one run each.
 
-A model-run test of this fix found two gaps:
+A model-run test of this fix found three gaps:
 
 | Gap | Fix | Test |
 | --- | --- | --- |
 | An outdated peer, in the moment before its own repair, exported all of its results. It had none of the deleted ones. | The peer must have applied the replica's index. One that is behind also delays the eviction. | `scrub.TestOutdatedPeerJustifiesNeitherADiscardNorAnEvictionOfWriteResults` |
 | A peer under repair was not asked, so the leader evicted results that it had intact. | An export that omits damage needs no log index, and every peer is asked. | `scenario.TestReplicaUnderRepairSuppliesWriteResults` |
+| Any failed export, also a timeout, counted as a lack of results, and permitted the eviction. | The peer must report damage too. | `scrub.TestFailedExportJustifiesAnEvictionOnlyIfItsPeerIsDamaged` |
 
 **Cost.** None in formats or the protocol. A replica with damaged results now keeps serving during their restore.

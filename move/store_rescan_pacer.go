@@ -18,7 +18,7 @@ const (
 	outageCheckInterval     = time.Second
 )
 
-// rescanPacer paces a rescan like any scan, but with a minimum rate while no copy of its store serves clients.
+// rescanPacer paces a rescan like any scan, but with a minimum rate while no copy of its store serves all of its keys.
 type rescanPacer struct {
 	regular, urgent pacing.Pacer
 	isUrgent        atomic.Bool
@@ -45,7 +45,7 @@ func (c *StoreReplica) hasServingPeer(ctx context.Context) bool {
 	reports := callPeers[*clusterpb.StoreReport](ctx, c.replica, c.replica.GetPeers().ListAddresses(),
 		&clusterpb.WatchStoreRequest{StoreId: c.id}, confirmationCallTimeout)
 	return slices.ContainsFunc(reports, func(report *clusterpb.StoreReport) bool {
-		return report.GetState() != nil && report.HasFullCoverage && !report.IsLagging
+		return report.GetState() != nil && report.HasFullCoverage && !report.IsLagging && !report.HasDamagedTable
 	})
 }
 

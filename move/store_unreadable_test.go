@@ -127,16 +127,18 @@ func TestCopyWithLostRecordsServesOnlyIfAMajorityLacksTheSame(t *testing.T) {
 
 func TestRescanHasAMinimumRateOnlyWhileNoCopyServes(t *testing.T) {
 	t.Parallel()
-	for name, isLagging := range map[string]bool{"a peer serves": false, "no peer serves": true} {
+	for name, peer := range map[string]*clusterpb.StoreReport{
+		"a peer serves": {}, "no peer serves": {IsLagging: true}, "a damaged peer serves": {HasDamagedTable: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			peer := &clusterpb.StoreReport{State: &clusterpb.StoreState{}, HasFullCoverage: true, IsLagging: isLagging}
+			peer.State, peer.HasFullCoverage = &clusterpb.StoreState{}, true
 			local := openRestoredCopy(t, &[2]*clusterpb.StoreReport{peer})
 			// Another job uses the regular rate of the next hours.
 			budget := local.GetReplica().GetConfig().Budget
 			requireNoError(t, budget.NewReadPacer(&clusterpb.ExportRequest{}).Wait(t.Context(), 1<<40))
 			timeout, expected := time.Minute, error(nil)
-			if !isLagging {
+			if !peer.IsLagging && !peer.HasDamagedTable {
 				timeout, expected = 3*time.Second, context.DeadlineExceeded
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)

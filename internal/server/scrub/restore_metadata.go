@@ -88,8 +88,9 @@ func (c storeCopy) checkPeerResults(ctx context.Context, minIndex uint64) (hasRe
 		if response.GetTransfer() != nil && report.State.AppliedIndex >= minIndex {
 			return true, haveAllAnswered
 		}
-		// Without an error, the peer is behind, or has trimmed its change index since the report.
-		haveAllAnswered = haveAllAnswered && err != nil
+		// Without an error, the peer is behind, or has trimmed its change index since the report. Without damage, the
+		// error has another cause, such as a timeout.
+		haveAllAnswered = haveAllAnswered && err != nil && report.HasDamagedTable
 	}
 	return false, haveAllAnswered
 }

@@ -148,7 +148,7 @@ func TestTransferDefersNoCompactionOfLargeValues(t *testing.T) {
 	const budgetedValueCount = 6
 	t.Parallel()
 	t.Run(deferredSubtestName, func(t *testing.T) {
-		for valueBytes, isDeferred := range map[int]bool{maxDeferredValueBytes: true, maxDeferredValueBytes + 1: false} {
+		for valueBytes, isDeferred := range map[int]bool{6 << 20: true, 6<<20 + 1: false} {
 			store := newSource(t)
 			store.deferral.renewAt(time.Now().Add(time.Hour))
 			// The write deletes its value again, because compactions of such values take minutes under the race detector.

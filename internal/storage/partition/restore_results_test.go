@@ -55,8 +55,6 @@ func TestResultsAreRestoredFromReplicasWithDifferentDamage(t *testing.T) {
 		t.Fatal("the store accepted an altered result")
 	}
 	requireNoError(t, store.RestoreResults(results[:len(results)-1]))
-	laterResult := storemachine.StoredResult{Position: results[len(results)-1].Position + 1}
-	requireNoError(t, store.RestoreResults(append(results, laterResult)))
 	actual, err := store.ApplyWrites(repeated)
 	requireNoError(t, err)
 	expected, err := original.ApplyWrites(repeated)
@@ -67,4 +65,7 @@ func TestResultsAreRestoredFromReplicasWithDifferentDamage(t *testing.T) {
 	destination := newDestination(store)
 	destination.catchUp(store)
 	requireEqualMessages(t, destination.GetState().Summary, original.GetState().Summary)
+
+	laterResult := storemachine.StoredResult{Position: results[len(results)-1].Position + 1}
+	requireNoError(t, store.RestoreResults(append(results, laterResult)))
 }
