@@ -12,7 +12,8 @@ The same condition kept an empty disk from starting its copy while a peer was in
 The retired ID could not vote any more, because its node had already reported another. The simulation follows the same rule.
 
 **A regression.** A model-run test of this fix started the node with the only store once with an empty directory. That retired its replica, so its own disk could no longer
-replay the log, and the partition stayed unreadable. A node now asks for no join while a store is lagging on every other voter and is not on its disk.
+replay the log, and the partition stayed unreadable. A check on the joining node missed the case in which it starts before its peers. The request now lists the node's
+stores, and the leader retires no replica while a store is current on no member and is not in that list.
 
 **Tests.** `scenario.TestOldDiskRejoinsWhileItsPeersWaitForItsBlock` and `TestEmptyDirectoryDoesNotRetireTheReplicaWithTheOnlyStore`.
 

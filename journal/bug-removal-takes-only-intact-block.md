@@ -10,6 +10,8 @@ Found by a model-run review, and then reproduced on real processes.
 The command did not show the refusal's reason: the control group retried for as long as the command waits, and in both callers a follower's redirect then replaced the error.
 It now retries for half of that time and reports each node's error, and the client keeps that report.
 
-**Test.** `scenario.TestNodeWithTheOnlyIntactBlockIsNotRemoved`.
+A model-run test of this fix removed a learner that had rejoined with the only store. The rule now covers every member that has joined.
 
-**Cost.** While a block is lost in every replica, no voter can be removed until its partition is dropped.
+**Tests.** `scenario.TestNodeWithTheOnlyIntactBlockIsNotRemoved` and `TestLearnerWithTheOnlyStoreIsNotRemoved`.
+
+**Cost.** While a block is lost in every replica, no member can be removed until its partition is dropped.

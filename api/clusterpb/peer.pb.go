@@ -848,9 +848,11 @@ func (x *WarmCacheRequest) GetTotalReadCount() uint64 {
 }
 
 type JoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NodeId    uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The stores that the node has on its disk.
+	StoreIds      []uint64 `protobuf:"varint,3,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +899,13 @@ func (x *JoinRequest) GetReplicaId() uint64 {
 		return x.ReplicaId
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
 }
 
 type ProposeResponse struct {
@@ -2823,11 +2832,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x05Reads\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12#\n" +
-	"\rscanned_bytes\x18\x03 \x03(\rR\fscannedBytes\"E\n" +
+	"\rscanned_bytes\x18\x03 \x03(\rR\fscannedBytes\"b\n" +
 	"\vJoinRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"l\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x1b\n" +
+	"\tstore_ids\x18\x03 \x03(\x04R\bstoreIds\"l\n" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12(\n" +

@@ -27,7 +27,7 @@ func (s peerServer) ExchangeStatus(
 }
 
 func (s peerServer) Join(ctx context.Context, request *clusterpb.JoinRequest) (*bulkmoverpb.Empty, error) {
-	return &bulkmoverpb.Empty{}, s.replica.Join(ctx, request.NodeId, request.ReplicaId)
+	return &bulkmoverpb.Empty{}, s.replica.Join(ctx, request.NodeId, request.ReplicaId, request.StoreIds)
 }
 
 func (s peerServer) RemoveMember(

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
@@ -215,44 +214,15 @@ func (r *Replica) resumeLog(answers peerAnswers) (waitReason string, err error) 
 	return "", nil
 }
 
-// checkJoinAbandonsNoStore refuses a join that would retire this node's earlier replica while a store is lagging on
-// every other voter that answers, and is not on this disk. Such a join has nothing to copy or to supply, and the
-// earlier replica's disk may only be unmounted.
-func (r *Replica) checkJoinAbandonsNoStore() error {
-	members := r.peers.getMembers()
-	if own := catalog.FindMember(members, r.config.NodeID); !own.GetVoter() {
-		return nil
-	}
-	localIDs, err := partition.Directory{Engine: r.config.Engine, Path: r.getStoresDirectory()}.ListStores()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	voterCount, laggingCounts := 0, map[uint64]int{}
-	for _, member := range members {
-		if status := r.peers.getStatus(member); status != nil && member.Voter {
-			voterCount++
-			for _, storeID := range status.LaggingStoreIds {
-				laggingCounts[storeID]++
-			}
-		}
-	}
-	for storeID, laggingCount := range laggingCounts {
-		if laggingCount == voterCount && !slices.Contains(localIDs, storeID) {
-			err := fmt.Errorf("no voter has store %d current; start this node with its earlier disk, or drop that partition", storeID)
-			r.joinWarning.Do(func() { r.logger.Warn("this node does not join its group yet", "reason", err) })
-			return err
-		}
-	}
-	return nil
-}
-
 func (r *Replica) requestJoin(ctx context.Context) error {
-	if err := r.checkJoinAbandonsNoStore(); err != nil {
+	storeIDs, err := partition.Directory{Engine: r.config.Engine, Path: r.getStoresDirectory()}.ListStores()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	leader := clustergrpc.NewPeerClient(r.config.Pool.NewGroupCaller(r.moves.GetPeers().ListAddresses()))
-	_, err := leader.Join(ctx, &clusterpb.JoinRequest{NodeId: r.config.NodeID, ReplicaId: r.peers.getReplicaID()})
+	_, err = leader.Join(ctx,
+		&clusterpb.JoinRequest{NodeId: r.config.NodeID, ReplicaId: r.peers.getReplicaID(), StoreIds: storeIDs})
 	return err
 }

@@ -23,8 +23,8 @@ func (r *Replica) findMemberAsLeader(ctx context.Context, nodeID uint64) (*clust
 	return catalog.FindMember(r.GetMembers(), nodeID), nil
 }
 
-// Join adds a member's new replica as a learner, in place of the one that it had.
-func (r *Replica) Join(ctx context.Context, nodeID, replicaID uint64) error {
+// Join adds a member's new replica as a learner, in place of the one that it had. storeIDs are on its disk.
+func (r *Replica) Join(ctx context.Context, nodeID, replicaID uint64, storeIDs []uint64) error {
 	member, err := r.findMemberAsLeader(ctx, nodeID)
 	switch {
 	case err != nil:
@@ -45,11 +45,30 @@ func (r *Replica) Join(ctx context.Context, nodeID, replicaID uint64) error {
 		return bulkmoverpb.NewUnavailable("the node at %s has not reported replica ID %x", member.Address, replicaID)
 	}
 	if member.ReplicaId != 0 {
+		if err := r.checkJoinAbandonsNoStore(nodeID, storeIDs); err != nil {
+			r.joinWarning.Do(func() { r.logger.Warn("a node may not join the group yet", "reason", err) })
+			return err
+		}
 		if err := r.changeMember(ctx, clusterpb.ChangeMember_ACTION_RETIRE_REPLICA, member, 0); err != nil {
 			return err
 		}
 	}
 	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_ADD_LEARNER, joining, 0)
+}
+
+// checkJoinAbandonsNoStore refuses to retire the earlier replica of nodeID while a store is current on no member, and
+// is not among storeIDs. Such a join has nothing to copy or to supply, and the earlier disk may only be unmounted.
+func (r *Replica) checkJoinAbandonsNoStore(nodeID uint64, storeIDs []uint64) error {
+	for _, storeID := range r.moves.GetStatus(0).LaggingIDs {
+		hasCurrentCopy := func(member *clusterpb.Member) bool {
+			return member.NodeId != r.config.NodeID && r.hasCurrentCatalog(member) && !r.peers.isLagging(member.NodeId, storeID)
+		}
+		if !slices.Contains(storeIDs, storeID) && !slices.ContainsFunc(r.GetMembers(), hasCurrentCopy) {
+			return bulkmoverpb.NewUnavailable("no member has store %d current; start node %d with its earlier disk, or drop that partition",
+				storeID, nodeID)
+		}
+	}
+	return nil
 }
 
 // RemoveMember removes a node from the group. A leader that is to be removed hands over first, and
@@ -103,9 +122,9 @@ func (r *Replica) changeMember(
 		return bulkmoverpb.NewUnavailable("after this change to node %d, no majority of group %d would be current",
 			member.NodeId, r.config.Group)
 	}
-	if member.Voter && action == clusterpb.ChangeMember_ACTION_REMOVE_MEMBER &&
+	if member.ReplicaId != 0 && action == clusterpb.ChangeMember_ACTION_REMOVE_MEMBER &&
 		!slices.ContainsFunc(preview.GetMembers(), r.isUndamagedVoter) {
-		return bulkmoverpb.NewUnavailable("every other current voter of group %d has a damaged table, so node %d can have "+
+		return bulkmoverpb.NewUnavailable("every other voter of group %d lags or has a damaged table, so node %d can have "+
 			"the only intact copy of a block; start it, or see docs/lost-quorum.md", r.config.Group, member.NodeId)
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)

@@ -143,7 +143,7 @@ type Replica struct {
 
 	// membershipMutex serializes configuration changes: raft ignores a second one in progress.
 	membershipMutex sync.Mutex
-	// joinWarning logs the first refusal of checkJoinAbandonsNoStore.
+	// joinWarning logs the first refusal of checkJoinAbandonsNoStore, which a joining node repeats until it passes.
 	joinWarning sync.Once
 	// metadataMutex keeps an older copy of the metadata from being stored after a newer one.
 	metadataMutex sync.Mutex

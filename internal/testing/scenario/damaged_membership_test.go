@@ -87,24 +87,14 @@ func TestEmptyDirectoryDoesNotRetireTheReplicaWithTheOnlyStore(t *testing.T) {
 	intactNodeID, otherNodeIDs := members[0], members[1:]
 	c.applyToNodes(c.KillNode, intactNodeID)
 	records.putRecord("missed", "value")
-	c.applyToNodes(c.KillNode, otherNodeIDs...)
-	for _, nodeID := range otherNodeIDs {
-		for _, path := range append(c.listFiles(nodeID, "stores/*"), c.listFiles(nodeID, "staging/*")...) {
-			c.requireNoError(os.RemoveAll(path))
-		}
-	}
-	c.applyToNodes(c.StartNode, otherNodeIDs...)
-	for _, nodeID := range otherNodeIDs {
-		c.waitUntil(func() error {
-			return checkCondition(len(c.getReplicaStatus(nodeID).LaggingStoreIds) > 0, "node %d does not lag", nodeID)
-		})
-	}
+	c.killAndDeleteStores(otherNodeIDs)
 
 	directory, volume := c.getNode(intactNodeID).DataDirectory, filepath.Join(t.TempDir(), "volume")
 	c.requireNoError(os.Rename(directory, volume))
-	c.applyToNodes(c.StartNode, intactNodeID)
+	c.applyToNodes(c.StartNode, members...)
 	c.waitUntil(func() error {
-		isWaiting := strings.Contains(c.readNodeLog(intactNodeID), "start this node with its earlier disk")
+		isWaiting := slices.ContainsFunc(otherNodeIDs,
+			func(nodeID uint64) bool { return strings.Contains(c.readNodeLog(nodeID), "with its earlier disk") })
 		return checkCondition(isWaiting || c.getReplicaStatus(intactNodeID).LastLogIndex > 0,
 			"node %d neither waits for its earlier disk nor has joined", intactNodeID)
 	})
@@ -114,4 +104,20 @@ func TestEmptyDirectoryDoesNotRetireTheReplicaWithTheOnlyStore(t *testing.T) {
 
 	c.waitUntilCurrent(destinationGroup)
 	records.checkRecords(destinationGroup)
+}
+
+func (c *testCluster) killAndDeleteStores(nodeIDs []uint64) {
+	c.applyToNodes(c.KillNode, nodeIDs...)
+	for _, nodeID := range nodeIDs {
+		for _, path := range append(c.listFiles(nodeID, "stores/*"), c.listFiles(nodeID, "staging/*")...) {
+			c.requireNoError(os.RemoveAll(path))
+		}
+	}
+}
+
+func TestLearnerWithTheOnlyStoreIsNotRemoved(t *testing.T) {
+	c, _, learnerID := startClusterWithOnlyAnOutdatedCopy(t)
+	if err := c.tryCommand("node remove %d", learnerID); err == nil || !strings.Contains(err.Error(), "only intact copy") {
+		t.Fatalf("node remove ended with %v; expected a refusal that names the copy", err)
+	}
 }

@@ -10,9 +10,8 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
-// See journal/bug-outdated-copy-supplies-no-repair.md.
-func TestKnownIssueOutdatedCopySuppliesNoRepair(t *testing.T) {
-	const repairTimeout = 10 * time.Second
+// startClusterWithOnlyAnOutdatedCopy returns the ID of a learner whose store lacks the key "last". The voters have no stores.
+func startClusterWithOnlyAnOutdatedCopy(t *testing.T) (*testCluster, *recordSet, uint64) {
 	c, members := startCluster(t, "--scrub-interval", "1s"), listInitialMembers(sourceGroup)
 	records, restoredID := c.newDamageRecordSet(), members[0]
 	// The logs then lack the partition's first writes.
@@ -42,6 +41,13 @@ func TestKnownIssueOutdatedCopySuppliesNoRepair(t *testing.T) {
 	c.waitUntil(func() error {
 		return checkCondition(strings.Contains(c.readNodeLog(restoredID), "repair started"), "node %d has started no repair", restoredID)
 	})
+	return c, records, restoredID
+}
+
+// See journal/bug-outdated-copy-supplies-no-repair.md.
+func TestKnownIssueOutdatedCopySuppliesNoRepair(t *testing.T) {
+	const repairTimeout = 10 * time.Second
+	c, records, _ := startClusterWithOnlyAnOutdatedCopy(t)
 	ctx, cancel := context.WithTimeout(t.Context(), repairTimeout)
 	defer cancel()
 	_, _, err := c.client.Get(ctx, records.partition, []byte("last"))
