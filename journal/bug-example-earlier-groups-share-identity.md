@@ -51,5 +51,5 @@ upgrades under writes, also of groups that had formed with mixed releases, lost 
 A member that is behind all of its peers' logs at the upgrade, or an older backup, cannot be told from another group's, and waits for an operator. If all
 members are upgraded at once, the whole group waits with it (`TestKnownIssueLaggingMemberStopsAGroupThatIsUpgradedAtOnce`).
 Each term needs one more sync, and the first start after the upgrade reads the whole log.
-A peer that still runs an earlier release reports no times, so a node whose peers all do is not checked.
+A peer that still runs an earlier release reports no times, so a node whose peers all do is not checked. kv/known_issue_test.go shows this, and the groups in separate networks.
 A member that runs a430dd1 with identity 0, and reboots, takes its upgraded peers for another group, and waits until it is upgraded too.

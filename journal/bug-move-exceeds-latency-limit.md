@@ -86,8 +86,25 @@ source. No pacing of the move can prevent that. It needs a fair share of reads f
 
 **The benchmark's longer runs.** `partition verify` took 71 s of a run of 184 s. It is paced, and now reads each replica twice: its records, and then its files.
 
+**Against the second release.** These runs alternated with commit bfa0e97 on a machine that ran nothing else, and included the scans. The figures are the worse
+destination ratio, with MB/s in parentheses.
+
+| Case | bfa0e97 | Fixed | Its commit |
+| --- | --- | --- | --- |
+| 3 GB | 3.34 (161), 3.48 (168), 3.20 (165), 3.32 (167), 2.71 (163) | 1.56 (128), 1.59 (120), 1.29 (98), 1.42 (113), 1.25 (115) | 381b4d9 |
+| A jump of traffic | 3.39 (153), 4.48 (148), 2.51 (151) | 1.20 (96), 1.39 (98), 1.41 (80) | 531bfaf |
+| `slow` | 7.76 (68), 9.46 (63), 27.75 (53) | 1.84 (37), 1.65 (34), 1.75 (35) | a430dd1 |
+| Eight moves, the worst | 4.24 (28), 17.60 (16), 5.78 (29) | **2.26** (18), **2.22** (18), 1.68 (10) | a430dd1 |
+
+All fixes together thus cost the move of 3 GB 30% of its median rate. A destination replica wrote 1.03 to 1.07 bytes per stored byte, against 1.02 to 1.09.
+The eight moves missed only for writes, also with under 1% steal time; the cause was not examined.
+
+Runs that did not alternate, on d9392d6 with the backoff: a jump had 1.26 (88), 1.32 (106) and 1.30 (101), `slow` had 1.89 (33), 1.84 (28) and 1.77 (22), and
+eight moves had 1.91 (22) and **5.14** (4). Without the backoff, eight moves had 1.68 (22), 1.23 (16) and 1.55 (15).
+
 **Still open.** [docs/performance.md](../docs/performance.md#a-move-on-one-machine) has the latest runs.
 
 - Syncs that stay slow for a second whatever the move does then. `pacing.TestKnownIssueSuddenDiskStallExceedsLatencyLimit` shows it.
-- The overloaded source, one of six moves on `slow` (2.06 for reads), and a host with much steal time (5.14 for eight moves at 4 MB/s, with 15%). None has a test.
+- The overloaded source, whose test is in `readlimit`.
+- One of nine moves on `slow` (2.06 for reads), and three of eight runs of eight moves. They need a quiet machine, and have no test.
 - Separate machines were not measured again.
