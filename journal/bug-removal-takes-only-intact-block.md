@@ -8,7 +8,8 @@ Found by a model-run review, and then reproduced on real processes.
 
 **Fix.** One of the remaining current voters must also know of no damaged table. Damage that no scrub or read has found yet cannot be counted.
 The command did not show the refusal's reason: the control group retried for as long as the command waits, and in both callers a follower's redirect then replaced the error.
-It now retries for half of that time and reports each node's error, and the client keeps that report.
+It now retries for half of that time and reports each node's error, and the client keeps that report. The tests still missed the reason in 3 of 32 runs. In the one
+whose message was kept, an attempt had returned a bare timeout; I infer that gRPC noticed the deadline before the context did, which the caller now allows for.
 
 A model-run test of this fix removed a learner that had rejoined with the only store. The rule now covers every member that has joined.
 

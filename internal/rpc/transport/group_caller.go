@@ -119,6 +119,9 @@ func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply 
 		case <-ctx.Done():
 		case result := <-results:
 			delete(pending, result.address)
+			if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) <= 0 {
+				<-ctx.Done() // gRPC can notice the deadline before ctx does.
+			}
 			if result.err != nil && ctx.Err() != nil {
 				break
 			}
