@@ -26,3 +26,6 @@ A model-run test then showed that a move which ended restarted the session four 
 not stored either, as during an outage. By reading, no group's report can be recorded after the control group's own power loss. A drop that skips its record could be undone by a restore, or give
 a name two owners. A reserved file that a node deletes when its disk is full was considered and not built: whatever has filled the disk can take that space too, and the
 records of progress use it up otherwise.
+
+A model-run test found that lookups and `status` also fail while a queued move could start, in two runs of two: `loadRecords` returns the refusal of the transaction that
+admits it. Ignoring that refusal may be enough. It was not tried, and this case has no test of its own.
