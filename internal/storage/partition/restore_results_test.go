@@ -61,11 +61,15 @@ func TestResultsAreRestoredFromReplicasWithDifferentDamage(t *testing.T) {
 	if requireNoError(t, err); !slices.Equal(actual, expected) {
 		t.Errorf("the repeated write has the result %v, expected %v", actual, expected)
 	}
-	requireNoError(t, store.runScrubPass(unpaced))
-	destination := newDestination(store)
-	destination.catchUp(store)
-	requireEqualMessages(t, destination.GetState().Summary, original.GetState().Summary)
+	checkStore := func() {
+		requireNoError(t, store.runScrubPass(unpaced))
+		destination := newDestination(store)
+		destination.catchUp(store)
+		requireEqualMessages(t, destination.GetState().Summary, original.GetState().Summary)
+	}
+	checkStore()
 
 	laterResult := storemachine.StoredResult{Position: results[len(results)-1].Position + 1}
 	requireNoError(t, store.RestoreResults(append(results, laterResult)))
+	checkStore()
 }
