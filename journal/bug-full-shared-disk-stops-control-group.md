@@ -22,10 +22,10 @@ write only orders the load after a write of the same term whose outcome is unkno
 A model-run test then showed that a move which ended restarted the session four times per second, and `status` failed. A session now lasts 5 s after such a refusal
 (`control.TestMoveThatEndsOnFullDisksLeavesTheStatusAvailable`). Keeping it for good was rejected: several workers end at a failed write, and rely on the next load.
 
+A model-run test found that lookups and `status` still failed while a queued move could start: `loadRecords` returned the refusal of the transaction that
+admits it. The load now ignores that refusal (`control.TestAdmissibleMoveOnFullDisksPreventsNoLoad`).
+
 **Open.** Under 2 MiB nothing is recorded, so no partition can be dropped (`TestKnownIssueControlGroupWithoutFreeSpaceDropsNothing`). The progress of the groups is
 not stored either, as during an outage. By reading, no group's report can be recorded after the control group's own power loss. A drop that skips its record could be undone by a restore, or give
 a name two owners. A reserved file that a node deletes when its disk is full was considered and not built: whatever has filled the disk can take that space too, and the
 records of progress use it up otherwise.
-
-A model-run test found that lookups and `status` also fail while a queued move could start, in two runs of two: `loadRecords` returns the refusal of the transaction that
-admits it. Ignoring that refusal may be enough. It was not tried, and this case has no test of its own.

@@ -38,3 +38,20 @@ func TestMoveThatEndsOnFullDisksLeavesTheStatusAvailable(t *testing.T) {
 	c.log.runLocked(func() { c.log.isDiskFull = false })
 	c.waitForState(move.Id, stateCompleted)
 }
+
+func TestAdmissibleMoveOnFullDisksPreventsNoLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, Config{MaxIncomingMoves: 1})
+	c.createPartition("first", 1)
+	c.createPartition("queued", 1)
+	c.startMove("first", 2, nil)
+	requireEqual(t, "the state of the second move", c.startMove("queued", 2, nil).Progress.State, stateQueued)
+	c.log.runLocked(func() {
+		c.log.isDiskFull = true
+		c.services[(c.log.term+1)%2].config.MaxIncomingMoves = 2 // The next leader may admit the move.
+	})
+
+	c.log.changeLeader()
+	c.waitForSession()
+	c.requireRoute("queued", 1, 1)
+}

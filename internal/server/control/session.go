@@ -159,7 +159,7 @@ func (s *session) loadRecords() error {
 	s.applyChanges(records)
 	s.Logger.Info("loaded the control records", "term", s.term, "group_count", len(records.groups),
 		"partition_count", len(records.entries), "move_count", len(records.moves))
-	return s.runTransaction(func(changes *changeSet) error {
+	err := s.runTransaction(func(changes *changeSet) error {
 		for _, id := range upgradedGroupIDs {
 			changes.editGroup(s.groups[id].record)
 		}
@@ -167,6 +167,10 @@ func (s *session) loadRecords() error {
 		s.admitMoves(changes)
 		return nil
 	})
+	if getReason(err) == bulkmoverpb.Refusal_REASON_OVERLOADED && len(upgradedGroupIDs) == 0 {
+		return nil // The next session repeats the admission, after refusedWriteReloadDelay.
+	}
+	return err
 }
 
 // runTransaction calls build with the records read-locked, and makes its changes durable and then
